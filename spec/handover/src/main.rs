@@ -1,0 +1,180 @@
+//! Checks that each model holds as designed, and fails in the stated way under each weakening.
+//!
+//! With no argument it runs every case. Given part of a name, it runs those cases and shows traces.
+
+mod closing;
+mod explore;
+mod keys;
+mod restart;
+mod roll_call;
+
+use std::{env, process::ExitCode, time::Instant};
+
+use explore::{Rules, STALL, explore};
+
+fn main() -> ExitCode {
+    let mut cases = Cases {
+        filter: env::args().nth(1),
+        run: 0,
+        surprises: 0,
+    };
+    check_roll_call(&mut cases);
+    check_keys(&mut cases);
+    check_closing(&mut cases);
+    check_restart(&mut cases);
+    println!("{} cases, {} surprises", cases.run, cases.surprises);
+    if cases.run > 0 && cases.surprises == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
+}
+
+fn check_roll_call(cases: &mut Cases) {
+    use roll_call::{Flaw::*, RollCall, SHUT_OUT, UNSOUND};
+    cases.check("roll_call", RollCall(None), None);
+    for (flaw, failure) in [
+        (FewCloses, SHUT_OUT),
+        (CloseAtGrace, SHUT_OUT),
+        (AnswerNotForwarded, STALL),
+        (WaitForAll, STALL),
+        (SeatUnanswered, UNSOUND),
+        (LeaveRegardless, UNSOUND),
+    ] {
+        cases.check(
+            &format!("roll_call/{flaw:?}"),
+            RollCall(Some(flaw)),
+            Some(failure),
+        );
+    }
+}
+
+fn check_keys(cases: &mut Cases) {
+    use keys::{DISCARDED, Flaw::*, Keys, LINGERS};
+    cases.check("keys", Keys(None), None);
+    for (flaw, failure) in [
+        (AnswerBeforeWrite, DISCARDED),
+        (AnswerAnyEpoch, DISCARDED),
+        (AnswerKeptWithData, DISCARDED),
+        (EraseByEpoch, DISCARDED),
+        (EraseAllOthers, DISCARDED),
+        (EraseTooFew, LINGERS),
+        (KeylessIsSilent, STALL),
+    ] {
+        cases.check(&format!("keys/{flaw:?}"), Keys(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_closing(cases: &mut Cases) {
+    use closing::{Closing, Flaw::*, LOST, PREMATURE, Role, Role::*};
+    const ONE_CHANGE: &[Role] = &[Stayer, Stayer, Leaver, Newcomer];
+    const ALL_CHANGE: &[Role] = &[Leaver, Leaver, Leaver, Newcomer, Newcomer, Newcomer];
+    const ONE_FAULTY: &[Role] = &[Stayer, Stayer, Leaver, Newcomer, Faulty];
+    for (name, roles, liar) in [
+        ("closing, one seat changes", ONE_CHANGE, true),
+        ("closing, every honest seat changes", ALL_CHANGE, true),
+        ("closing, old data or a lost key", ONE_FAULTY, false),
+    ] {
+        cases.check(
+            name,
+            Closing {
+                roles,
+                liar,
+                flaw: None,
+            },
+            None,
+        );
+    }
+    for (flaw, roles, failure) in [
+        (DropBlockEarly, ONE_CHANGE, LOST),
+        (CertificateNotSynced, ONE_CHANGE, STALL),
+        (SignBeforeCommit, ONE_CHANGE, PREMATURE),
+        (SignBeforeSync, ONE_CHANGE, LOST),
+        (VoteBeforeSync, ALL_CHANGE, LOST),
+        (BareRequest, ONE_CHANGE, STALL),
+        (BareSignature, ONE_CHANGE, STALL),
+        (OnlyResend, ONE_CHANGE, STALL),
+        (KeepCheckpoint, ONE_CHANGE, STALL),
+        (EraseBeforeRecord, ONE_CHANGE, STALL),
+        (MuteWhileWaiting, ONE_CHANGE, STALL),
+        (LeaveEarly, ALL_CHANGE, LOST),
+    ] {
+        let rules = Closing {
+            roles,
+            liar: true,
+            flaw: Some(flaw),
+        };
+        cases.check(&format!("closing/{flaw:?}"), rules, Some(failure));
+    }
+}
+
+fn check_restart(cases: &mut Cases) {
+    use restart::{Flaw::*, Restart, SIGNED_TWICE};
+    cases.check(
+        "restart",
+        Restart {
+            liar: true,
+            flaw: None,
+        },
+        None,
+    );
+    for (flaw, failure) in [
+        (SendBeforeRecord, SIGNED_TWICE),
+        (OldRecord, SIGNED_TWICE),
+        (KeyWithoutRecord, SIGNED_TWICE),
+        (SitOut, STALL),
+        (BelieveClaims, STALL),
+        (NoProofOfEntry, STALL),
+    ] {
+        let rules = Restart {
+            liar: true,
+            flaw: Some(flaw),
+        };
+        cases.check(&format!("restart/{flaw:?}"), rules, Some(failure));
+    }
+    let honest = Restart {
+        liar: false,
+        flaw: Some(OldRecord),
+    };
+    cases.check(
+        "restart/OldRecord, with no liar",
+        honest,
+        Some(SIGNED_TWICE),
+    );
+}
+
+struct Cases {
+    filter: Option<String>,
+    run: usize,
+    surprises: usize,
+}
+
+impl Cases {
+    fn check(&mut self, name: &str, rules: impl Rules, expected: Option<&'static str>) {
+        if self
+            .filter
+            .as_ref()
+            .is_some_and(|filter| !name.contains(filter))
+        {
+            return;
+        }
+        let began = Instant::now();
+        let outcome = explore(rules, expected);
+        let surprise = outcome.failure != expected;
+        self.run += 1;
+        self.surprises += usize::from(surprise);
+        println!(
+            "{:8} {name:36} {:>8} states {:>3}s  {}",
+            if surprise { "SURPRISE" } else { "ok" },
+            outcome.states,
+            began.elapsed().as_secs(),
+            outcome.failure.unwrap_or("holds"),
+        );
+        if surprise || self.filter.is_some() {
+            outcome
+                .trace
+                .iter()
+                .for_each(|step| println!("             {step}"));
+        }
+    }
+}
