@@ -1,0 +1,6 @@
+//! The client API, generated from `proto/epochal/v1/epochal.proto`.
+
+#![allow(clippy::all, reason = "generated code")]
+
+include!(concat!(env!("OUT_DIR"), "/epochal.v1.rs"));
+include!(concat!(env!("OUT_DIR"), "/epochal.v1.serde.rs"));

@@ -1,0 +1,1 @@
+//! What an entry does: accounts, clients, stake, the roll call, and the state tree that holds them.

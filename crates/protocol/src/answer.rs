@@ -1,0 +1,73 @@
+//! What a node tells a client: a claim, a proof of it under a statement, and a seal on that statement.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::log_tree::RangeProof;
+use crate::state_tree::LeafProof;
+use crate::{Entry, Invalid, Qc, Statement};
+
+/// What makes a statement final. [`Trust::open`](crate::Trust::open) judges it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Seal {
+    /// A commit certificate.
+    Commit(Arc<Qc>),
+    /// The statement is that of its epoch's checkpoint, which is too large to repeat in every answer.
+    Checkpoint(Arc<Statement>),
+}
+
+impl Seal {
+    /// What the seal claims; nothing if it is a QC that commits nothing.
+    pub fn statement(&self) -> Option<&Statement> {
+        match self {
+            Self::Commit(qc) => qc.ballot.commits.as_ref().map(|commit| &commit.statement),
+            Self::Checkpoint(statement) => Some(statement),
+        }
+    }
+}
+
+/// Consecutive entries, with the proof that they stand at their positions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt {
+    pub entries: Vec<Entry>,
+    pub proof: RangeProof,
+}
+
+impl Excerpt {
+    /// An entry's hash covers its position, so proving the hashes proves that there are no gaps.
+    pub fn verify(&self, statement: &Statement) -> Result<(), Invalid> {
+        let first = self.entries.first().and_then(|entry| entry.position.0.checked_sub(1));
+        let leaves = self.entries.iter().map(Entry::hash);
+        self.proof.verify(first.ok_or(Invalid::Proof)?, leaves, statement.position.0, &statement.log_root)
+    }
+}
+
+/// A request's entry, and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub entry: Entry,
+    pub proof: RangeProof,
+    pub seal: Seal,
+}
+
+impl Receipt {
+    pub fn verify(&self, statement: &Statement) -> Result<(), Invalid> {
+        let first = self.entry.position.0.checked_sub(1).ok_or(Invalid::Proof)?;
+        self.proof.verify(first, [self.entry.hash()].into_iter(), statement.position.0, &statement.log_root)
+    }
+}
+
+/// A stretch of the log, and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogPage {
+    pub excerpt: Excerpt,
+    pub seal: Seal,
+}
+
+/// The leaf that holds an account, and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    pub proof: LeafProof,
+    pub seal: Seal,
+}

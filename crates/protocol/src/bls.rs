@@ -1,0 +1,91 @@
+//! BLS12-381 with signatures in G1, under the proof-of-possession scheme.
+
+use blst::{BLST_ERROR, min_sig};
+
+use crate::{NetworkId, Purpose};
+
+byte_string! {
+    /// A BLS public key, compressed.
+    BlsKey(96)
+}
+byte_string! {
+    /// A BLS signature, compressed: an aggregate, or a proof of possession.
+    BlsSignature(48)
+}
+byte_string! {
+    /// One validator's BLS signature. It travels uncompressed, so that adding it takes no square root.
+    Share(96)
+}
+
+/// The standard's two domain separation tags.
+fn tag(purpose: Purpose) -> &'static [u8] {
+    match purpose {
+        Purpose::Possession => b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+        _ => b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+    }
+}
+
+/// A message, framed for one network and purpose.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlsMessage {
+    purpose: Purpose,
+    framed: Vec<u8>,
+}
+
+impl BlsMessage {
+    pub(crate) fn new(network: NetworkId, purpose: Purpose, value: &impl borsh::BorshSerialize) -> Self {
+        Self { purpose, framed: purpose.frame(network, &crate::codec::encode(value)) }
+    }
+
+    pub(crate) fn sign(&self, key: &min_sig::SecretKey) -> min_sig::Signature {
+        key.sign(&self.framed, tag(self.purpose), &[])
+    }
+
+    /// Checks that the signature is in the group. The key's membership is the caller's business.
+    pub(crate) fn is_signed(&self, signature: &min_sig::Signature, key: &min_sig::PublicKey) -> bool {
+        signature.verify(true, &self.framed, tag(self.purpose), &[], key, false) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    /// Whether a key of which nothing is known made this share.
+    pub(crate) fn is_shared_by(&self, share: &Share, key: &BlsKey) -> bool {
+        share.point().zip(key.checked_point()).is_some_and(|(share, key)| self.is_signed(&share, &key))
+    }
+}
+
+impl BlsKey {
+    /// For a key that a certified checkpoint names, and whose possession was therefore proved.
+    pub(crate) fn point(&self) -> Option<min_sig::PublicKey> {
+        min_sig::PublicKey::uncompress(&self.0).ok()
+    }
+
+    /// Refuses the identity, and anything outside the group.
+    pub(crate) fn checked_point(&self) -> Option<min_sig::PublicKey> {
+        self.point().filter(|key| key.validate().is_ok())
+    }
+}
+
+impl BlsSignature {
+    pub(crate) fn point(&self) -> Option<min_sig::Signature> {
+        min_sig::Signature::uncompress(&self.0).ok()
+    }
+}
+
+impl Share {
+    pub(crate) fn point(&self) -> Option<min_sig::Signature> {
+        min_sig::Signature::deserialize(&self.0).ok()
+    }
+}
+
+/// The sum of some keys; nothing if there are none.
+pub(crate) fn sum_keys<'a>(keys: impl Iterator<Item = &'a min_sig::PublicKey>) -> Option<min_sig::PublicKey> {
+    let keys: Vec<_> = keys.collect();
+    min_sig::AggregatePublicKey::aggregate(&keys, false).ok().map(|sum| sum.to_public_key())
+}
+
+/// The sum of some signatures; nothing if there are none.
+pub(crate) fn sum_shares<'a>(
+    shares: impl Iterator<Item = &'a min_sig::Signature>,
+) -> Option<min_sig::Signature> {
+    let shares: Vec<_> = shares.collect();
+    min_sig::AggregateSignature::aggregate(&shares, false).ok().map(|sum| sum.to_signature())
+}

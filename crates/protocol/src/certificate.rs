@@ -1,0 +1,116 @@
+//! What validators vote on, and what a quorum of votes proves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::verified::require;
+use crate::{
+    BlsMessage, Certifiable, Committee, Epoch, Hash, Height, Invalid, Position, Purpose, QuorumSignature,
+    Share, Time, Verified, View,
+};
+
+byte_string! {
+    /// The hash of a block's header; for an epoch's root, the digest of the checkpoint before it.
+    BlockId(32)
+}
+
+/// The whole ledger after some block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Statement {
+    pub epoch: Epoch,
+    pub position: Position,
+    pub time: Time,
+    /// Covers every entry since genesis.
+    pub log_root: Hash,
+    pub state_root: Hash,
+    /// A running hash of every change to the state since genesis.
+    pub effects_hash: Hash,
+}
+
+/// A block, and where in its epoch it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BlockRef {
+    pub height: Height,
+    pub id: BlockId,
+}
+
+/// A block, and the ledger after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub block: BlockRef,
+    pub statement: Statement,
+}
+
+/// What one vote signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub epoch: Epoch,
+    pub view: View,
+    pub block: BlockRef,
+    /// Whether the block ends its leader's term.
+    pub last: bool,
+    /// The block that this one's justify certifies, if that is of the same view.
+    pub commits: Option<Commit>,
+}
+
+/// Orders certificates: by view, then by height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    pub view: View,
+    pub height: Height,
+}
+
+impl Ballot {
+    pub fn rank(&self) -> Rank {
+        Rank { view: self.view, height: self.block.height }
+    }
+}
+
+impl Certifiable for Ballot {
+    type Certificate = Qc;
+
+    fn message(&self, committee: &Committee) -> BlsMessage {
+        BlsMessage::new(committee.network(), Purpose::Vote, self)
+    }
+
+    fn certified_by(&self, quorum: QuorumSignature) -> Qc {
+        Qc { ballot: *self, quorum }
+    }
+}
+
+/// One validator's signature on a ballot. The link that it came by says whose.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub share: Share,
+}
+
+/// A quorum certificate. If its ballot commits a block, it is that block's *commit certificate*.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Qc {
+    pub ballot: Ballot,
+    pub quorum: QuorumSignature,
+}
+
+impl Qc {
+    /// The checkpoint that seated `committee`, as a certified `last` block of view 0.
+    pub fn root(committee: &Committee) -> Verified<Self> {
+        let block = BlockRef { height: Height(0), id: BlockId(committee.checkpoint().0) };
+        let ballot = Ballot { epoch: committee.epoch(), view: View(0), block, last: true, commits: None };
+        Verified(Self { ballot, quorum: QuorumSignature::NONE })
+    }
+
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
+        require(self.ballot.epoch == committee.epoch(), Invalid::Epoch)?;
+        if self.ballot.view == View(0) {
+            require(self == *Self::root(committee), Invalid::Shape("only the checkpoint is in view 0"))?;
+        } else {
+            committee.verify(&self.ballot.message(committee), &self.quorum)?;
+        }
+        Ok(Verified(self))
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.ballot.rank()
+    }
+}

@@ -1,0 +1,71 @@
+//! How one epoch ends and the next begins.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::verified::require;
+use crate::{
+    BlsMessage, Certifiable, Committee, Domain, Epoch, Hash, Invalid, NetworkId, Purpose, QuorumSignature,
+    Seat, Statement, Verified,
+};
+
+/// All that the next epoch starts from. Genesis is the checkpoint of epoch 0.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub network: NetworkId,
+    /// The ledger after the epoch's closing entry.
+    pub statement: Statement,
+    /// The next committee, in order of member.
+    pub next: Vec<Seat>,
+    pub next_version: u32,
+    /// For how long after the statement's time this checkpoint may be relied on. Stake takes longer to unbond.
+    pub trusting_seconds: u64,
+    /// The digest of the checkpoint before; zeros at genesis.
+    pub previous: Hash,
+}
+
+impl Checkpoint {
+    /// The epoch that this closes.
+    pub fn epoch(&self) -> Epoch {
+        self.statement.epoch
+    }
+
+    pub fn digest(&self) -> Hash {
+        Domain::CHECKPOINT.digest(self)
+    }
+
+    pub fn next_committee(&self) -> Result<Committee, Invalid> {
+        Committee::new(self.network, self.epoch().next(), self.digest(), &self.next)
+    }
+}
+
+impl Certifiable for Checkpoint {
+    type Certificate = CertifiedCheckpoint;
+
+    fn message(&self, committee: &Committee) -> BlsMessage {
+        BlsMessage::new(committee.network(), Purpose::Checkpoint, &(self.epoch(), self.digest()))
+    }
+
+    fn certified_by(&self, quorum: QuorumSignature) -> CertifiedCheckpoint {
+        CertifiedCheckpoint { checkpoint: self.clone(), quorum }
+    }
+}
+
+/// A checkpoint with the signatures of the committee that it retires. Genesis has none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedCheckpoint {
+    pub checkpoint: Checkpoint,
+    pub quorum: QuorumSignature,
+}
+
+impl CertifiedCheckpoint {
+    pub fn verify(self, retiring: &Committee) -> Result<Verified<Self>, Invalid> {
+        let checkpoint = &self.checkpoint;
+        require(checkpoint.epoch() == retiring.epoch(), Invalid::Epoch)?;
+        let follows =
+            (checkpoint.network, checkpoint.previous) == (retiring.network(), retiring.checkpoint());
+        require(follows, Invalid::Shape("it follows another checkpoint"))?;
+        retiring.verify(&checkpoint.message(retiring), &self.quorum)?;
+        Ok(Verified(self))
+    }
+}

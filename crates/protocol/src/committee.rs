@@ -1,0 +1,167 @@
+//! Who decides in one epoch, with what weight, and in what order they lead.
+
+use std::collections::BTreeMap;
+
+use blst::min_sig;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::verified::require;
+use crate::{
+    BlsMessage, BlsSignature, Epoch, Hash, Invalid, MemberId, NetworkId, PublicKey, SeatIndex, Stake, View,
+    VotingKey, bls, limits,
+};
+
+/// One validator's place in a committee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Seat {
+    pub member: MemberId,
+    pub stake: Stake,
+    pub voting_key: VotingKey,
+    pub node_key: PublicKey,
+    /// Where peers reach it, as `host:port`.
+    pub address: String,
+}
+
+/// The sum of a quorum's signatures on one message.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuorumSignature {
+    /// Bit `i % 8` of byte `i / 8` is set if seat `i` signed. No longer than the committee needs.
+    pub signers: Vec<u8>,
+    pub signature: BlsSignature,
+}
+
+impl QuorumSignature {
+    /// Stands where nobody had to sign: under genesis, and under an epoch's root.
+    pub const NONE: Self = Self { signers: Vec::new(), signature: BlsSignature::ZERO };
+
+    pub fn signers(&self) -> impl Iterator<Item = SeatIndex> {
+        let bits = (8 * self.signers.len()).min(limits::MAX_SEATS);
+        (0..bits).filter(|i| self.signers[i / 8] >> (i % 8) & 1 == 1).map(|i| SeatIndex(i as u16))
+    }
+}
+
+/// An epoch's committee, ready to check signatures. It comes only from
+/// [`Checkpoint::next_committee`](crate::Checkpoint::next_committee).
+#[derive(Debug)]
+pub struct Committee {
+    network: NetworkId,
+    epoch: Epoch,
+    checkpoint: Hash,
+    seats: Vec<Seat>,
+    keys: Vec<min_sig::PublicKey>,
+    by_node_key: BTreeMap<PublicKey, SeatIndex>,
+    /// For each seat, its stake and that of all before it.
+    running_stake: Vec<u128>,
+}
+
+impl Committee {
+    pub(crate) fn new(
+        network: NetworkId,
+        epoch: Epoch,
+        checkpoint: Hash,
+        seats: &[Seat],
+    ) -> Result<Self, Invalid> {
+        require(
+            (1..=limits::MAX_SEATS).contains(&seats.len()),
+            Invalid::Shape("too few seats, or too many"),
+        )?;
+        require(seats.is_sorted_by(|a, b| a.member < b.member), Invalid::Shape("seats out of order"))?;
+        require(seats.iter().all(|seat| seat.stake.0 > 0), Invalid::Shape("a seat without stake"))?;
+        let keys: Option<_> = seats.iter().map(|seat| seat.voting_key.bls.point()).collect();
+        let by_node_key: BTreeMap<_, _> =
+            seats.iter().map(|seat| seat.node_key).zip((0..).map(SeatIndex)).collect();
+        require(by_node_key.len() == seats.len(), Invalid::Shape("two seats share a node key"))?;
+        let running_stake = seats.iter().scan(0, |sum, seat| {
+            *sum += u128::from(seat.stake.0);
+            Some(*sum)
+        });
+        Ok(Self {
+            network,
+            epoch,
+            checkpoint,
+            seats: seats.to_vec(),
+            keys: keys.ok_or(Invalid::Shape("a voting key is not a point"))?,
+            by_node_key,
+            running_stake: running_stake.collect(),
+        })
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The digest of the checkpoint that seated this committee.
+    pub fn checkpoint(&self) -> Hash {
+        self.checkpoint
+    }
+
+    pub fn seats(&self) -> &[Seat] {
+        &self.seats
+    }
+
+    pub fn indices(&self) -> impl Iterator<Item = SeatIndex> + use<> {
+        (0..self.seats.len() as u16).map(SeatIndex)
+    }
+
+    pub fn get(&self, index: SeatIndex) -> Option<&Seat> {
+        self.seats.get(usize::from(index.0))
+    }
+
+    pub fn seat_of(&self, node_key: &PublicKey) -> Option<SeatIndex> {
+        self.by_node_key.get(node_key).copied()
+    }
+
+    pub fn total_stake(&self) -> u128 {
+        self.running_stake[self.seats.len() - 1]
+    }
+
+    /// The stake that decides: ⌊2W/3⌋ + 1.
+    pub fn quorum(&self) -> u128 {
+        2 * self.total_stake() / 3 + 1
+    }
+
+    /// The stake that must include an honest validator: W − quorum + 1.
+    pub fn blocking(&self) -> u128 {
+        self.total_stake() - self.quorum() + 1
+    }
+
+    /// The stake of these seats, which must be distinct.
+    pub fn weigh(&self, seats: impl IntoIterator<Item = SeatIndex>) -> u128 {
+        seats.into_iter().filter_map(|index| self.get(index)).map(|seat| u128::from(seat.stake.0)).sum()
+    }
+
+    /// Lays the stake round a circle and steps by the golden angle, so that each seat leads in
+    /// proportion to its stake, at nearly even intervals, and neighbours never lead in a row.
+    pub fn leader(&self, view: View) -> SeatIndex {
+        const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+        let turn = view.0.wrapping_add(self.epoch.0 << 20).wrapping_mul(GOLDEN);
+        let point = (u128::from(turn >> 32) * self.total_stake()) >> 32;
+        SeatIndex(self.running_stake.partition_point(|&stake| stake <= point) as u16)
+    }
+
+    pub(crate) fn key(&self, index: SeatIndex) -> &min_sig::PublicKey {
+        &self.keys[usize::from(index.0)]
+    }
+
+    pub(crate) fn verify(&self, message: &BlsMessage, quorum: &QuorumSignature) -> Result<(), Invalid> {
+        require(quorum.signers.len() == self.seats.len().div_ceil(8), Invalid::Signers)?;
+        require(quorum.signers().all(|index| self.get(index).is_some()), Invalid::Signers)?;
+        require(self.weigh(quorum.signers()) >= self.quorum(), Invalid::NoQuorum)?;
+        let key = bls::sum_keys(quorum.signers().map(|index| self.key(index)));
+        let signed =
+            quorum.signature.point().zip(key).is_some_and(|(sum, key)| message.is_signed(&sum, &key));
+        require(signed, Invalid::Signature)
+    }
+}
+
+impl std::ops::Index<SeatIndex> for Committee {
+    type Output = Seat;
+    fn index(&self, index: SeatIndex) -> &Seat {
+        &self.seats[usize::from(index.0)]
+    }
+}

@@ -1,0 +1,75 @@
+//! Proof that one voting key signed two things of which an honest validator signs at most one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::verified::require;
+use crate::{BlsMessage, Epoch, Hash, Invalid, NetworkId, Proposal, Purpose, Share, Vote, VotingKey, codec};
+
+/// Anyone can check this with nothing but the network's id. The ledger knows whose key it is.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evidence {
+    pub key: VotingKey,
+    pub offence: Offence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Offence {
+    /// Different ballots at one height of one view.
+    TwoVotes(Box<[Vote; 2]>),
+    /// Different headers at one height of one view.
+    TwoBlocks(Box<[Proposal; 2]>),
+    /// Different checkpoint digests for one epoch.
+    TwoCheckpoints(Epoch, Box<[(Hash, Share); 2]>),
+}
+
+impl Evidence {
+    pub fn epoch(&self) -> Epoch {
+        match &self.offence {
+            Offence::TwoVotes(votes) => votes[0].ballot.epoch,
+            Offence::TwoBlocks(proposals) => proposals[0].header.epoch,
+            Offence::TwoCheckpoints(epoch, _) => *epoch,
+        }
+    }
+
+    pub fn verify(&self, network: NetworkId) -> Result<(), Invalid> {
+        const INNOCENT: Invalid = Invalid::Shape("an honest validator could have signed both");
+        let signed = match &self.offence {
+            Offence::TwoVotes(votes) => {
+                let [a, b] = [&votes[0].ballot, &votes[1].ballot];
+                require(a != b && (a.epoch, a.rank()) == (b.epoch, b.rank()), INNOCENT)?;
+                votes.iter().all(|vote| {
+                    BlsMessage::new(network, Purpose::Vote, &vote.ballot)
+                        .is_shared_by(&vote.share, &self.key.bls)
+                })
+            }
+            Offence::TwoBlocks(proposals) => {
+                let [a, b] = [&proposals[0].header, &proposals[1].header];
+                require(a != b && (a.epoch, a.rank()) == (b.epoch, b.rank()), INNOCENT)?;
+                proposals.iter().all(|proposal| proposal.is_signed_by(network, self.key.ed25519))
+            }
+            Offence::TwoCheckpoints(epoch, signed) => {
+                require(signed[0].0 != signed[1].0, INNOCENT)?;
+                signed.iter().all(|(digest, share)| {
+                    BlsMessage::new(network, Purpose::Checkpoint, &(epoch, digest))
+                        .is_shared_by(share, &self.key.bls)
+                })
+            }
+        };
+        require(signed, Invalid::Signature)
+    }
+}
+
+impl std::fmt::Display for Evidence {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&hex::encode(codec::encode(self)))
+    }
+}
+
+impl std::str::FromStr for Evidence {
+    type Err = codec::Malformed;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        codec::decode(&hex::decode(text).map_err(|error| codec::Malformed(error.to_string()))?)
+    }
+}
+
+serde_as_text!(Evidence);

@@ -1,0 +1,60 @@
+//! What every party must agree on: keys, committees, requests, blocks, certificates, proofs, and
+//! the [`Trust`] that judges them. `docs/protocol.md` gives the same in prose.
+//!
+//! Nothing here reads a clock, a file or a socket. Randomness is an argument.
+
+#[macro_use]
+mod newtype;
+
+mod account;
+mod answer;
+mod block;
+mod bls;
+mod certificate;
+mod checkpoint;
+pub mod codec;
+mod committee;
+mod ed25519;
+mod entry;
+mod evidence;
+mod hash;
+pub mod limits;
+pub mod log_tree;
+mod operation;
+mod purpose;
+mod request;
+pub mod state_tree;
+mod tally;
+mod timeout;
+mod trust;
+mod units;
+mod verified;
+mod voting_key;
+
+pub use account::*;
+pub use answer::*;
+pub use block::*;
+pub use bls::*;
+pub use certificate::*;
+pub use checkpoint::*;
+pub use committee::*;
+pub use ed25519::*;
+pub use entry::*;
+pub use evidence::*;
+pub use hash::*;
+pub use operation::*;
+pub use purpose::*;
+pub use request::*;
+pub use tally::*;
+pub use timeout::*;
+pub use trust::*;
+pub use units::*;
+pub use verified::*;
+pub use voting_key::*;
+
+/// The newest protocol version that this code can run.
+pub const VERSION: u32 = 1;
+
+/// The source of every secret and every batch weight. The shell seeds it from the operating system,
+/// the simulator from its seed.
+pub type Entropy = rand_chacha::ChaCha12Rng;

@@ -1,0 +1,197 @@
+//! The append-only Merkle tree over every entry since genesis.
+//!
+//! Its leaves fill perfect subtrees from the left, one for each bit of the length: the *peaks*. The root
+//! joins the peaks from right to left. One kind of proof serves for one entry and for a million: the
+//! largest perfect subtrees to the left of a range of leaves, and those to its right.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, Hash, Invalid};
+
+/// The perfect subtree over leaves `index << level .. (index + 1) << level`. The entry at position
+/// `p` is leaf `p - 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Subtree {
+    pub level: u32,
+    pub index: u64,
+}
+
+/// The fewest perfect subtrees that cover `leaves` exactly, from left to right.
+pub fn cover(leaves: Range<u64>) -> impl Iterator<Item = Subtree> {
+    let Range { mut start, end } = leaves;
+    std::iter::from_fn(move || {
+        let level = start.trailing_zeros().min(end.checked_sub(start)?.checked_ilog2()?);
+        let subtree = Subtree { level, index: start >> level };
+        start += 1 << level;
+        Some(subtree)
+    })
+}
+
+/// The peaks of a tree: all that is needed to go on appending.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Frontier {
+    len: u64,
+    peaks: Vec<Hash>,
+}
+
+impl Frontier {
+    /// Nothing unless there is one peak for each bit of `len`.
+    pub fn new(len: u64, peaks: Vec<Hash>) -> Option<Self> {
+        (peaks.len() == len.count_ones() as usize).then_some(Self { len, peaks })
+    }
+
+    /// Whether this is the tree of that length and root. Ask before using one that came from outside.
+    pub fn matches(&self, len: u64, root: &Hash) -> bool {
+        self.len == len && self.peaks.len() == len.count_ones() as usize && self.root() == *root
+    }
+
+    pub fn leaves(&self) -> u64 {
+        self.len
+    }
+
+    pub fn peaks(&self) -> impl Iterator<Item = (Subtree, Hash)> {
+        cover(0..self.len).zip(self.peaks.iter().copied())
+    }
+
+    /// Zeros for the empty tree.
+    pub fn root(&self) -> Hash {
+        let peaks = self.peaks.iter().rev().copied();
+        peaks.reduce(|right, left| Domain::LOG_NODE.join(&left, &right)).unwrap_or(Hash::ZERO)
+    }
+
+    /// Appends a leaf, and tells `completed` of it and of each subtree that it completes, upward.
+    pub fn push(&mut self, leaf: Hash, completed: impl FnMut(Subtree, Hash)) {
+        self.graft(Subtree { level: 0, index: self.len }, leaf, completed);
+    }
+
+    fn graft(&mut self, mut subtree: Subtree, mut hash: Hash, mut completed: impl FnMut(Subtree, Hash)) {
+        self.len += 1 << subtree.level;
+        completed(subtree, hash);
+        while subtree.index % 2 == 1 {
+            hash = Domain::LOG_NODE.join(&self.peaks.pop().expect("a peak for each bit"), &hash);
+            subtree = Subtree { level: subtree.level + 1, index: subtree.index / 2 };
+            completed(subtree, hash);
+        }
+        self.peaks.push(hash);
+    }
+}
+
+/// Shows that a range of leaves is in a tree.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RangeProof {
+    pub before: Vec<Hash>,
+    pub after: Vec<Hash>,
+}
+
+impl RangeProof {
+    /// The proof for `leaves` in the tree of `len` leaves, from whatever knows its subtrees.
+    pub fn build<E>(
+        leaves: Range<u64>,
+        len: u64,
+        mut hash_of: impl FnMut(Subtree) -> Result<Hash, E>,
+    ) -> Result<Self, E> {
+        Ok(Self {
+            before: cover(0..leaves.start).map(&mut hash_of).collect::<Result<_, _>>()?,
+            after: cover(leaves.end..len).map(&mut hash_of).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Checks that `leaves` stand from leaf `first` on, in the tree of that length and root.
+    pub fn verify(
+        &self,
+        first: u64,
+        leaves: impl ExactSizeIterator<Item = Hash>,
+        len: u64,
+        root: &Hash,
+    ) -> Result<(), Invalid> {
+        let end = first.checked_add(leaves.len() as u64).filter(|&end| end <= len).ok_or(Invalid::Proof)?;
+        let mut tree = Frontier::new(first, self.before.clone()).ok_or(Invalid::Proof)?;
+        if cover(end..len).count() != self.after.len() {
+            return Err(Invalid::Proof);
+        }
+        leaves.for_each(|leaf| tree.push(leaf, |_, _| ()));
+        cover(end..len).zip(&self.after).for_each(|(subtree, hash)| tree.graft(subtree, *hash, |_, _| ()));
+        if tree.root() == *root { Ok(()) } else { Err(Invalid::Proof) }
+    }
+}
+
+/// Some leaves appended to a frontier, with every subtree that they completed.
+#[derive(Clone, Debug)]
+pub struct Growth {
+    before: Frontier,
+    after: Frontier,
+    /// For each level, the subtrees completed there, which are consecutive.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl Growth {
+    pub fn new(before: Frontier) -> Self {
+        Self { after: before.clone(), before, levels: Vec::new() }
+    }
+
+    pub fn push(&mut self, leaf: Hash) {
+        self.after.push(leaf, |subtree, hash| match self.levels.get_mut(subtree.level as usize) {
+            Some(level) => level.push(hash),
+            None => self.levels.push(vec![hash]),
+        });
+    }
+
+    pub fn before(&self) -> &Frontier {
+        &self.before
+    }
+
+    pub fn after(&self) -> &Frontier {
+        &self.after
+    }
+
+    /// A subtree that these leaves completed, or a peak that they found.
+    pub fn get(&self, subtree: Subtree) -> Option<Hash> {
+        match subtree.index.checked_sub(self.before.len >> subtree.level) {
+            Some(nth) => self.levels.get(subtree.level as usize)?.get(nth as usize).copied(),
+            None => self.before.peaks().find(|(peak, _)| *peak == subtree).map(|(_, hash)| hash),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn leaf(n: u64) -> Hash {
+        Domain::ENTRY.digest(&n)
+    }
+
+    /// The tree as RFC 6962 defines it.
+    fn plain_root(leaves: Range<u64>) -> Hash {
+        match leaves.end - leaves.start {
+            1 => leaf(leaves.start),
+            len => {
+                let split = leaves.start + len.next_power_of_two() / 2;
+                Domain::LOG_NODE.join(&plain_root(leaves.start..split), &plain_root(split..leaves.end))
+            }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_proof_holds_for_its_own_range_and_no_other(old in 0..70u64, skip in 0..40u64, count in 1..40u64, more in 0..70u64) {
+            let (first, len) = (old + skip, old + skip + count + more);
+            let mut frontier = Frontier::default();
+            (0..old).for_each(|n| frontier.push(leaf(n), |_, _| ()));
+            let mut growth = Growth::new(frontier);
+            (old..len).for_each(|n| growth.push(leaf(n)));
+            let root = growth.after().root();
+            prop_assert_eq!(root, plain_root(0..len));
+
+            let proof = RangeProof::build(first..first + count, len, |subtree| growth.get(subtree).ok_or(())).unwrap();
+            let leaves = |from: u64| (0..count as usize).map(move |n| leaf(from + n as u64));
+            prop_assert!(proof.verify(first, leaves(first), len, &root).is_ok());
+            prop_assert!(proof.verify(first + 1, leaves(first), len, &root).is_err());
+            prop_assert!(proof.verify(first, leaves(first + 1), len, &root).is_err());
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Every signature covers the network and a purpose, so none can be replayed as another.
+
+byte_string! {
+    /// A network, named by the hash of its genesis.
+    NetworkId(32)
+}
+
+/// What a signature is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Request,
+    Proposal,
+    Vote,
+    Timeout,
+    Checkpoint,
+    Possession,
+}
+
+impl Purpose {
+    /// `epochal/<purpose>/`, then the network id.
+    pub(crate) fn namespace(self, network: NetworkId) -> Vec<u8> {
+        let label: &[u8] = match self {
+            Self::Request => b"epochal/request/",
+            Self::Proposal => b"epochal/proposal/",
+            Self::Vote => b"epochal/vote/",
+            Self::Timeout => b"epochal/timeout/",
+            Self::Checkpoint => b"epochal/checkpoint/",
+            Self::Possession => b"epochal/possession/",
+        };
+        [label, &network.0].concat()
+    }
+
+    /// The bytes that are really signed: the namespace's length in one byte, the namespace, the message.
+    pub(crate) fn frame(self, network: NetworkId, message: &[u8]) -> Vec<u8> {
+        let namespace = self.namespace(network);
+        [&[namespace.len() as u8], &namespace[..], message].concat()
+    }
+}

@@ -1,0 +1,168 @@
+//! A signed request: the key, the sender, the sequence, the operation, the signature.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, Malformed};
+use crate::{
+    Claim, Entropy, NetworkId, Operation, PublicKey, Purpose, SecretKey, Sender, Sequence, Signature,
+    Verified, all_hold, limits,
+};
+
+/// Names a request. The log holds at most one entry for each, except where the sender is a node.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct RequestId {
+    pub sender: Sender,
+    pub sequence: Sequence,
+}
+
+/// A well-formed request, kept as the bytes that were signed. Its signature may still be false.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Request {
+    id: RequestId,
+    costly: bool,
+    bytes: Bytes,
+}
+
+const KEY: usize = size_of::<PublicKey>();
+const SIGNATURE: usize = size_of::<Signature>();
+
+impl Request {
+    /// Fails if no ledger could ever accept the operation from this sender.
+    pub fn sign(
+        network: NetworkId,
+        key: &SecretKey,
+        id: RequestId,
+        operation: &Operation,
+    ) -> Result<Self, Malformed> {
+        let body = codec::encode(&(id, operation));
+        let signature = key.sign(network, Purpose::Request, &body);
+        Self::parse([&key.public().0[..], &body, &signature.0].concat().into())
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        if !(KEY + SIGNATURE..=limits::MAX_REQUEST_BYTES).contains(&bytes.len()) {
+            let (len, most) = (bytes.len(), limits::MAX_REQUEST_BYTES);
+            return Err(Malformed(format!("a request takes from 96 to {most} bytes, not {len}")));
+        }
+        let (id, operation): (RequestId, Operation) = codec::decode(&bytes[KEY..bytes.len() - SIGNATURE])?;
+        if let Some(flaw) = operation.flaw(id.sender) {
+            return Err(Malformed(flaw.into()));
+        }
+        if matches!(id.sender, Sender::Node(_)) && id.sequence != Sequence(0) {
+            return Err(Malformed("a node's requests have sequence 0".into()));
+        }
+        Ok(Self { id, costly: matches!(operation, Operation::Answer { .. } | Operation::Accuse(_)), bytes })
+    }
+
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn key(&self) -> PublicKey {
+        PublicKey(*self.bytes.first_chunk().expect("parsed"))
+    }
+
+    pub fn operation(&self) -> Operation {
+        codec::decode::<(RequestId, Operation)>(self.body()).expect("parsed").1
+    }
+
+    /// Whether [`Self::proves_its_claim`] takes pairings.
+    pub fn is_costly(&self) -> bool {
+        self.costly
+    }
+
+    pub fn is_signed(&self, network: NetworkId) -> bool {
+        self.claim().holds(network, Purpose::Request)
+    }
+
+    pub fn all_signed(requests: &[Self], network: NetworkId, entropy: &mut Entropy) -> bool {
+        let claims: Vec<_> = requests.iter().map(Self::claim).collect();
+        all_hold(&claims, network, Purpose::Request, entropy)
+    }
+
+    /// Checks the proof of possession in an answer, and the evidence in an accusation.
+    pub fn proves_its_claim(&self, network: NetworkId) -> bool {
+        !self.costly
+            || match (self.id.sender, self.operation()) {
+                (Sender::Node(member), Operation::Answer { epoch, key, possession, .. }) => {
+                    key.is_possessed(&possession, network, member, epoch)
+                }
+                (_, Operation::Accuse(evidence)) => evidence.verify(network).is_ok(),
+                _ => false,
+            }
+    }
+
+    /// Tells the requests that a block may carry from those that it may not, keeping their order.
+    /// A failed batch falls back on single checks: halving would cost a flood of forgeries far more.
+    pub fn verify_each(
+        requests: Vec<Self>,
+        network: NetworkId,
+        entropy: &mut Entropy,
+    ) -> Vec<Result<Verified<Self>, Self>> {
+        let all_signed = Self::all_signed(&requests, network, entropy);
+        let verify = |request: Self| {
+            let valid = (all_signed || request.is_signed(network)) && request.proves_its_claim(network);
+            if valid { Ok(Verified(request)) } else { Err(request) }
+        };
+        requests.into_iter().map(verify).collect()
+    }
+
+    fn body(&self) -> &[u8] {
+        &self.bytes[KEY..self.bytes.len() - SIGNATURE]
+    }
+
+    fn claim(&self) -> Claim<'_> {
+        let signature = Signature(*self.bytes.last_chunk().expect("parsed"));
+        Claim { key: self.key(), message: self.body(), signature }
+    }
+}
+
+impl BorshSerialize for Request {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&self.bytes[..], writer)
+    }
+}
+
+impl BorshDeserialize for Request {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::parse(Vec::<u8>::deserialize_reader(reader)?.into()).map_err(std::io::Error::other)
+    }
+}
+
+/// For people and scripts to read; only [`Request::bytes`] can be verified.
+impl Serialize for Request {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::SerializeStruct;
+        let mut fields = serializer.serialize_struct("Request", 4)?;
+        fields.serialize_field("sender", &self.id.sender)?;
+        fields.serialize_field("sequence", &self.id.sequence)?;
+        fields.serialize_field("key", &self.key())?;
+        fields.serialize_field("operation", &self.operation())?;
+        fields.end()
+    }
+}
+
+impl std::fmt::Debug for Request {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}#{}", self.id.sender, self.id.sequence)
+    }
+}

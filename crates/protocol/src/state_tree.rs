@@ -1,0 +1,55 @@
+//! The shape of the state: 2^41 records of 32 bytes, nearly all zero, under one binary Merkle tree.
+//!
+//! The upper half of the addresses holds the accounts, in order. The lower half is the ledger's own.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Account, AccountId, Domain, Hash, Invalid};
+
+pub type Record = [u8; 32];
+
+pub const RECORDS_PER_LEAF: u64 = 16;
+pub const LEAF_BYTES: usize = 512;
+/// Levels from a leaf up to the root.
+pub const DEPTH: usize = 37;
+/// The address of account 0, and also the number of accounts that there is room for.
+pub const FIRST_ACCOUNT: u64 = 1 << 40;
+
+/// Nothing if the number is beyond any that the ledger could assign.
+pub fn address_of(account: AccountId) -> Option<u64> {
+    (account.0 < FIRST_ACCOUNT).then(|| FIRST_ACCOUNT + account.0)
+}
+
+/// Shows what one leaf of the state holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeafProof {
+    pub leaf: Box<[u8; LEAF_BYTES]>,
+    /// The sibling at each of the [`DEPTH`] levels, from the leaf upward.
+    pub path: Vec<Hash>,
+}
+
+impl LeafProof {
+    /// The record at `address` in the state with this root.
+    pub fn record(&self, address: u64, root: &Hash) -> Result<Record, Invalid> {
+        if self.path.len() != DEPTH || address >= 2 * FIRST_ACCOUNT {
+            return Err(Invalid::Proof);
+        }
+        let top = climb(Domain::STATE_LEAF.hash(&*self.leaf), address / RECORDS_PER_LEAF, &self.path);
+        let record = self.leaf.as_chunks().0[(address % RECORDS_PER_LEAF) as usize];
+        if top == *root { Ok(record) } else { Err(Invalid::Proof) }
+    }
+
+    /// The account in the state with this root, or proof that there is none.
+    pub fn account(&self, account: AccountId, root: &Hash) -> Result<Option<Account>, Invalid> {
+        let address = address_of(account).ok_or(Invalid::Proof)?;
+        Ok(Account::from_record(&self.record(address, root)?))
+    }
+}
+
+/// The hash reached from a node that is `index`-th on its level, by way of its siblings.
+pub fn climb(node: Hash, index: u64, path: &[Hash]) -> Hash {
+    path.iter().enumerate().fold(node, |node, (level, sibling)| match index >> level & 1 {
+        0 => Domain::STATE_NODE.join(&node, sibling),
+        _ => Domain::STATE_NODE.join(sibling, &node),
+    })
+}

@@ -1,0 +1,173 @@
+//! Which committee to believe. Clients, observers and validators all ask this one type.
+//!
+//! Trust starts from a checkpoint given out of band and only moves forward. Once it holds a later
+//! checkpoint, an old committee's signatures prove nothing: old history counts only by inclusion under a
+//! root that it trusts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{CertifiedCheckpoint, Checkpoint, Committee, Epoch, Hash, Invalid, Seal, Statement, Time};
+
+/// Why [`Trust`] would not accept something.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Distrust {
+    #[error(
+        "it rests on the checkpoint of epoch {needs}, which is not yet known here; fetch the checkpoints up to it"
+    )]
+    Behind { needs: Epoch },
+    #[error(
+        "it is sealed by the committee of epoch {sealed}, which has retired; ask for it again under a later seal"
+    )]
+    Retired { sealed: Epoch },
+    #[error("it contradicts the checkpoint of epoch {pinned}, which is beyond doubt")]
+    Overruled { pinned: Epoch },
+    #[error(
+        "it follows a checkpoint other than ours; fetch the checkpoints from epoch {from} on to find the fork"
+    )]
+    Diverges { from: Epoch },
+    #[error(
+        "the trusted checkpoint, of epoch {epoch}, is older than the trusting period; \
+         get the digest of a recent one from a source that you trust, and start from that"
+    )]
+    Expired { epoch: Epoch },
+    #[error(
+        "one committee certified two checkpoints for epoch {}; keep the evidence, \
+         get the digest of a recent checkpoint from a source that you trust, and start from that",
+        .0.rival.checkpoint.epoch()
+    )]
+    Conflict(Arc<Conflict>),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+}
+
+/// Evidence that the committee which `parent` seated has certified two checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Conflict {
+    pub parent: Checkpoint,
+    pub ours: CertifiedCheckpoint,
+    pub rival: CertifiedCheckpoint,
+}
+
+#[derive(Clone, Debug)]
+pub struct Trust {
+    /// The latest checkpoint that is beyond doubt: it was given out of band, or sat through.
+    pinned: Arc<Checkpoint>,
+    /// The checkpoints after that one, which rest on signatures alone.
+    heard: Vec<Arc<CertifiedCheckpoint>>,
+    committee: Arc<Committee>,
+    conflict: Option<Arc<Conflict>>,
+}
+
+impl Trust {
+    /// Starts from a checkpoint that is beyond doubt.
+    pub fn new(pinned: Checkpoint) -> Result<Self, Invalid> {
+        let committee = Arc::new(pinned.next_committee()?);
+        Ok(Self { pinned: Arc::new(pinned), heard: Vec::new(), committee, conflict: None })
+    }
+
+    /// Starts from a digest given out of band, and a checkpoint from anywhere.
+    pub fn from_digest(digest: Hash, checkpoint: Checkpoint) -> Result<Self, Invalid> {
+        if checkpoint.digest() != digest {
+            return Err(Invalid::Shape("the checkpoint does not have the trusted digest"));
+        }
+        Self::new(checkpoint)
+    }
+
+    pub fn pinned(&self) -> &Checkpoint {
+        &self.pinned
+    }
+
+    /// The checkpoints after the pinned one. With it, they are all there is to save.
+    pub fn heard(&self) -> &[Arc<CertifiedCheckpoint>] {
+        &self.heard
+    }
+
+    pub fn latest(&self) -> &Checkpoint {
+        self.heard.last().map_or(&self.pinned, |certified| &certified.checkpoint)
+    }
+
+    /// The only committee whose signatures count.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// Fails once trust has expired or has met a conflict.
+    pub fn check(&self, now: Time) -> Result<(), Distrust> {
+        let latest = self.latest();
+        match &self.conflict {
+            Some(conflict) => Err(Distrust::Conflict(conflict.clone())),
+            None if now > latest.statement.time + Duration::from_secs(latest.trusting_seconds) => {
+                Err(Distrust::Expired { epoch: latest.epoch() })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Moves on to this checkpoint if it is the next, and otherwise holds it against the one known for its
+    /// epoch. Returns whether trust moved.
+    pub fn hear(&mut self, certified: CertifiedCheckpoint, now: Time) -> Result<bool, Distrust> {
+        self.check(now)?;
+        let epoch = certified.checkpoint.epoch();
+        if self.known(epoch) == Some(&certified.checkpoint) || epoch < self.pinned.epoch() {
+            return Ok(false);
+        }
+        if epoch == self.pinned.epoch() {
+            return Err(Distrust::Overruled { pinned: epoch });
+        }
+        let before = Epoch(epoch.0 - 1);
+        let parent = self.known(before).ok_or(Distrust::Behind { needs: before })?.clone();
+        if certified.checkpoint.previous != parent.digest() {
+            let pinned = self.pinned.epoch();
+            return Err(if before == pinned {
+                Distrust::Overruled { pinned }
+            } else {
+                Distrust::Diverges { from: pinned.next() }
+            });
+        }
+        if let Some(ours) = self.heard_of(epoch) {
+            let rival = certified.verify(&parent.next_committee()?)?.into_inner();
+            let conflict = Arc::new(Conflict { parent, ours: ours.clone(), rival });
+            return Err(Distrust::Conflict(self.conflict.insert(conflict).clone()));
+        }
+        let certified = certified.verify(&self.committee)?.into_inner();
+        self.committee = Arc::new(certified.checkpoint.next_committee()?);
+        self.heard.push(Arc::new(certified));
+        Ok(true)
+    }
+
+    /// The statement that a seal makes final.
+    pub fn open(&self, seal: &Seal, now: Time) -> Result<Statement, Distrust> {
+        self.check(now)?;
+        let statement = *seal.statement().ok_or(Invalid::Shape("the certificate commits nothing"))?;
+        // The checkpoint that this seal rests on.
+        let needs = match seal {
+            Seal::Commit(_) => Epoch(statement.epoch.0.saturating_sub(1)),
+            Seal::Checkpoint(_) => statement.epoch,
+        };
+        match seal {
+            _ if needs > self.latest().epoch() => Err(Distrust::Behind { needs }),
+            _ if statement == self.latest().statement => Ok(statement),
+            Seal::Commit(qc) if statement.epoch == self.committee.epoch() => {
+                qc.as_ref().clone().verify(&self.committee)?;
+                Ok(statement)
+            }
+            Seal::Checkpoint(_) if needs == self.latest().epoch() => {
+                Err(Invalid::Shape("the checkpoint has another statement").into())
+            }
+            _ => Err(Distrust::Retired { sealed: statement.epoch }),
+        }
+    }
+
+    fn known(&self, epoch: Epoch) -> Option<&Checkpoint> {
+        let pinned = (epoch == self.pinned.epoch()).then_some(&*self.pinned);
+        pinned.or_else(|| self.heard_of(epoch).map(|certified| &certified.checkpoint))
+    }
+
+    fn heard_of(&self, epoch: Epoch) -> Option<&CertifiedCheckpoint> {
+        let nth = epoch.0.checked_sub(self.pinned.epoch().next().0)?;
+        self.heard.get(nth as usize).map(Arc::as_ref)
+    }
+}

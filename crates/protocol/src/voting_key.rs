@@ -1,0 +1,107 @@
+//! The key that speaks for a seat. It is random, normally serves one epoch, and is then erased.
+
+use blst::min_sig;
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    BlsKey, BlsMessage, BlsSignature, Entropy, Epoch, MemberId, NetworkId, PublicKey, Purpose, SecretKey,
+    Share,
+};
+
+/// The public half of a voting key: a pair that is made and erased together.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct VotingKey {
+    /// Signs votes and checkpoints, which are added up into certificates.
+    pub bls: BlsKey,
+    /// Signs proposals and timeouts, which are checked one by one, fifty times faster than BLS.
+    pub ed25519: PublicKey,
+}
+
+impl VotingKey {
+    /// Whether `proof` shows that the key's holder offers it for this member's roll call in `epoch`.
+    /// Founders prove theirs for [`NetworkId::ZERO`], member 0 and epoch 0, since none of those is known yet.
+    pub fn is_possessed(
+        &self,
+        proof: &BlsSignature,
+        network: NetworkId,
+        member: MemberId,
+        epoch: Epoch,
+    ) -> bool {
+        let message = self.possession(network, member, epoch);
+        proof
+            .point()
+            .zip(self.bls.checked_point())
+            .is_some_and(|(proof, key)| message.is_signed(&proof, &key))
+    }
+
+    fn possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsMessage {
+        BlsMessage::new(network, Purpose::Possession, &(self, member, epoch))
+    }
+}
+
+/// The secret half of a voting key. It is wiped when dropped, and prints as its public half.
+#[derive(Clone)]
+pub struct VotingSecret {
+    seed: Zeroizing<[u8; 64]>,
+    bls: min_sig::SecretKey,
+    ed25519: SecretKey,
+    public: VotingKey,
+}
+
+impl VotingSecret {
+    pub fn generate(entropy: &mut Entropy) -> Self {
+        let mut seed = Zeroizing::new([0; 64]);
+        entropy.fill_bytes(&mut *seed);
+        Self::from_seed(&seed)
+    }
+
+    pub fn from_seed(seed: &[u8; 64]) -> Self {
+        let bls = min_sig::SecretKey::key_gen(&seed[..32], &[]).expect("32 bytes are enough");
+        let ed25519 = SecretKey::from_seed(seed.last_chunk().expect("64 bytes hold 32"));
+        let public = VotingKey { bls: BlsKey(bls.sk_to_pk().compress()), ed25519: ed25519.public() };
+        Self { seed: Zeroizing::new(*seed), bls, ed25519, public }
+    }
+
+    pub fn seed(&self) -> &[u8; 64] {
+        &self.seed
+    }
+
+    pub fn public(&self) -> VotingKey {
+        self.public
+    }
+
+    pub fn prove_possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsSignature {
+        BlsSignature(self.public.possession(network, member, epoch).sign(&self.bls).compress())
+    }
+
+    /// Signs a [`Ballot::message`](crate::Ballot::message) or a [`Checkpoint::message`](crate::Checkpoint::message).
+    pub fn share(&self, message: &BlsMessage) -> Share {
+        Share(message.sign(&self.bls).serialize())
+    }
+
+    pub(crate) fn ed25519(&self) -> &SecretKey {
+        &self.ed25519
+    }
+}
+
+impl std::fmt::Debug for VotingSecret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "VotingSecret(of {:?})", self.public.bls)
+    }
+}
