@@ -1,0 +1,28 @@
+//! All that storage asks of a disk, kept small so that a simulator can break every part of it.
+
+use std::io;
+use std::sync::Arc;
+
+/// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
+pub trait Disk: Send + Sync {
+    /// Makes an empty file that only its owner can read, in place of any that had the name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>>;
+    /// In ascending order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Atomic, and replaces any file called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Does nothing if there is no such file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_dir(&self) -> io::Result<()>;
+}
+
+/// Until [`DiskFile::sync`] returns, a power loss may keep any of the sectors written and lose the rest.
+pub trait DiskFile: Send + Sync {
+    /// Fills `into`, with zeros where the file has a hole or has ended.
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
