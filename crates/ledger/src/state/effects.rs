@@ -1,0 +1,133 @@
+//! What a block did to the state: the new value of each 8-byte word that changed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{Domain, Hash};
+
+use super::{PAGE_BYTES, PageIndex};
+
+const WORDS_PER_RECORD: u64 = 4;
+const WORDS_PER_PAGE: u64 = PAGE_BYTES as u64 / 8;
+
+/// For each changed word in order, two varints: how many words were passed over, and its value.
+///
+/// Values are absolute, so effects can be applied to a page that already has some or all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Effects(Bytes);
+
+impl Effects {
+    /// From each record's address, old value and new value, by ascending address.
+    pub(super) fn between<'a>(records: impl Iterator<Item = (u64, &'a Record, &'a Record)>) -> Self {
+        let mut bytes = Vec::with_capacity(records.size_hint().0 * 10);
+        let mut next = 0;
+        for (address, old, new) in records {
+            let words = old.as_chunks::<8>().0.iter().zip(new.as_chunks::<8>().0);
+            for (word, (old, new)) in (address * WORDS_PER_RECORD..).zip(words) {
+                if old != new {
+                    write_varint(&mut bytes, word - next);
+                    write_varint(&mut bytes, u64::from_le_bytes(*new));
+                    next = word + 1;
+                }
+            }
+        }
+        Self(bytes.into())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The size of the encoding.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Each word's page, byte offset in that page, and new value, ascending.
+    pub fn words(&self) -> impl Iterator<Item = (PageIndex, usize, [u8; 8])> {
+        let mut reader = Reader { rest: &self.0, next: 0 };
+        std::iter::from_fn(move || reader.word()).map(|(word, value)| {
+            (PageIndex(word / WORDS_PER_PAGE), (word % WORDS_PER_PAGE) as usize * 8, value.to_le_bytes())
+        })
+    }
+
+    /// The running hash of all effects since genesis, after these. Empty effects leave it as it was.
+    pub fn extend_hash(&self, running: &Hash) -> Hash {
+        if self.is_empty() {
+            return *running;
+        }
+        let mut hasher = blake3::Hasher::new_keyed(Domain::EFFECTS.key());
+        // The effects go first, so that they are aligned for the wide path of the hash.
+        Hash(hasher.update(&self.0).update(&running.0).finalize().into())
+    }
+}
+
+impl BorshDeserialize for Effects {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        let mut words = Reader { rest: &bytes, next: 0 };
+        while !words.rest.is_empty() {
+            words.word().ok_or_else(|| std::io::Error::other("not the effects of a block"))?;
+        }
+        Ok(Self(bytes.into()))
+    }
+}
+
+struct Reader<'a> {
+    rest: &'a [u8],
+    next: u64,
+}
+
+impl Reader<'_> {
+    fn word(&mut self) -> Option<(u64, u64)> {
+        let word = self.next.checked_add(self.varint()?)?;
+        self.next = word.checked_add(1).filter(|&next| next <= PageIndex::END.0 * WORDS_PER_PAGE)?;
+        Some((word, self.varint()?))
+    }
+
+    /// Accepts only the shortest form.
+    fn varint(&mut self) -> Option<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = *self.rest.split_off_first()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return (shift == 0 || (byte != 0 && value >> shift == byte.into())).then_some(value);
+            }
+        }
+        None
+    }
+}
+
+fn write_varint(bytes: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::codec::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn only_changed_words_are_kept_and_they_survive_encoding() {
+        let mut new = [0; 32];
+        new[8..16].fill(0xff);
+        let effects = Effects::between([(129, &[0; 32], &new), (130, &new, &new)].into_iter());
+        let decoded: Effects = decode(&encode(&effects)).unwrap();
+        assert_eq!(decoded.words().collect::<Vec<_>>(), [(PageIndex(1), 40, [0xff; 8])]);
+    }
+
+    #[test]
+    fn a_cut_padded_or_far_away_word_is_refused() {
+        let too_wide = [[1].as_slice(), &[0xff; 9], &[2]].concat();
+        let too_far = [[0xff; 7].as_slice(), &[1, 1]].concat();
+        for bytes in [vec![1], vec![1, 0x80], vec![0x81, 0, 1], too_wide, too_far] {
+            assert!(decode::<Effects>(&encode(&bytes)).is_err(), "{bytes:?}");
+        }
+    }
+}

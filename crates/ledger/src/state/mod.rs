@@ -1,0 +1,300 @@
+//! The records of the ledger, in pages under one Merkle tree. `docs/state.md` gives the whole picture.
+//!
+//! Blocks are executed before they commit, and nearly all of them do commit. So writes go in place, and
+//! each tentative block keeps what it replaced. Rolling back puts that back, and whoever needs the
+//! committed state looks through it.
+
+mod cache;
+mod effects;
+mod hashing;
+mod page;
+mod sweep;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, RECORDS_PER_LEAF, Record};
+use epochal_protocol::{Hash, Position, Time};
+
+use cache::{Cache, Frame, Slot};
+pub use effects::Effects;
+use hashing::{Node, hash_leaves, join_pairs};
+pub use page::{
+    Damage, MemoryPages, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash,
+    page_hashes, zero_page_hash,
+};
+use page::{LEAVES_PER_PAGE, LEVELS_IN_PAGE, join_pages};
+use sweep::Sweep;
+pub use sweep::{Flush, Flushed};
+use tree::Tree;
+pub use tree::state_root;
+
+/// Pages that are read from the source in one call.
+const READ_BATCH: usize = 256;
+
+pub struct State {
+    source: Arc<dyn PageSource>,
+    tree: Tree,
+    cache: Cache,
+    /// What the block being executed has replaced, in the order of its writes.
+    open: Vec<Replaced>,
+    /// What each tentative block replaced, by ascending address. The oldest block is first.
+    layers: VecDeque<Vec<Replaced>>,
+    position: Position,
+    sweep: Sweep,
+    /// The pages of the flush in flight, pinned until they can be read back.
+    flushing: Option<Vec<Slot>>,
+}
+
+/// A record's value before a tentative write. Each holds a pin on its page.
+struct Replaced {
+    address: u64,
+    slot: Slot,
+    old: Record,
+}
+
+impl State {
+    /// The state at position `at`, which `source` holds. `page_hashes` ascend, and absent pages are zero.
+    pub fn open(
+        source: Arc<dyn PageSource>,
+        page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>,
+        cache_bytes: usize,
+        at: Position,
+    ) -> Self {
+        Self {
+            source,
+            tree: Tree::new(page_hashes),
+            cache: Cache::new(cache_bytes),
+            open: Vec::new(),
+            layers: VecDeque::new(),
+            position: at,
+            sweep: Sweep::new(at),
+            flushing: None,
+        }
+    }
+
+    /// The record after every tentative write.
+    pub fn get(&mut self, address: u64) -> Result<Record, Damage> {
+        let slot = self.slot_of(address)?;
+        Ok(*self.cache[slot].frame.record(address))
+    }
+
+    pub fn put(&mut self, address: u64, record: Record) -> Result<(), Damage> {
+        let slot = self.slot_of(address)?;
+        let old = std::mem::replace(self.cache[slot].frame.record_mut(address), record);
+        self.cache.pin(slot);
+        self.open.push(Replaced { address, slot, old });
+        Ok(())
+    }
+
+    /// Brings in records that are about to be used. Their waits, for the disk or for memory, overlap here,
+    /// where one [`Self::get`] after another would pay each in turn.
+    pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
+        let addresses = addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT);
+        let found: Vec<_> = addresses.map(|at| (at, self.cache.peek(PageIndex::of(at)))).collect();
+        let cached = found.iter().filter_map(|&(at, slot)| Some(self.cache[slot?].frame.record(at)[0]));
+        std::hint::black_box(cached.fold(0, |sum, byte| sum ^ byte));
+
+        let missing = found.iter().filter(|(_, slot)| slot.is_none());
+        let mut missing: Vec<_> = missing.map(|&(address, _)| PageIndex::of(address)).collect();
+        missing.truncate(self.cache.capacity() / 2);
+        missing.sort_unstable();
+        missing.dedup();
+        missing.chunks(READ_BATCH).try_for_each(|pages| self.load(pages))
+    }
+
+    /// Makes the writes since the last call one tentative block, and gives its effects and the new root.
+    pub fn end_block(&mut self) -> (Effects, Hash) {
+        let mut layer = std::mem::take(&mut self.open);
+        // The sort is stable, so the first of each address has the value from before the block.
+        layer.sort_by_key(|replaced| replaced.address);
+        let mut previous = None;
+        layer.retain(|Replaced { address, slot, old }| {
+            let first = previous.replace(*address) != Some(*address);
+            let keep = first && old != self.cache[*slot].frame.record(*address);
+            if !keep {
+                self.cache.unpin(*slot);
+            }
+            keep
+        });
+
+        let changes = layer.iter().map(|r| (r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
+        let effects = Effects::between(changes);
+        self.rehash_leaves(&layer);
+        let mut leaves = Vec::with_capacity(layer.len() * LEAVES_PER_PAGE);
+        let mut pages = Vec::with_capacity(layer.len());
+        for page in layer.chunk_by(|a, b| a.slot == b.slot) {
+            leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves);
+            pages.push(PageIndex::of(page[0].address).0);
+        }
+        self.tree.update(pages, join_pages(&leaves));
+        self.layers.push_back(layer);
+        (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
+    }
+
+    /// Undoes the writes of a block that will not be ended.
+    pub fn abandon_block(&mut self) {
+        let open = std::mem::take(&mut self.open);
+        self.restore(&open);
+    }
+
+    /// Undoes the newest tentative block, and any writes since.
+    pub fn roll_back(&mut self) {
+        self.abandon_block();
+        let layer = self.layers.pop_back().expect("a block is tentative");
+        self.restore(&layer);
+        self.rehash_leaves(&layer);
+        self.tree.roll_back();
+    }
+
+    /// Makes the oldest tentative block final. Its last entry is at `at`.
+    pub fn commit(&mut self, at: Position) {
+        for Replaced { address, slot, .. } in self.layers.pop_front().expect("a block is tentative") {
+            match self.cache[slot].dirty_after {
+                Some(_) => self.cache.unpin(slot),
+                // The write's pin becomes the dirty page's.
+                None => {
+                    self.cache[slot].dirty_after = Some(self.position);
+                    self.sweep.mark(PageIndex::of(address), self.position);
+                }
+            }
+        }
+        self.tree.commit();
+        self.position = at;
+    }
+
+    /// The record before every tentative write.
+    pub fn committed(&mut self, address: u64) -> Result<Record, Damage> {
+        let mut record = self.get(address)?;
+        self.rewind(address, &mut record);
+        Ok(record)
+    }
+
+    pub fn committed_root(&self) -> Hash {
+        Hash(self.tree.committed(PAGE_DEPTH, 0))
+    }
+
+    /// Proves the record under the committed root.
+    pub fn prove(&mut self, address: u64) -> Result<LeafProof, Damage> {
+        let (page, slot) = (PageIndex::of(address), self.slot_of(address)?);
+        let bytes = self.committed_page(page, slot);
+        let (leaves, leaf) = (bytes.as_chunks().0, leaf_in_page(address));
+        let mut nodes = hash_leaves(leaves);
+        let mut path = Vec::new();
+        for level in 0..LEVELS_IN_PAGE {
+            path.push(Hash(nodes[(leaf >> level) ^ 1]));
+            nodes = join_pairs(&nodes);
+        }
+        path.extend(self.tree.path(0, page.0));
+        Ok(LeafProof { leaf: Box::new(leaves[leaf]), path })
+    }
+
+    /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].
+    pub fn flush(&mut self, now: Time) -> Option<Flush> {
+        if self.flushing.is_some() {
+            return None;
+        }
+        let hurry = self.sweep.dirty() > self.cache.capacity() * 7 / 8;
+        let (mut pages, mut slots) = (Vec::new(), Vec::new());
+        for page in self.sweep.due(now, hurry) {
+            let slot = self.cache.peek(page).expect("a dirty page is pinned");
+            self.sweep.cleaned(self.cache[slot].dirty_after.take().expect("the page is dirty"));
+            let hash = Hash(self.tree.committed(0, page.0));
+            pages.push((page, Arc::new(self.committed_page(page, slot)), hash));
+            slots.push(slot);
+        }
+        let redo_from = self.sweep.redo_from(now, self.position);
+        (!pages.is_empty() || redo_from.is_some()).then(|| {
+            self.flushing = Some(slots);
+            Flush { pages, as_of: self.position, redo_from }
+        })
+    }
+
+    pub fn flushed(&mut self, _done: Flushed) {
+        for slot in self.flushing.take().unwrap_or_default() {
+            self.cache.unpin(slot);
+        }
+        self.cache.shrink();
+    }
+
+    /// Whether pages that wait for the disk fill the cache. To bound memory, execute no more until they do not.
+    pub fn is_congested(&self) -> bool {
+        self.flushing.is_some() && self.cache.pinned() > self.cache.capacity()
+    }
+
+    /// Pages in memory, and how many of them the file lacks.
+    pub fn cached_and_dirty_pages(&self) -> (usize, usize) {
+        (self.cache.len(), self.sweep.dirty())
+    }
+
+    fn slot_of(&mut self, address: u64) -> Result<Slot, Damage> {
+        let page = PageIndex::of(address);
+        if let Some(slot) = self.cache.find(page) {
+            return Ok(slot);
+        }
+        assert!(page < PageIndex::END, "address {address} is outside the state");
+        self.load(&[page])?;
+        Ok(self.cache.peek(page).expect("the page has just been loaded"))
+    }
+
+    /// Reads pages that are not cached, and checks them against the tree.
+    fn load(&mut self, pages: &[PageIndex]) -> Result<(), Damage> {
+        let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
+        self.source.read_many(pages, &mut contents)?;
+        let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
+        let hashes = join_pages(&leaves);
+        for (at, (&page, &leaves)) in pages.iter().zip(leaves.as_chunks().0).enumerate() {
+            if hashes[at] != self.tree.latest(0, page.0) {
+                return Err(Damage(format!("page {} does not match its hash", page.0)));
+            }
+            self.cache.insert(page, Box::new(Frame { bytes: contents[at], leaves }));
+        }
+        Ok(())
+    }
+
+    fn rehash_leaves(&mut self, layer: &[Replaced]) {
+        let by_leaf = layer.chunk_by(|a, b| a.address / RECORDS_PER_LEAF == b.address / RECORDS_PER_LEAF);
+        let leaves: Vec<_> = by_leaf.map(|leaf| (leaf[0].slot, leaf_in_page(leaf[0].address))).collect();
+        let contents = leaves.iter().map(|&(slot, leaf)| &self.cache[slot].frame.bytes.as_chunks().0[leaf]);
+        let hashes: Vec<Node> = hash_leaves(contents);
+        for ((slot, leaf), hash) in leaves.into_iter().zip(hashes) {
+            self.cache[slot].frame.leaves[leaf] = hash;
+        }
+    }
+
+    fn restore(&mut self, writes: &[Replaced]) {
+        for Replaced { address, slot, old } in writes.iter().rev() {
+            *self.cache[*slot].frame.record_mut(*address) = *old;
+            self.cache.unpin(*slot);
+        }
+    }
+
+    fn committed_page(&self, page: PageIndex, slot: Slot) -> Page {
+        let mut bytes = self.cache[slot].frame.bytes;
+        self.rewind(page.0 * RECORDS_PER_PAGE, &mut bytes);
+        bytes
+    }
+
+    /// Takes the tentative writes out of a copy of the records that begin at address `first`.
+    fn rewind(&self, first: u64, bytes: &mut [u8]) {
+        let records: &mut [Record] = bytes.as_chunks_mut().0;
+        let range = first..first + records.len() as u64;
+        let open = self.open.iter().filter(|replaced| range.contains(&replaced.address));
+        for replaced in self.layers.iter().flat_map(|layer| within(layer, &range)).chain(open).rev() {
+            records[(replaced.address - first) as usize] = replaced.old;
+        }
+    }
+}
+
+fn within<'a>(layer: &'a [Replaced], range: &Range<u64>) -> &'a [Replaced] {
+    let rest = &layer[layer.partition_point(|replaced| replaced.address < range.start)..];
+    &rest[..rest.iter().take_while(|replaced| replaced.address < range.end).count()]
+}
+
+fn leaf_in_page(address: u64) -> usize {
+    (address % RECORDS_PER_PAGE / RECORDS_PER_LEAF) as usize
+}

@@ -1,0 +1,109 @@
+//! Pages: the unit in which the state is stored, cached and copied.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::Hash;
+use epochal_protocol::state_tree::{DEPTH, FIRST_ACCOUNT, LEAF_BYTES};
+
+use super::Flush;
+use super::hashing::{Node, empty, hash_leaves, join_pairs};
+
+pub const PAGE_BYTES: usize = 4096;
+pub const RECORDS_PER_PAGE: u64 = 128;
+/// Levels from a page up to the root.
+pub const PAGE_DEPTH: usize = DEPTH - LEVELS_IN_PAGE;
+pub(super) const LEAVES_PER_PAGE: usize = PAGE_BYTES / LEAF_BYTES;
+pub(super) const LEVELS_IN_PAGE: usize = LEAVES_PER_PAGE.ilog2() as usize;
+
+pub type Page = [u8; PAGE_BYTES];
+
+/// A record's address divided by [`RECORDS_PER_PAGE`].
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct PageIndex(pub u64);
+
+impl PageIndex {
+    /// Where the accounts begin.
+    pub const FIRST_ACCOUNT: Self = Self::of(FIRST_ACCOUNT);
+    /// One past the last page.
+    pub const END: Self = Self(1 << PAGE_DEPTH);
+
+    pub const fn of(address: u64) -> Self {
+        Self(address / RECORDS_PER_PAGE)
+    }
+}
+
+/// The stored state is not what it should be. Nothing may be concluded from the call that found it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the state is damaged: {0}")]
+pub struct Damage(pub String);
+
+/// Where pages that are not cached come from. It is not trusted: each is checked against the tree.
+pub trait PageSource: Send + Sync {
+    /// A page that was never written reads as zeros.
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage>;
+
+    /// Reads ascending pages together, for a source that can overlap them.
+    fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
+        pages.iter().zip(into).try_for_each(|(&page, into)| self.read(page, into))
+    }
+}
+
+/// The tree's node over the page's leaves.
+pub fn page_hash(page: &Page) -> Hash {
+    page_hashes([page])[0]
+}
+
+/// [`page_hash`] of each, about twice as fast.
+pub fn page_hashes<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<Hash> {
+    let leaves = hash_leaves(pages.into_iter().flat_map(|page| page.as_chunks().0));
+    join_pages(&leaves).into_iter().map(Hash).collect()
+}
+
+/// [`page_hash`] of a page of zeros.
+pub fn zero_page_hash() -> Hash {
+    Hash(empty(LEVELS_IN_PAGE))
+}
+
+/// One hash for each page's worth of leaf hashes.
+pub(super) fn join_pages(leaves: &[Node]) -> Vec<Node> {
+    (1..LEVELS_IN_PAGE).fold(join_pairs(leaves), |nodes, _| join_pairs(&nodes))
+}
+
+/// A state that has no file.
+#[derive(Default)]
+pub struct MemoryPages(Mutex<BTreeMap<PageIndex, Arc<Page>>>);
+
+impl MemoryPages {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn insert(&self, index: PageIndex, page: &Page) {
+        self.pages().insert(index, Arc::new(*page));
+    }
+
+    pub fn write(&self, flush: &Flush) {
+        self.pages().extend(flush.pages.iter().map(|(index, page, _)| (*index, page.clone())));
+    }
+
+    /// The hash of each page held, ascending.
+    pub fn hashes(&self) -> Vec<(PageIndex, Hash)> {
+        let pages = self.pages();
+        pages.keys().copied().zip(page_hashes(pages.values().map(|page| &**page))).collect()
+    }
+
+    fn pages(&self) -> MutexGuard<'_, BTreeMap<PageIndex, Arc<Page>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl PageSource for MemoryPages {
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
+        *into = self.pages().get(&page).map_or([0; PAGE_BYTES], |page| **page);
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proptest::prelude::*;
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(50);
+
+fn record(value: u64) -> Record {
+    let mut record = [0; 32];
+    record[value as usize % 4 * 8..][..8].copy_from_slice(&value.to_le_bytes());
+    record
+}
+
+fn empty_state(cache_pages: usize) -> (State, Arc<MemoryPages>) {
+    let file = Arc::new(MemoryPages::new());
+    (State::open(file.clone(), [], cache_pages * 4400, Position(0)), file)
+}
+
+fn root_of(records: &BTreeMap<u64, Record>) -> Hash {
+    let mut pages = BTreeMap::<PageIndex, Page>::new();
+    for (&address, record) in records {
+        let page = pages.entry(PageIndex::of(address)).or_insert([0; PAGE_BYTES]);
+        page.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize] = *record;
+    }
+    state_root(pages.iter().map(|(&index, page)| (index, page_hash(page))))
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Execute(Vec<(u64, u64)>),
+    Abandon(Vec<(u64, u64)>),
+    RollBack,
+    Commit,
+    Prove(u64),
+    Flush(u64),
+    Flushed,
+}
+
+fn address() -> impl Strategy<Value = u64> {
+    let bases = [0, FIRST_ACCOUNT, FIRST_ACCOUNT + (5 << 32), 2 * FIRST_ACCOUNT - 400];
+    (prop::sample::select(bases.to_vec()), 0..20u64).prop_map(|(base, at)| base + at * at + at % 2 * 38)
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let writes = || prop::collection::vec((address(), 0..6u64), 0..12);
+    prop_oneof![
+        4 => writes().prop_map(Step::Execute),
+        1 => writes().prop_map(Step::Abandon),
+        1 => Just(Step::RollBack),
+        3 => Just(Step::Commit),
+        2 => address().prop_map(Step::Prove),
+        2 => (0..70u64).prop_map(Step::Flush),
+        2 => Just(Step::Flushed),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn agrees_with_a_map_and_recovers_from_the_file_and_the_effects(
+        steps in prop::collection::vec(step(), 0..80),
+        cache_pages in 1..16usize,
+    ) {
+        let (mut state, file) = empty_state(cache_pages);
+        let mut versions = VecDeque::from([BTreeMap::new()]);
+        let (mut log, mut committed, mut redo_from) = (Vec::new(), 0, 0);
+        let (mut now, mut in_flight) = (Time(0), None);
+        for step in steps {
+            match step {
+                Step::Execute(writes) => {
+                    let mut version = versions.back().unwrap().clone();
+                    state.prefetch(writes.iter().map(|write| write.0))?;
+                    for (address, value) in writes {
+                        let old = version.insert(address, record(value)).unwrap_or_default();
+                        prop_assert_eq!(state.get(address)?, old);
+                        state.put(address, record(value))?;
+                    }
+                    let (effects, root) = state.end_block();
+                    prop_assert_eq!(root, root_of(&version));
+                    versions.push_back(version);
+                    log.push(effects);
+                }
+                Step::Abandon(writes) => {
+                    for (address, value) in writes {
+                        state.put(address, record(value))?;
+                        let expected = versions[0].get(&address).copied().unwrap_or_default();
+                        prop_assert_eq!(state.committed(address)?, expected);
+                    }
+                    state.abandon_block();
+                }
+                Step::RollBack if versions.len() > 1 => {
+                    state.roll_back();
+                    versions.pop_back();
+                    log.pop();
+                }
+                Step::Commit if versions.len() > 1 => {
+                    committed += 1;
+                    state.commit(Position(committed as u64));
+                    versions.pop_front();
+                }
+                Step::Prove(address) => {
+                    let proved = state.prove(address)?.record(address, &root_of(&versions[0]))?;
+                    prop_assert_eq!(proved, versions[0].get(&address).copied().unwrap_or_default());
+                }
+                Step::Flush(seconds) => {
+                    now = now + Duration::from_secs(seconds);
+                    in_flight = state.flush(now).or(in_flight);
+                }
+                Step::Flushed => {
+                    if let Some(flush) = in_flight.take() {
+                        prop_assert!(flush.pages.iter().all(|(_, page, hash)| page_hash(page) == *hash));
+                        file.write(&flush);
+                        redo_from = flush.redo_from.map_or(redo_from, |from| from.0 as usize);
+                        state.flushed(flush.done());
+                    }
+                }
+                Step::RollBack | Step::Commit => {}
+            }
+            prop_assert_eq!(state.committed_root(), root_of(&versions[0]));
+        }
+
+        for (index, offset, word) in log[redo_from..committed].iter().flat_map(Effects::words) {
+            let mut page = [0; PAGE_BYTES];
+            file.read(index, &mut page)?;
+            page[offset..][..8].copy_from_slice(&word);
+            file.insert(index, &page);
+        }
+        prop_assert_eq!(state_root(file.hashes()), root_of(&versions[0]));
+    }
+}
+
+#[test]
+fn a_write_that_changes_nothing_has_no_effect() {
+    let (mut state, _) = empty_state(4);
+    state.put(7, record(1)).unwrap();
+    state.put(7, record(0)).unwrap();
+    let (effects, root) = state.end_block();
+    assert_eq!((effects.extend_hash(&Hash::ZERO), root), (Hash::ZERO, state_root([])));
+}
+
+#[test]
+fn a_page_that_differs_from_its_hash_is_damage() {
+    let file = Arc::new(MemoryPages::new());
+    file.insert(PageIndex(3), &[1; PAGE_BYTES]);
+    let mut state = State::open(file.clone(), file.hashes(), 1 << 20, Position(0));
+    file.insert(PageIndex(3), &[2; PAGE_BYTES]);
+    assert!(state.get(3 * RECORDS_PER_PAGE).is_err());
+    assert!(state.prove(3 * RECORDS_PER_PAGE).is_err());
+}
+
+/// Commits a block each tick for five minutes. Gives the pages written, and the most ticks left to redo.
+fn churn(state: &mut State, file: &MemoryPages, pages: u64, mut each: impl FnMut(&State)) -> (usize, u64) {
+    let (mut written, mut redo_from, mut longest_redo) = (0, 0, 0);
+    for tick in 1..=6000 {
+        for write in tick * 8..tick * 8 + 8 {
+            state.put(FIRST_ACCOUNT + write * 7919 % pages * RECORDS_PER_PAGE, record(write)).unwrap();
+        }
+        state.end_block();
+        state.commit(Position(tick));
+        while let Some(flush) = state.flush(Time(0) + TICK * tick as u32) {
+            file.write(&flush);
+            written += flush.pages.len();
+            redo_from = flush.redo_from.map_or(redo_from, |from| from.0);
+            state.flushed(flush.done());
+        }
+        longest_redo = longest_redo.max(tick - redo_from);
+        each(state);
+    }
+    (written, longest_redo)
+}
+
+#[test]
+fn a_hot_page_is_written_once_a_minute_and_redo_is_about_a_minute() {
+    let (mut state, file) = empty_state(4000);
+    let (written, longest_redo) = churn(&mut state, &file, 2000, |_| {});
+    assert!(written <= 5 * 2000, "{written} pages");
+    assert!(TICK * (longest_redo as u32) < Duration::from_secs(75), "{longest_redo} ticks");
+}
+
+#[test]
+fn a_small_cache_stays_small_by_flushing_sooner() {
+    let (mut state, file) = empty_state(200);
+    churn(&mut state, &file, 2000, |state| assert!(state.cached_and_dirty_pages().0 <= 200));
+}

@@ -1,0 +1,117 @@
+//! The Merkle tree from the pages' hashes up to the root, all in memory.
+
+use std::collections::VecDeque;
+
+use epochal_protocol::Hash;
+use rustc_hash::FxHashMap;
+
+use super::hashing::{Node, empty, join_pairs};
+use super::page::{LEVELS_IN_PAGE, PAGE_DEPTH, PageIndex};
+
+/// Neighbouring nodes that are allocated together. A run of them over nothing but zeros takes no memory.
+const RUN: u64 = 128;
+/// Pages that go into the tree at once while it is built.
+const BUILD_BATCH: usize = 1 << 14;
+
+/// Level 0 holds the pages' hashes, and level [`PAGE_DEPTH`] the root.
+pub(super) struct Tree {
+    levels: Vec<Level>,
+    /// For each tentative update, oldest first.
+    undo: VecDeque<Undo>,
+}
+
+struct Level {
+    runs: FxHashMap<u64, Box<[Node; RUN as usize]>>,
+    empty: Node,
+}
+
+/// For each level, the nodes that an update replaced, by ascending index.
+struct Undo(Vec<Vec<(u64, Node)>>);
+
+impl Tree {
+    /// Pages must ascend. Absent ones are zero.
+    pub fn new(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Self {
+        let level = |level| Level { runs: FxHashMap::default(), empty: empty(LEVELS_IN_PAGE + level) };
+        let mut tree = Self { levels: (0..=PAGE_DEPTH).map(level).collect(), undo: VecDeque::new() };
+        let zero = tree.levels[0].empty;
+        let mut pages = page_hashes.into_iter().filter(|(_, hash)| hash.0 != zero).peekable();
+        while pages.peek().is_some() {
+            let (indexes, hashes) = pages.by_ref().take(BUILD_BATCH).map(|(at, hash)| (at.0, hash.0)).unzip();
+            tree.update(indexes, hashes);
+            tree.commit();
+        }
+        tree
+    }
+
+    /// The node as of the newest update.
+    pub fn latest(&self, level: usize, index: u64) -> Node {
+        let level = &self.levels[level];
+        level.runs.get(&(index / RUN)).map_or(level.empty, |run| run[(index % RUN) as usize])
+    }
+
+    /// The node as it was before every tentative update.
+    pub fn committed(&self, level: usize, index: u64) -> Node {
+        let replaced = self.undo.iter().find_map(|undo| {
+            let nodes = &undo.0[level];
+            nodes.binary_search_by_key(&index, |node| node.0).ok().map(|found| nodes[found].1)
+        });
+        replaced.unwrap_or_else(|| self.latest(level, index))
+    }
+
+    /// The committed siblings on the way from a node to the root.
+    pub fn path(&self, level: usize, index: u64) -> impl Iterator<Item = Hash> {
+        (level..PAGE_DEPTH).map(move |above| Hash(self.committed(above, (index >> (above - level)) ^ 1)))
+    }
+
+    /// Tentatively gives these ascending pages new hashes. It works a level at a time, so that both the
+    /// cache misses and the hashes of one level overlap.
+    pub fn update(&mut self, mut indexes: Vec<u64>, mut nodes: Vec<Node>) {
+        let mut undo = Vec::new();
+        let mut pairs = Vec::with_capacity(2 * indexes.len());
+        for level in &mut self.levels {
+            let mut replaced = Vec::with_capacity(indexes.len());
+            let mut new = nodes.iter();
+            pairs.clear();
+            for family in indexes.chunk_by(|a, b| a / 2 == b / 2) {
+                let pair = level.pair_mut(family[0]);
+                for (&index, node) in family.iter().zip(&mut new) {
+                    replaced.push((index, std::mem::replace(&mut pair[(index % 2) as usize], *node)));
+                }
+                pairs.extend_from_slice(pair);
+            }
+            undo.push(replaced);
+            indexes.iter_mut().for_each(|index| *index /= 2);
+            indexes.dedup();
+            nodes = join_pairs(&pairs);
+        }
+        self.undo.push_back(Undo(undo));
+    }
+
+    /// Undoes the newest tentative update.
+    pub fn roll_back(&mut self) {
+        let Undo(undo) = self.undo.pop_back().expect("an update is tentative");
+        for (level, replaced) in self.levels.iter_mut().zip(undo) {
+            for (index, node) in replaced {
+                level.pair_mut(index)[(index % 2) as usize] = node;
+            }
+        }
+    }
+
+    /// Makes the oldest tentative update final.
+    pub fn commit(&mut self) {
+        self.undo.pop_front().expect("an update is tentative");
+    }
+}
+
+impl Level {
+    /// The node and its sibling.
+    fn pair_mut(&mut self, index: u64) -> &mut [Node; 2] {
+        let run = self.runs.entry(index / RUN).or_insert_with(|| Box::new([self.empty; RUN as usize]));
+        &mut run.as_chunks_mut().0[(index % RUN / 2) as usize]
+    }
+}
+
+/// The root of the state that has these ascending pages, and zeros elsewhere.
+pub fn state_root(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Hash {
+    Hash(Tree::new(page_hashes).latest(PAGE_DEPTH, 0))
+}
