@@ -1,0 +1,298 @@
+//! The calls that a program makes, and what is verified before each returns.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use epochal_api::problem::Code;
+use epochal_api::{
+    GetBalanceRequest, GetLogRequest, GetReceiptRequest, GetSequenceRequest, GetStatusRequest,
+    ReceiptResponse, StatusResponse,
+};
+use epochal_protocol::{
+    Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, LogPage, Outcome, Position, Receipt,
+    Request, RequestId, Seal, Sender, Sequence, Statement, codec, state_tree,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::asking::Asking;
+use crate::connection::{Connection, Options};
+use crate::network::now;
+use crate::routes::Routes;
+use crate::setback::Setback;
+use crate::{Error, Network, cross_check, limits};
+
+/// Cheap to clone; clones share connections and the high-water mark. It connects on first use, prefers its
+/// first endpoint, and uses the others while that one fails.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    network: Network,
+    options: Arc<Options>,
+    routes: Mutex<Routes>,
+    /// The highest position verified. No read that starts now may be older.
+    seen: AtomicU64,
+    submissions: AtomicU64,
+}
+
+/// A request's entry, which is final. The ledger may still have refused it: see [`Saved::outcome`].
+#[derive(Clone, Debug)]
+pub struct Saved {
+    pub entry: Entry,
+    /// The proof, for anyone who trusts the same checkpoints.
+    pub receipt: Receipt,
+    /// How often the request was sent or asked for again.
+    pub retries: u32,
+}
+
+/// An account as it stood after the entry at `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub epoch: Epoch,
+    pub position: Position,
+    /// Nothing if it is proved that there is no such account.
+    pub account: Option<Account>,
+}
+
+/// The sequences that a sender has used, on one validator's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequences {
+    /// The lowest unused.
+    pub floor: Sequence,
+    /// One above the highest used.
+    pub next: Sequence,
+}
+
+impl Saved {
+    fn new((receipt, retries): (Receipt, u32)) -> Self {
+        Self { entry: receipt.entry.clone(), receipt, retries }
+    }
+
+    pub fn outcome(&self) -> &Outcome {
+        self.entry.request().expect("only a request's entry is saved").1
+    }
+}
+
+impl Client {
+    /// Endpoints are `http://host:port` or `https://host:port`.
+    pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
+        let options = Arc::new(options);
+        let routes = Mutex::new(Routes::new(options.clone()));
+        let client =
+            Self(Arc::new(Shared { network, options, routes, seen: 0.into(), submissions: 0.into() }));
+        client.set_endpoints(endpoints);
+        client
+    }
+
+    /// Calls in progress use the new list from their next attempt.
+    pub fn set_endpoints(&self, endpoints: Vec<String>) {
+        let endpoints = endpoints.into_iter().map(|url| self.0.network.endpoint(url)).collect();
+        self.0.routes.lock().set_endpoints(endpoints);
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.0.network
+    }
+
+    /// The highest position that this client has verified. Its reads are never older.
+    pub fn seen(&self) -> Position {
+        Position(self.0.seen.load(Relaxed))
+    }
+
+    /// Raises [`Self::seen`], to carry it across a restart or over from another client.
+    pub fn has_seen(&self, position: Position) {
+        self.0.seen.fetch_max(position.0, Relaxed);
+    }
+
+    /// Sends the request, again and elsewhere if need be, until it holds a verified receipt. Any number may
+    /// run at once. Sending a request that already has its entry returns the receipt of that entry.
+    pub async fn submit(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
+        self.submit_by(Asking::new(&self.0.routes, Some(self.0.network.patience())), request, deadline).await
+    }
+
+    /// As [`Self::submit`], but starting with another validator than the usual one.
+    pub async fn resend_elsewhere(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
+        // An old receipt comes back at once, even in a stall, so it must not count as a sign of progress.
+        self.submit_by(Asking::new(&self.0.routes, None).elsewhere(), request, deadline).await
+    }
+
+    async fn submit_by(
+        &self,
+        asking: Asking<'_>,
+        request: &Request,
+        deadline: Duration,
+    ) -> Result<Saved, Error> {
+        self.keep_trust_fresh()?;
+        let age = self.0.submissions.fetch_add(1, Relaxed);
+        let seen = self.seen();
+        let attempt = |connection: Arc<Connection>| async move {
+            let answer = connection.submit(request, age).await?;
+            self.verify_receipt(answer, request.id(), seen, &connection).await
+        };
+        let saved = Saved::new(asking.run(deadline, attempt).await?);
+        match saved.entry.request() {
+            Some((logged, _)) if logged == request => Ok(saved),
+            _ => Err(Error::SequenceTaken(Box::new(saved))),
+        }
+    }
+
+    /// The entry of whatever request used that sequence. Nothing if several validators know of none, which
+    /// does not prove that there will be none.
+    pub async fn receipt(&self, id: RequestId, deadline: Duration) -> Result<Option<Saved>, Error> {
+        let seen = self.seen();
+        let attempt = |connection: Arc<Connection>| async move {
+            let call = GetReceiptRequest { sender: id.sender.to_string(), sequence: id.sequence.0 };
+            let answer = connection.api()?.get_receipt(call).await?.into_inner();
+            self.verify_receipt(answer, id, seen, &connection).await
+        };
+        match self.ask(deadline, attempt).await {
+            Ok(found) => Ok(Some(Saved::new(found))),
+            Err(Error::Refused { code: Code::NotFound, .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A proved reading, no older than anything that this client had verified when it was called.
+    pub async fn balance(&self, account: AccountId, deadline: Duration) -> Result<Reading, Error> {
+        if state_tree::address_of(account).is_none() {
+            return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
+        }
+        let seen = self.seen();
+        let attempt = |connection: Arc<Connection>| async move {
+            let call = GetBalanceRequest { account: account.0, min_position: seen.0 };
+            let answer = connection.api()?.get_balance(call).await?.into_inner();
+            Setback::if_any(answer.problem)?;
+            let balance: Balance = codec::decode(&answer.proof)?;
+            let statement = self.open(&balance.seal, &connection).await?;
+            if statement.position < seen {
+                return Err(Setback::False("the reading is older than was asked".into()));
+            }
+            let account = balance.proof.account(account, &statement.state_root)?;
+            self.has_seen(statement.position);
+            Ok(Reading { epoch: statement.epoch, position: statement.position, account })
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
+    pub async fn log(&self, from: Position, limit: u32, deadline: Duration) -> Result<Vec<Entry>, Error> {
+        let from = from.max(Position(1));
+        let attempt = |connection: Arc<Connection>| async move {
+            let answer = connection.api()?.get_log(GetLogRequest { from: from.0, limit }).await?.into_inner();
+            Setback::if_any(answer.problem)?;
+            let LogPage { mut excerpt, seal } = codec::decode(&answer.page)?;
+            excerpt.verify(&self.open(&seal, &connection).await?)?;
+            if excerpt.entries[0].position != from {
+                return Err(Setback::False("the page starts elsewhere than was asked".into()));
+            }
+            if limit > 0 {
+                excerpt.entries.truncate(limit as usize);
+            }
+            self.has_seen(excerpt.entries[excerpt.entries.len() - 1].position);
+            Ok(excerpt.entries)
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or
+    /// an ancestor of those. An ancestor is proved by its digest, so its signatures are not checked.
+    pub async fn checkpoints(
+        &self,
+        from: Epoch,
+        deadline: Duration,
+    ) -> Result<Vec<CertifiedCheckpoint>, Error> {
+        let attempt = |connection: Arc<Connection>| async move {
+            cross_check::fetch_trusted(&self.0.network, &connection, from).await
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// A hint, with no proof. A false one can waste a request or leave a gap, and cannot make one count twice.
+    pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
+        let seen = self.seen();
+        let attempt = |connection: Arc<Connection>| async move {
+            let call = GetSequenceRequest { sender: sender.to_string() };
+            let answer = connection.api()?.get_sequence(call).await?.into_inner();
+            Setback::if_any(answer.problem)
+                .map_err(|setback| setback.excused_if(answer.position < seen.0))?;
+            if answer.position < seen.0 {
+                return Err(Setback::not_yet());
+            }
+            Ok(Sequences { floor: Sequence(answer.floor), next: Sequence(answer.next) })
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// What one validator says of itself, with no proof.
+    pub async fn status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
+        let attempt = |connection: Arc<Connection>| async move {
+            Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
+        };
+        Ok(Asking::new(&self.0.routes, None).run(deadline, attempt).await?.0)
+    }
+
+    /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
+    pub async fn refresh(&self, deadline: Duration) -> Result<(), Error> {
+        let endpoints = self.0.routes.lock().endpoints().to_vec();
+        let answered =
+            timeout(deadline, cross_check::poll(&self.0.network, endpoints, &self.0.options)).await;
+        self.0.network.current().check(now())?;
+        match answered {
+            Ok(true) => Ok(()),
+            _ => Err(Error::Unknown { code: None, reason: "no validator gave its checkpoints".into() }),
+        }
+    }
+
+    async fn ask<T, F>(
+        &self,
+        deadline: Duration,
+        attempt: impl Fn(Arc<Connection>) -> F,
+    ) -> Result<(T, u32), Error>
+    where
+        F: Future<Output = Result<T, Setback>>,
+    {
+        self.keep_trust_fresh()?;
+        Asking::new(&self.0.routes, None).run(deadline, attempt).await
+    }
+
+    /// Nothing is sent once trust has failed, since no answer could be verified.
+    fn keep_trust_fresh(&self) -> Result<(), Error> {
+        self.0.network.current().check(now())?;
+        let routes = self.0.routes.lock();
+        let all = routes.endpoints();
+        if !all.is_empty()
+            && let Some(nth) = self.0.network.polls().claim(Instant::now())
+        {
+            let turn = all.iter().cycle().skip(nth * limits::POLL_WIDTH % all.len());
+            let some = turn.take(limits::POLL_WIDTH.min(all.len())).cloned().collect();
+            let (network, options) = (self.0.network.clone(), self.0.options.clone());
+            tokio::spawn(async move { cross_check::poll(&network, some, &options).await });
+        }
+        Ok(())
+    }
+
+    async fn open(&self, seal: &Seal, sender: &Connection) -> Result<Statement, Setback> {
+        self.0.network.polls().first_ended().await;
+        self.0.network.open(seal, sender).await
+    }
+
+    async fn verify_receipt(
+        &self,
+        answer: ReceiptResponse,
+        id: RequestId,
+        seen: Position,
+        sender: &Connection,
+    ) -> Result<Receipt, Setback> {
+        Setback::if_any(answer.problem).map_err(|setback| setback.excused_if(answer.position < seen.0))?;
+        let receipt: Receipt = codec::decode(&answer.receipt)?;
+        if receipt.entry.request().is_none_or(|(request, _)| request.id() != id) {
+            return Err(Setback::False("the receipt is for another sequence".into()));
+        }
+        let statement = self.open(&receipt.seal, sender).await?;
+        receipt.verify(&statement)?;
+        self.has_seen(statement.position);
+        Ok(receipt)
+    }
+}

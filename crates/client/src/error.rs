@@ -1,0 +1,42 @@
+//! Why a call has no verified answer, and what to do about it.
+
+use epochal_api::problem::Code;
+use epochal_protocol::{Distrust, Hash};
+
+use crate::Saved;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The deadline passed. A submission may yet get its entry: send the same bytes again, never a new
+    /// sequence.
+    #[error(
+        "no verified answer in time, so the outcome is unknown; it is safe to resend the same request ({reason})"
+    )]
+    Unknown {
+        /// What the last validator to answer said, if it named a problem.
+        code: Option<Code>,
+        reason: String,
+    },
+    /// Several validators, or all that could be reached, refused. They may be behind or lying, so the
+    /// sequence must not be taken for free: only a receipt is final.
+    #[error(
+        "{message} (said {validators} validator(s); only a receipt is final, so do not sign this again under a new sequence)"
+    )]
+    Refused { code: Code, message: String, validators: usize },
+    /// Final: these bytes will never get an entry. The receipt shows what got it instead.
+    #[error(
+        "the sequence went to another request, at position {}; if that is not the same payment, sign this one again under a new sequence",
+        .0.entry.position
+    )]
+    SequenceTaken(Box<Saved>),
+    /// Trust has expired, or has met a conflict and holds the evidence. Every call fails until it is renewed.
+    #[error(transparent)]
+    Trust(#[from] Distrust),
+    #[error(
+        "no endpoint gave a checkpoint with the digest {digest}; check the digest and the endpoints ({reason})"
+    )]
+    UnknownDigest { digest: Hash, reason: String },
+    /// The call cannot be made as it stands.
+    #[error("{0}")]
+    Usage(String),
+}

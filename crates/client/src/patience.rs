@@ -1,0 +1,57 @@
+//! When silence means that a validator is at fault.
+//!
+//! While a leader is being replaced, or under overload, every validator is slow. Resending then doubles the
+//! load just when the backlog must clear. So a submission goes to a second validator only once it has waited
+//! unusually long *and* a later one has overtaken it. While nothing is overtaken, a few scouts go anyway, in
+//! case all of this process's traffic is at the faulty validator.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::limits;
+
+/// Shared by the clients of one network.
+#[derive(Debug, Default)]
+pub struct Patience(Mutex<Waits>);
+
+#[derive(Debug, Default)]
+struct Waits {
+    /// Moving averages, as TCP keeps them for its retransmission timer.
+    mean: Duration,
+    deviation: Duration,
+    /// When the youngest of the submissions that have their receipts was sent.
+    youngest_answered: Option<Instant>,
+    last_scout: Option<Instant>,
+}
+
+impl Patience {
+    pub fn answered(&self, sent: Instant, now: Instant) {
+        let wait = now - sent;
+        let mut waits = self.0.lock();
+        waits.deviation = (waits.deviation * 15 + waits.mean.abs_diff(wait)) / 16;
+        waits.mean = (waits.mean * 31 + wait) / 32;
+        waits.youngest_answered = waits.youngest_answered.max(Some(sent));
+    }
+
+    /// A wait that is unusually long, these days.
+    pub fn limit(&self) -> Duration {
+        let waits = self.0.lock();
+        (waits.mean * 3 / 2 + waits.deviation * 4).clamp(limits::MIN_PATIENCE, limits::MAX_PATIENCE)
+    }
+
+    /// Whether a submission sent well after this one already has its receipt.
+    pub fn is_overtaken(&self, sent: Instant) -> bool {
+        self.0.lock().youngest_answered > Some(sent + limits::RECHECK)
+    }
+
+    pub fn claim_scout(&self, now: Instant) -> bool {
+        let last = &mut self.0.lock().last_scout;
+        let due = last.is_none_or(|last| last + limits::SCOUT_GAP <= now);
+        if due {
+            *last = Some(now);
+        }
+        due
+    }
+}
