@@ -22,6 +22,8 @@ impl Domain {
     pub const STATE_LEAF: Self = Self::named("epochal state leaf");
     pub const STATE_NODE: Self = Self::named("epochal state node");
     pub const EFFECTS: Self = Self::named("epochal effects");
+    pub const MOTION: Self = Self::named("epochal motion");
+    pub const VOTING_KEY: Self = Self::named("epochal voting key");
 
     /// The key is the name, padded with zeros.
     const fn named(name: &str) -> Self {

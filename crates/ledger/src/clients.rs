@@ -1,0 +1,63 @@
+//! A member's clients. Each has two records: its window with its [`Client`], then its key.
+
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{ClientId, MemberId, Outcome, PublicKey, Refusal};
+
+use crate::books::{Books, Failure, Verdict, require};
+use crate::registry::Header;
+
+/// The word of a client's first record that its window leaves free.
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub member: MemberId,
+    pub revoked: bool,
+}
+
+impl Client {
+    pub fn read(record: &Record) -> Self {
+        Self { member: MemberId(u32::from_le_bytes(record.as_chunks().0[6])), revoked: record[28] != 0 }
+    }
+
+    fn write(self, mut record: Record) -> Record {
+        record[24..28].copy_from_slice(&self.member.0.to_le_bytes());
+        record[28] = self.revoked.into();
+        record
+    }
+}
+
+/// Gives the next client its slot, and returns the records to write there.
+pub fn enrol(header: &mut Header, member: MemberId, key: PublicKey) -> [(u64, Record); 2] {
+    let slot = header.clients.push(&mut header.heap);
+    [(slot, Client { member, revoked: false }.write(Record::default())), (slot + 1, key.0)]
+}
+
+pub fn register(books: &mut Books, member: MemberId, key: PublicKey) -> Verdict {
+    let id = books.registry.header.clients.len();
+    require(u32::try_from(id).is_ok(), Refusal::TooMany)?;
+    for (address, record) in enrol(&mut books.edit().header, member, key) {
+        books.state.put(address, record)?;
+    }
+    Ok(Outcome::Created(id))
+}
+
+/// Also restores a revoked client, whose accounts would otherwise be frozen for ever.
+pub fn rotate(books: &mut Books, member: MemberId, client: ClientId, key: PublicKey) -> Verdict {
+    let (slot, record) = find(books, member, client)?;
+    books.state.put(slot, Client { member, revoked: false }.write(record))?;
+    books.state.put(slot + 1, key.0)?;
+    Ok(Outcome::Done)
+}
+
+pub fn revoke(books: &mut Books, member: MemberId, client: ClientId) -> Verdict {
+    let (slot, record) = find(books, member, client)?;
+    books.state.put(slot, Client { member, revoked: true }.write(record))?;
+    Ok(Outcome::Done)
+}
+
+/// The slot and the first record of a client, if it is this member's.
+pub fn find(books: &mut Books, member: MemberId, client: ClientId) -> Result<(u64, Record), Failure> {
+    let slot = books.registry.header.clients.slot(client.0).ok_or(Refusal::UnknownClient)?;
+    let record = books.state.get(slot)?;
+    require(Client::read(&record).member == member, Refusal::UnknownClient)?;
+    Ok((slot, record))
+}

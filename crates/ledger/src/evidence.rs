@@ -1,0 +1,81 @@
+//! Whose key signed twice, and what that costs.
+//!
+//! The signatures in evidence are checked before it gets into a block. What is left is to find the member
+//! that sat with the key in that epoch, for which the state keeps one record of every seat.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::state_tree::Record;
+use epochal_protocol::{Domain, Evidence, MemberId, Outcome, Seat, Time, VotingKey};
+
+use crate::books::Verdict;
+use crate::layout::{Records, spread};
+use crate::registry::{Header, Registry};
+use crate::state::Damage;
+
+/// Where an epoch's seats are among all seats.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PastCommittee {
+    since: Time,
+    first: u64,
+    count: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PastSeat {
+    member: MemberId,
+    key: [u8; 28],
+}
+
+/// The records that remember the committee of the epoch that has just opened.
+pub fn remember_committee(header: &mut Header, seats: &[Seat]) -> Vec<(u64, Record)> {
+    let committee =
+        PastCommittee { since: header.since, first: header.seats.len(), count: seats.len() as u64 };
+    let mut records = vec![(header.committees.push(&mut header.heap), spread(&committee, 1)[0])];
+    for seat in seats {
+        let seat = PastSeat { member: seat.member, key: fingerprint(&seat.voting_key) };
+        records.push((header.seats.push(&mut header.heap), spread(&seat, 1)[0]));
+    }
+    records
+}
+
+/// The member that the evidence convicts: it sat with this very key in the epoch of the offence, that
+/// epoch's stake is still bonded, and it has not been evicted already.
+pub fn culprit(
+    registry: &Registry,
+    records: &mut impl Records,
+    evidence: &Evidence,
+    now: Time,
+) -> Result<Option<MemberId>, Damage> {
+    let (header, epoch) = (&registry.header, evidence.epoch().0);
+    let Some(slot) = epoch.checked_sub(1).and_then(|index| header.committees.slot(index)) else {
+        return Ok(None);
+    };
+    if let Some(successor) = header.committees.slot(epoch)
+        && now >= records.gather::<PastCommittee>(successor, 1)?.since + header.rules.unbonding()
+    {
+        return Ok(None);
+    }
+    let (PastCommittee { first, count, .. }, key) = (records.gather(slot, 1)?, fingerprint(&evidence.key));
+    for slot in (first..first + count).filter_map(|index| header.seats.slot(index)) {
+        let seat: PastSeat = records.gather(slot, 1)?;
+        if seat.key == key {
+            return Ok(Some(seat.member).filter(|&id| !registry[id].evicted));
+        }
+    }
+    Ok(None)
+}
+
+/// Takes all that the member has deposited. Its seat, if it has one, ends at the next close.
+pub fn convict(registry: &mut Registry, id: MemberId) -> Verdict {
+    registry.header.forfeited += u128::from(registry[id].deposit());
+    let member = &mut registry[id];
+    (member.evicted, member.bond, member.asked) = (true, 0, None);
+    member.unbonding.clear();
+    member.call.iter_mut().for_each(|call| call.frozen = None);
+    Ok(Outcome::Done)
+}
+
+/// Of both halves, so that copying one half of another's key lays no blame on the other.
+fn fingerprint(key: &VotingKey) -> [u8; 28] {
+    *Domain::VOTING_KEY.digest(key).0.first_chunk().expect("32 bytes hold 28")
+}

@@ -1,0 +1,248 @@
+//! How a network begins: `genesis.json`, and the state and checkpoint that follow from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_protocol::limits::MAX_SEATS;
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
+use epochal_protocol::{
+    Account, BlsSignature, Checkpoint, ClientId, Currency, Domain, Epoch, Hash, MemberId, NetworkId,
+    Position, PublicKey, Stake, Statement, Time, VotingKey, is_address, is_name,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_GOVERNORS;
+use crate::member::{Member, Tenure};
+use crate::registry::Registry;
+use crate::state::{MemoryPages, PAGE_BYTES, Page, PageIndex, RECORDS_PER_PAGE, page_hash, state_root};
+use crate::{Ledger, Rules, Tip, clients, evidence};
+
+/// The cache of a ledger whose pages are all in memory anyway.
+const IN_MEMORY_CACHE_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub name: String,
+    pub time: Time,
+    #[serde(default)]
+    pub rules: Rules,
+    pub governors: Vec<PublicKey>,
+    pub governor_threshold: u32,
+    /// Members 0 and up, in order. They are the first committee.
+    pub founders: Vec<Founder>,
+    /// Clients 0 and up, in order.
+    #[serde(default)]
+    pub clients: Vec<GenesisClient>,
+    /// Accounts 0 and up, in order.
+    #[serde(default)]
+    pub accounts: Vec<AccountRun>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founder {
+    pub name: String,
+    pub operator_key: PublicKey,
+    pub node_key: PublicKey,
+    pub voting_key: VotingKey,
+    /// For [`NetworkId::ZERO`], member 0 and epoch 0.
+    pub possession: BlsSignature,
+    pub address: String,
+    /// Bonded from the start, over and above the accounts' balances.
+    pub stake: Stake,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisClient {
+    pub member: MemberId,
+    pub key: PublicKey,
+}
+
+/// Accounts that open alike. The `i`-th belongs to client `first_owner + i % owners`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccountRun {
+    pub count: u64,
+    pub balance: u64,
+    pub currency: Currency,
+    pub first_owner: ClientId,
+    pub owners: u32,
+}
+
+/// What is wrong with a genesis.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the genesis is not valid: {0}")]
+pub struct BadGenesis(pub String);
+
+macro_rules! demand {
+    ($condition:expr, $($otherwise:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err(BadGenesis(format!($($otherwise)+)).into());
+        }
+    };
+}
+
+impl Genesis {
+    /// Hands `page` every page of the first state that is not all zeros, in ascending order, and returns the
+    /// checkpoint of epoch 0. The `imported` accounts follow those of the runs. If one of them is bad, the
+    /// pages handed out so far are to be thrown away.
+    pub fn build<E: From<BadGenesis>>(
+        &self,
+        imported: impl Iterator<Item = Result<Account, E>>,
+        mut page: impl FnMut(PageIndex, &Page, Hash) -> Result<(), E>,
+    ) -> Result<Checkpoint, E> {
+        self.validate()?;
+        let mut hashes = Vec::new();
+        let mut emit = |index: PageIndex, bytes: &Page| {
+            let hash = page_hash(bytes);
+            hashes.push((index, hash));
+            page(index, bytes, hash)
+        };
+        let (registry, own_pages) = self.own_region();
+        own_pages.iter().try_for_each(|(index, bytes)| emit(*index, bytes))?;
+
+        let mut accounts =
+            self.accounts.iter().flat_map(AccountRun::accounts).map(Ok).chain(imported).peekable();
+        let mut address = FIRST_ACCOUNT;
+        while accounts.peek().is_some() {
+            let (index, mut bytes) = (PageIndex::of(address), [0; PAGE_BYTES]);
+            demand!(index < PageIndex::END, "there are too many accounts");
+            for (record, account) in bytes.as_chunks_mut().0.iter_mut().zip(&mut accounts) {
+                let (account, id) = (account?, address - FIRST_ACCOUNT);
+                let owner = account.owner;
+                demand!(
+                    (owner.0 as usize) < self.clients.len(),
+                    "account {id} belongs to unknown client {owner}"
+                );
+                *record = account.to_record();
+                address += 1;
+            }
+            emit(index, &bytes)?;
+        }
+
+        let statement = Statement {
+            epoch: Epoch(0),
+            position: Position(0),
+            time: self.time,
+            log_root: Frontier::default().root(),
+            state_root: state_root(hashes),
+            effects_hash: Hash::ZERO,
+        };
+        let network = NetworkId(Domain::NETWORK.digest(&(&self.name, statement)).0);
+        Ok(registry.checkpoint(network, statement, Hash::ZERO))
+    }
+
+    /// For tests, and for replaying a small network.
+    pub fn in_memory(&self) -> Result<(Checkpoint, Ledger), BadGenesis> {
+        let (pages, mut hashes) = (MemoryPages::new(), Vec::new());
+        let checkpoint = self.build(std::iter::empty(), |index, page, hash| {
+            pages.insert(index, page);
+            hashes.push((index, hash));
+            Ok::<_, BadGenesis>(())
+        })?;
+        let tip = Tip { statement: checkpoint.statement, frontier: Frontier::default() };
+        let ledger = Ledger::open(Arc::new(pages), hashes, tip, IN_MEMORY_CACHE_BYTES);
+        Ok((checkpoint, ledger.expect("the pages are those that were just hashed")))
+    }
+
+    /// Checks all but the imported accounts.
+    pub fn validate(&self) -> Result<(), BadGenesis> {
+        let Rules { epoch_seconds, trusting_seconds, unbonding_seconds, .. } = self.rules;
+        demand!(is_name(&self.name), "the network's name must be 1 to 64 printable bytes");
+        demand!(
+            0 < epoch_seconds && epoch_seconds < trusting_seconds && trusting_seconds < unbonding_seconds,
+            "it must be that 0 < epoch_seconds < trusting_seconds < unbonding_seconds"
+        );
+        demand!(self.rules.min_stake > Stake(0), "min_stake must be at least 1");
+        demand!(self.rules.absences_to_remove > 0, "absences_to_remove must be at least 1");
+
+        let governors = self.governors.len();
+        demand!((1..=MAX_GOVERNORS).contains(&governors), "there must be 1 to {MAX_GOVERNORS} governors");
+        demand!(are_distinct(&self.governors), "two governors share a key");
+        let threshold = self.governor_threshold as usize;
+        demand!((1..=governors).contains(&threshold), "governor_threshold must be from 1 to {governors}");
+
+        let founders = &self.founders;
+        demand!((1..=MAX_SEATS).contains(&founders.len()), "there must be 1 to {MAX_SEATS} founders");
+        demand!(are_distinct(founders.iter().map(|f| f.node_key)), "two founders share a node key");
+        demand!(are_distinct(founders.iter().map(|f| f.voting_key.bls)), "two founders share a voting key");
+        founders.iter().try_for_each(|founder| founder.validate(self.rules.min_stake))?;
+
+        for (id, GenesisClient { member, .. }) in self.clients.iter().enumerate() {
+            demand!((member.0 as usize) < founders.len(), "client {id} belongs to unknown member {member}");
+        }
+        for (nth, run) in self.accounts.iter().enumerate() {
+            let end = u64::from(run.first_owner.0) + u64::from(run.owners).min(run.count);
+            demand!(run.owners > 0, "run {nth} of accounts has no owners");
+            demand!(end <= self.clients.len() as u64, "run {nth} of accounts has an unknown client as owner");
+        }
+        let accounts: u128 = self.accounts.iter().map(|run| u128::from(run.count)).sum();
+        demand!(accounts <= u128::from(FIRST_ACCOUNT), "there are too many accounts");
+        Ok(())
+    }
+
+    /// The pages below the accounts that are not all zeros.
+    fn own_region(&self) -> (Registry, BTreeMap<PageIndex, Box<Page>>) {
+        let mut registry = Registry::new(self.rules, self.governor_threshold, self.time);
+        self.governors.iter().for_each(|key| registry.add_governor(*key));
+        for founder in &self.founders {
+            registry.add_member(founder.to_member());
+        }
+        let mut pages = BTreeMap::new();
+        let mut put = |(address, record): (u64, Record)| {
+            if record != Record::default() {
+                let page = pages.entry(PageIndex::of(address)).or_insert_with(|| Box::new([0; PAGE_BYTES]));
+                page.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize] = record;
+            }
+        };
+        let seats = registry.seats();
+        evidence::remember_committee(&mut registry.header, &seats).into_iter().for_each(&mut put);
+        let clients = self.clients.iter();
+        clients
+            .flat_map(|client| clients::enrol(&mut registry.header, client.member, client.key))
+            .for_each(&mut put);
+        registry.changes(None).into_iter().for_each(&mut put);
+        (registry, pages)
+    }
+}
+
+impl Founder {
+    fn validate(&self, min_stake: Stake) -> Result<(), BadGenesis> {
+        let Self { name, address, .. } = self;
+        demand!(is_name(name), "a founder's name must be 1 to 64 printable bytes, which {name:?} is not");
+        demand!(is_address(address), "the address of {name} must be host:port, which {address:?} is not");
+        demand!(self.stake >= min_stake, "the stake of {name} is below min_stake, {min_stake}");
+        let is_possessed =
+            self.voting_key.is_possessed(&self.possession, NetworkId::ZERO, MemberId(0), Epoch(0));
+        demand!(is_possessed, "{name} has not proved that it holds its voting key");
+        Ok(())
+    }
+
+    fn to_member(&self) -> Member {
+        Member {
+            seat: Some(Tenure { stake: self.stake, key: self.voting_key }),
+            bond: self.stake.0,
+            ..Member::new(self.name.clone(), self.operator_key, self.node_key, self.address.clone())
+        }
+    }
+}
+
+impl AccountRun {
+    fn accounts(&self) -> impl Iterator<Item = Account> {
+        let owner = |nth| ClientId(self.first_owner.0 + (nth % u64::from(self.owners)) as u32);
+        (0..self.count).map(move |nth| Account {
+            balance: self.balance,
+            owner: owner(nth),
+            currency: self.currency,
+        })
+    }
+}
+
+fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
+}

@@ -1,0 +1,128 @@
+//! Where things stand in the ledger's own half of the state.
+//!
+//! The header is at address 0. All else is cut from a heap that grows upward behind it, so that the
+//! region stays dense however many clients, members and epochs there come to be.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::codec;
+use epochal_protocol::state_tree::Record;
+
+use crate::state::{Damage, State};
+
+pub const HEADER_RECORDS: u64 = 128;
+
+/// One version of the state, to read.
+pub trait Records {
+    fn record(&mut self, address: u64) -> Result<Record, Damage>;
+
+    /// The value that [`spread`] laid over `width` records.
+    fn gather<T: BorshDeserialize>(&mut self, address: u64, width: u64) -> Result<T, Damage> {
+        let records: Vec<_> =
+            (address..address + width).map(|at| self.record(at)).collect::<Result<_, _>>()?;
+        T::deserialize(&mut records.as_flattened())
+            .map_err(|error| Damage(format!("the record at {address} cannot be decoded: {error}")))
+    }
+}
+
+/// The tentative tip.
+impl Records for State {
+    fn record(&mut self, address: u64) -> Result<Record, Damage> {
+        self.get(address)
+    }
+}
+
+pub struct Committed<'a>(pub &'a mut State);
+
+impl Records for Committed<'_> {
+    fn record(&mut self, address: u64) -> Result<Record, Damage> {
+        self.0.committed(address)
+    }
+}
+
+/// A value's encoding, padded with zeros to `width` records.
+pub fn spread(value: &impl BorshSerialize, width: u64) -> Vec<Record> {
+    let mut bytes = codec::encode(value);
+    let room = width as usize * size_of::<Record>();
+    assert!(bytes.len() <= room, "the limits keep every value within its slot");
+    bytes.resize(room, 0);
+    bytes.as_chunks().0.to_vec()
+}
+
+/// The first address that has not been given out.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Heap(u64);
+
+impl Default for Heap {
+    fn default() -> Self {
+        Self(HEADER_RECORDS)
+    }
+}
+
+impl Heap {
+    pub fn take(&mut self, records: u64) -> u64 {
+        self.0 += records;
+        self.0 - records
+    }
+}
+
+/// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Table<const WIDTH: u64> {
+    len: u64,
+    segments: Vec<u64>,
+}
+
+impl<const WIDTH: u64> Table<WIDTH> {
+    const FIRST_SEGMENT: u64 = 8;
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// The address of a slot, if it has been added.
+    pub fn slot(&self, index: impl Into<u64>) -> Option<u64> {
+        let index = index.into();
+        let (segment, offset) = (index < self.len).then(|| Self::locate(index))?;
+        Some(self.segments[segment] + offset * WIDTH)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u64> {
+        (0..self.len).filter_map(|index| self.slot(index))
+    }
+
+    /// Adds a slot of zeros, and returns its address.
+    pub fn push(&mut self, heap: &mut Heap) -> u64 {
+        let (segment, offset) = Self::locate(self.len);
+        if offset == 0 {
+            self.segments.push(heap.take((Self::FIRST_SEGMENT << segment) * WIDTH));
+        }
+        self.len += 1;
+        self.segments[segment] + offset * WIDTH
+    }
+
+    fn locate(index: u64) -> (usize, u64) {
+        let segment = (index / Self::FIRST_SEGMENT + 1).ilog2();
+        (segment as usize, index + Self::FIRST_SEGMENT - (Self::FIRST_SEGMENT << segment))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_that_grow_side_by_side_never_share_a_record() {
+        let (mut heap, mut wide, mut narrow) =
+            (Heap::default(), Table::<3>::default(), Table::<1>::default());
+        let mut taken = std::collections::BTreeSet::from_iter(0..HEADER_RECORDS);
+        for index in 0..1000u64 {
+            let (a, b) = (wide.push(&mut heap), narrow.push(&mut heap));
+            assert_eq!(
+                (wide.slot(index), narrow.slot(index), wide.slot(index + 1)),
+                (Some(a), Some(b), None)
+            );
+            assert!([a, a + 1, a + 2, b].into_iter().all(|address| taken.insert(address)));
+        }
+        assert!(heap.0 < 2 * taken.len() as u64);
+    }
+}

@@ -1,0 +1,205 @@
+//! The ledger: a committed tip, and the tentative executions on top of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::state_tree::{self, LeafProof};
+use epochal_protocol::{
+    Account, AccountId, Checkpoint, Epoch, Hash, MemberId, NetworkId, Position, PublicKey, Request,
+    RequestId, Sender, Statement, Time,
+};
+
+use crate::books::Books;
+use crate::execution::{Execution, Run};
+use crate::layout::Committed;
+use crate::registry::Registry;
+use crate::standing::{self, Skip};
+use crate::state::{Damage, PageIndex, PageSource, State};
+use crate::window::Window;
+use crate::{Contact, MemberStatus, RollCall, Rules, Sequences, history, roll_call};
+
+/// With the state's pages, all that a ledger needs to go on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub statement: Statement,
+    pub frontier: Frontier,
+}
+
+/// After any [`Damage`], a ledger must be dropped.
+pub struct Ledger {
+    state: State,
+    committed: Version,
+    /// Oldest first, one for each tentative layer of the state.
+    tentative: VecDeque<Version>,
+}
+
+struct Version {
+    tip: Tip,
+    registry: Arc<Registry>,
+}
+
+impl Ledger {
+    /// Fails unless the pages and the frontier are those of the tip's statement.
+    pub fn open(
+        source: Arc<dyn PageSource>,
+        page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>,
+        tip: Tip,
+        cache_bytes: usize,
+    ) -> Result<Self, Damage> {
+        let Statement { position, log_root, state_root, .. } = tip.statement;
+        let mut state = State::open(source, page_hashes, cache_bytes, position);
+        if state.committed_root() != state_root || !tip.frontier.matches(position.0, &log_root) {
+            return Err(Damage(format!(
+                "the state is not the one that was certified at position {position}"
+            )));
+        }
+        let registry = Arc::new(Registry::load(&mut Committed(&mut state))?);
+        Ok(Self { state, committed: Version { tip, registry }, tentative: VecDeque::new() })
+    }
+
+    /// Executes a block of `epoch`, tentatively, on top of the earlier tentative ones. The caller has
+    /// checked its signatures. After that epoch's close everything is skipped, and the statement repeats.
+    ///
+    /// # Panics
+    /// If the epoch before `epoch` has not closed.
+    pub fn execute(&mut self, epoch: Epoch, time: Time, requests: &[Request]) -> Result<Execution, Damage> {
+        let Version { tip, registry: before } = self.tentative.back().unwrap_or(&self.committed);
+        assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
+
+        let books = Books { state: &mut self.state, registry: before.clone(), time };
+        let mut run = Run::new(books, epoch, tip.frontier.clone());
+        let start = if run.is_open() { Statement { epoch, time, ..tip.statement } } else { tip.statement };
+        run.execute(requests)?;
+
+        let registry = run.books.registry.clone();
+        if !Arc::ptr_eq(&registry, before) {
+            for (address, record) in registry.changes(Some(before)) {
+                run.books.state.put(address, record)?;
+            }
+        }
+        let execution = run.finish(start);
+        let tip = Tip { statement: execution.statement, frontier: execution.growth.after().clone() };
+        self.tentative.push_back(Version { tip, registry });
+        Ok(execution)
+    }
+
+    /// Drops the newest tentative execution.
+    pub fn roll_back(&mut self) {
+        self.tentative.pop_back().expect("there is an execution to roll back");
+        self.state.roll_back();
+    }
+
+    /// Makes the oldest tentative execution final.
+    pub fn commit(&mut self) -> Result<(), Damage> {
+        self.committed = self.tentative.pop_front().expect("there is an execution to commit");
+        self.state.commit(self.committed.tip.statement.position);
+        Ok(())
+    }
+
+    /// Takes the epoch and time of a certified statement that empty blocks led to, which a replay of entries
+    /// never sees. Returns false if it differs from the tip in anything else, or an execution is tentative.
+    pub fn adopt(&mut self, statement: Statement) -> bool {
+        let ours = &mut self.committed.tip.statement;
+        let agrees = self.tentative.is_empty()
+            && statement.epoch <= self.committed.registry.header.epoch
+            && statement == Statement { epoch: statement.epoch, time: statement.time, ..*ours };
+        if agrees {
+            *ours = statement;
+        }
+        agrees
+    }
+
+    pub fn state(&mut self) -> &mut State {
+        &mut self.state
+    }
+}
+
+/// Everything here is as of the committed tip.
+impl Ledger {
+    pub fn tip(&self) -> &Tip {
+        &self.committed.tip
+    }
+
+    /// Why the request would get no entry in the open epoch, if it would not.
+    pub fn standing(&mut self, request: &Request) -> Result<Option<Skip>, Damage> {
+        let Version { tip, registry } = &self.committed;
+        Ok(standing::judge(registry, &mut Committed(&mut self.state), request, tip.statement.time)?.err())
+    }
+
+    /// Never true of a node's request.
+    pub fn is_used(&mut self, id: RequestId) -> Result<bool, Damage> {
+        let window = self.window(id.sender)?;
+        window.map_or(Ok(false), |window| window.is_used(id.sequence, &mut Committed(&mut self.state)))
+    }
+
+    /// Nothing for a node, or a sender that is unknown.
+    pub fn sequences(&mut self, sender: Sender) -> Result<Option<Sequences>, Damage> {
+        Ok(self.window(sender)?.map(Window::sequences))
+    }
+
+    pub fn account(&mut self, account: AccountId) -> Result<Option<Account>, Damage> {
+        let record =
+            state_tree::address_of(account).map(|address| self.state.committed(address)).transpose()?;
+        Ok(record.as_ref().and_then(Account::from_record))
+    }
+
+    /// Proves the account, or that there is none. Nothing only for a number beyond the address space.
+    pub fn prove(&mut self, account: AccountId) -> Result<Option<LeafProof>, Damage> {
+        state_tree::address_of(account).map(|address| self.state.prove(address)).transpose()
+    }
+
+    /// How many accounts have been opened.
+    pub fn accounts(&self) -> u64 {
+        self.committed.registry.accounts
+    }
+
+    /// The stake that has been lost on evidence.
+    pub fn forfeited(&self) -> u128 {
+        self.committed.registry.header.forfeited
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.committed.registry.header.rules
+    }
+
+    /// The governors' keys in order, and how many must approve a motion.
+    pub fn governors(&self) -> (Vec<PublicKey>, u32) {
+        let registry = &self.committed.registry;
+        (registry.governors.iter().map(|governor| governor.key).collect(), registry.header.governor_threshold)
+    }
+
+    /// The nodes of every member, leavers too, except one that has lost its seat on evidence.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let members = self.committed.registry.members();
+        let welcome = members.filter(|(_, member)| !member.evicted || member.seat.is_some());
+        welcome.flat_map(|(id, member)| member.contacts(id)).collect()
+    }
+
+    pub fn members(&self) -> Vec<MemberStatus> {
+        self.committed.registry.members().map(|(id, member)| member.status(id)).collect()
+    }
+
+    pub fn roll_call(&self) -> Option<RollCall> {
+        roll_call::report(&self.committed.registry)
+    }
+
+    /// The checkpoint of the tip's epoch, exactly while the tip is its close, or genesis.
+    pub fn checkpoint(&self, network: NetworkId, previous: Hash) -> Option<Checkpoint> {
+        let Version { tip, registry } = &self.committed;
+        (tip.statement.epoch < registry.header.epoch)
+            .then(|| registry.checkpoint(network, tip.statement, previous))
+    }
+
+    /// What this sitting member should say in a `HoldHistory`, once it is true, if a leaver waits for it.
+    pub fn history_wanted(&self, from: MemberId) -> Option<(Epoch, Position)> {
+        let registry = &self.committed.registry;
+        history::awaited(registry, from).max().map(|through| (registry.header.epoch, through))
+    }
+
+    fn window(&mut self, sender: Sender) -> Result<Option<Window>, Damage> {
+        let slot = self.committed.registry.window_of(sender);
+        slot.map(|slot| Ok(Window::read(&self.state.committed(slot)?))).transpose()
+    }
+}

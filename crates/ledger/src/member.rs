@@ -1,0 +1,215 @@
+//! A bank, as the state keeps it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{Epoch, MemberId, Position, PublicKey, Seat, Stake, Time, VotingKey};
+
+use crate::limits::MAX_UNBONDING;
+use crate::{Change, Contact, MemberStatus, Unbonding, Wait};
+
+/// What changes most comes last, so that a change of length moves few bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub name: String,
+    pub operator_key: PublicKey,
+    pub node_key: PublicKey,
+    pub address: String,
+    pub next_node_key: Option<PublicKey>,
+    pub next_address: Option<String>,
+    pub observers: Vec<PublicKey>,
+    pub seat: Option<Tenure>,
+    pub bond: u64,
+    pub unbonding: Vec<Unbonding>,
+    pub evicted: bool,
+    pub left: Option<Departure>,
+    /// It has said, from its present seat, that it holds the log this far.
+    pub holds: Position,
+    pub absences: u32,
+    pub removal: Option<Removal>,
+    /// What the next roll call will freeze.
+    pub asked: Option<Wish>,
+    /// Its part in the open roll call.
+    pub call: Option<Call>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tenure {
+    pub stake: Stake,
+    pub key: VotingKey,
+}
+
+/// The close that ended a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Departure {
+    pub epoch: Epoch,
+    pub position: Position,
+    /// Whether a quorum of a later committee has said that it holds the log that far.
+    pub relieved: bool,
+}
+
+/// The governors' decision to take an absent member's seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Removal {
+    Decided,
+    /// A roll call has opened since, and is its last chance to answer.
+    Due,
+}
+
+/// The stake that a member wants to sit with. To want none is to leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wish {
+    pub stake: Stake,
+    pub waits_for: Wait,
+    pub waited_for_newcomers: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    /// What it had asked for when the roll call opened.
+    pub frozen: Option<Wish>,
+    pub said_close: bool,
+    /// Whether it has some answer on the log.
+    pub answered: bool,
+    /// That answer, unless it was refused.
+    pub offer: Option<Offer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub key: VotingKey,
+    pub newest_version: u32,
+}
+
+impl Wish {
+    pub fn new(stake: Stake) -> Self {
+        Self { stake, waits_for: Wait::Close, waited_for_newcomers: false }
+    }
+}
+
+impl Member {
+    pub fn new(name: String, operator_key: PublicKey, node_key: PublicKey, address: String) -> Self {
+        Self {
+            name,
+            operator_key,
+            node_key,
+            address,
+            next_node_key: None,
+            next_address: None,
+            observers: Vec::new(),
+            seat: None,
+            bond: 0,
+            unbonding: Vec::new(),
+            evicted: false,
+            left: None,
+            holds: Position(0),
+            absences: 0,
+            removal: None,
+            asked: None,
+            call: None,
+        }
+    }
+
+    /// The weight of its seat; zero without one.
+    pub fn stake(&self) -> Stake {
+        self.seat.map_or(Stake(0), |seat| seat.stake)
+    }
+
+    pub fn frozen(&self) -> Option<Wish> {
+        self.call?.frozen
+    }
+
+    pub fn offer(&self) -> Option<Offer> {
+        self.call?.offer
+    }
+
+    /// The most stake that it has, or may get without asking again. The bond must cover it.
+    pub fn stake_at_most(&self) -> Stake {
+        self.asked.into_iter().chain(self.frozen()).map(|wish| wish.stake).fold(self.stake(), Stake::max)
+    }
+
+    pub fn has_or_wants_seat(&self) -> bool {
+        self.stake_at_most() > Stake(0)
+    }
+
+    /// The position through which others have yet to hold the history before it may switch off.
+    pub fn awaits_relief(&self) -> Option<Position> {
+        self.left.filter(|left| !left.relieved && !self.evicted).map(|left| left.position)
+    }
+
+    pub fn uses_node_key(&self, key: PublicKey) -> bool {
+        self.node_key == key || self.next_node_key == Some(key) || self.observers.contains(&key)
+    }
+
+    /// Puts a new node key and address into effect. Not for a member that a committee or a roll call names.
+    pub fn move_node(&mut self) {
+        self.node_key = self.next_node_key.take().unwrap_or(self.node_key);
+        if let Some(address) = self.next_address.take() {
+            self.address = address;
+        }
+    }
+
+    /// Forgets a wish for what it has already, and starts unbonding what no seat or wish needs.
+    pub fn settle_bond(&mut self, until: Time) {
+        if self.frozen().is_none() && self.asked.is_some_and(|wish| wish.stake == self.stake()) {
+            self.asked = None;
+        }
+        let mut amount = self.bond.saturating_sub(self.stake_at_most().0);
+        if amount == 0 {
+            return;
+        }
+        self.bond -= amount;
+        if self.unbonding.len() == MAX_UNBONDING {
+            amount += self.unbonding.pop().map_or(0, |latest| latest.amount);
+        }
+        self.unbonding.push(Unbonding { amount, until });
+    }
+
+    /// Its bond and its unbonding stake. Deposits are refused that would take this beyond 64 bits.
+    pub fn deposit(&self) -> u64 {
+        self.bond + self.unbonding.iter().map(|parcel| parcel.amount).sum::<u64>()
+    }
+
+    pub fn to_seat(&self, member: MemberId) -> Option<Seat> {
+        let Tenure { stake, key } = self.seat?;
+        Some(Seat { member, stake, voting_key: key, node_key: self.node_key, address: self.address.clone() })
+    }
+
+    /// A node key that is not yet in effect may listen, so that its node is ready at the close.
+    pub fn contacts(&self, member: MemberId) -> impl Iterator<Item = Contact> {
+        let address = self.has_or_wants_seat().then(|| self.address.clone());
+        let own = Contact { node_key: self.node_key, member, address, observer: false };
+        let listeners = self.next_node_key.iter().chain(&self.observers);
+        let listeners =
+            listeners.map(move |&node_key| Contact { node_key, member, address: None, observer: true });
+        std::iter::once(own).chain(listeners)
+    }
+
+    pub fn status(&self, id: MemberId) -> MemberStatus {
+        let wish = self.asked.or(self.frozen());
+        MemberStatus {
+            id,
+            name: self.name.clone(),
+            operator_key: self.operator_key,
+            node_key: self.node_key,
+            address: self.address.clone(),
+            next_node_key: self.next_node_key,
+            next_address: self.next_address.clone(),
+            observers: self.observers.clone(),
+            stake: self.seat.map(|seat| seat.stake),
+            bond: self.bond,
+            unbonding: self.unbonding.clone(),
+            asked: wish.map(|wish| match (wish.stake, self.seat) {
+                (Stake(0), _) => Change::Leave,
+                (stake, None) => Change::Join(stake),
+                (stake, Some(_)) => Change::Restake(stake),
+            }),
+            waits_for: wish.map(|wish| wish.waits_for),
+            absences: self.absences,
+            being_removed: self.removal.is_some(),
+            evicted: self.evicted,
+            left_at: self.left.map(|left| (left.epoch, left.position)),
+            safe_to_switch_off: self.left.is_some()
+                && self.awaits_relief().is_none()
+                && !self.has_or_wants_seat(),
+        }
+    }
+}

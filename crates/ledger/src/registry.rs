@@ -1,0 +1,300 @@
+//! The small part of the state that is kept decoded: the header, the members and the governors.
+//!
+//! It is shared between blocks and copied on write, a member at a time. So rolling back is dropping a
+//! copy, and a block writes only the records of the members that it changed.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
+use epochal_protocol::{
+    Checkpoint, Epoch, Hash, MemberId, NetworkId, PublicKey, Seat, Sender, Statement, Time,
+};
+
+use crate::Rules;
+use crate::layout::{HEADER_RECORDS, Heap, Records, Table, spread};
+use crate::member::Member;
+use crate::state::Damage;
+use crate::window::SpareRings;
+
+/// A sender's slot begins with its window, and these many records of the rest follow.
+const MEMBER_RECORDS: u64 = 47;
+const GOVERNOR_RECORDS: u64 = 127;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub rules: Rules,
+    pub governor_threshold: u32,
+    pub version: u32,
+    /// The epoch that is open. It moves on with the closing entry.
+    pub epoch: Epoch,
+    /// When the last one closed.
+    pub since: Time,
+    pub roll_call: Phase,
+    /// Stake lost on evidence. It belongs to no one.
+    pub forfeited: u128,
+    pub heap: Heap,
+    pub spare_rings: SpareRings,
+    /// Each client's window and standing, then its key.
+    pub clients: Table<2>,
+    pub members: Table<{ 1 + MEMBER_RECORDS }>,
+    pub governors: Table<{ 1 + GOVERNOR_RECORDS }>,
+    /// The digest of every motion that was carried out.
+    pub enacted: Table<1>,
+    /// For each epoch from the first, when it began and which of `seats` were its committee.
+    pub committees: Table<1>,
+    /// Every seat there has been: its member, and a fingerprint of its voting key.
+    pub seats: Table<1>,
+}
+
+/// How far the epoch's one roll call has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// It opens when the epoch's time is up, or at once if the governors have called it.
+    Pending {
+        called: bool,
+    },
+    Open {
+        next_called: bool,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Governor {
+    pub key: PublicKey,
+    pub approvals: Vec<Approval>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Approval {
+    pub motion: Hash,
+    pub expires: Time,
+}
+
+#[derive(Clone, Debug)]
+pub struct Registry {
+    pub header: Header,
+    /// How many have been opened. The state does not say, since genesis writes the header before it knows.
+    pub accounts: u64,
+    members: Vec<Arc<Member>>,
+    pub governors: Vec<Arc<Governor>>,
+    enacted: Vec<Arc<Hash>>,
+}
+
+impl Registry {
+    pub fn new(rules: Rules, governor_threshold: u32, time: Time) -> Self {
+        let header = Header {
+            rules,
+            governor_threshold,
+            version: 1,
+            epoch: Epoch(1),
+            since: time,
+            roll_call: Phase::Pending { called: false },
+            forfeited: 0,
+            heap: Heap::default(),
+            spare_rings: SpareRings::default(),
+            clients: Table::default(),
+            members: Table::default(),
+            governors: Table::default(),
+            enacted: Table::default(),
+            committees: Table::default(),
+            seats: Table::default(),
+        };
+        Self { header, accounts: 0, members: Vec::new(), governors: Vec::new(), enacted: Vec::new() }
+    }
+
+    pub fn load(records: &mut impl Records) -> Result<Self, Damage> {
+        let header: Header = records.gather(0, HEADER_RECORDS)?;
+        let members = header.members.slots().map(|slot| records.gather(slot + 1, MEMBER_RECORDS));
+        let members = members.collect::<Result<_, _>>()?;
+        let governors = header.governors.slots().map(|slot| records.gather(slot + 1, GOVERNOR_RECORDS));
+        let governors = governors.collect::<Result<_, _>>()?;
+        let enacted = header.enacted.slots().map(|slot| records.gather(slot, 1)).collect::<Result<_, _>>()?;
+        Ok(Self { header, accounts: count_accounts(records)?, members, governors, enacted })
+    }
+
+    /// The records to write to a state that holds `before`, or else nothing, so that it holds this.
+    pub fn changes(&self, before: Option<&Self>) -> Vec<(u64, Record)> {
+        let header = &self.header;
+        let mut changes = Vec::new();
+        differences(0, HEADER_RECORDS, header, before.map(|old| &old.header), &mut changes);
+        let slots = header.members.slots().map(|slot| slot + 1);
+        list_differences(slots, MEMBER_RECORDS, &self.members, before.map(|old| &old.members), &mut changes);
+        let slots = header.governors.slots().map(|slot| slot + 1);
+        list_differences(
+            slots,
+            GOVERNOR_RECORDS,
+            &self.governors,
+            before.map(|old| &old.governors),
+            &mut changes,
+        );
+        list_differences(
+            header.enacted.slots(),
+            1,
+            &self.enacted,
+            before.map(|old| &old.enacted),
+            &mut changes,
+        );
+        changes
+    }
+
+    /// The address of a sender's window. Nodes have none.
+    pub fn window_of(&self, sender: Sender) -> Option<u64> {
+        match sender {
+            Sender::Client(id) => self.header.clients.slot(id.0),
+            Sender::Operator(id) => self.header.members.slot(id.0),
+            Sender::Governor(id) => self.header.governors.slot(id.0),
+            Sender::Node(_) => None,
+        }
+    }
+
+    pub fn member(&self, id: MemberId) -> Option<&Member> {
+        self.members.get(id.0 as usize).map(Arc::as_ref)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (MemberId, &Member)> + Clone {
+        (0..).map(MemberId).zip(self.members.iter().map(Arc::as_ref))
+    }
+
+    /// The members for which the test holds.
+    pub fn select(&self, test: impl Fn(&Member) -> bool) -> Vec<MemberId> {
+        self.members().filter(|(_, member)| test(member)).map(|(id, _)| id).collect()
+    }
+
+    pub fn add_member(&mut self, member: Member) -> MemberId {
+        self.header.members.push(&mut self.header.heap);
+        self.members.push(Arc::new(member));
+        MemberId(self.members.len() as u32 - 1)
+    }
+
+    pub fn add_governor(&mut self, key: PublicKey) {
+        self.header.governors.push(&mut self.header.heap);
+        self.governors.push(Arc::new(Governor { key, approvals: Vec::new() }));
+    }
+
+    pub fn is_enacted(&self, motion: Hash) -> bool {
+        self.enacted.iter().any(|enacted| **enacted == motion)
+    }
+
+    pub fn add_enacted(&mut self, motion: Hash) {
+        self.header.enacted.push(&mut self.header.heap);
+        self.enacted.push(Arc::new(motion));
+    }
+
+    pub fn uses_node_key(&self, key: PublicKey) -> bool {
+        self.members.iter().any(|member| member.uses_node_key(key))
+    }
+
+    pub fn seats(&self) -> Vec<Seat> {
+        self.members().filter_map(|(id, member)| member.to_seat(id)).collect()
+    }
+
+    pub fn checkpoint(&self, network: NetworkId, statement: Statement, previous: Hash) -> Checkpoint {
+        let (next_version, trusting_seconds) = (self.header.version, self.header.rules.trusting_seconds);
+        Checkpoint { network, statement, next: self.seats(), next_version, trusting_seconds, previous }
+    }
+
+    /// Whether the sitting members for which the test holds are a quorum.
+    pub fn is_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
+        let stake = |member: &Arc<Member>| u128::from(member.stake().0);
+        let total: u128 = self.members.iter().map(stake).sum();
+        self.members.iter().filter(|member| test(member)).map(stake).sum::<u128>() > 2 * total / 3
+    }
+}
+
+impl std::ops::Index<MemberId> for Registry {
+    type Output = Member;
+    fn index(&self, id: MemberId) -> &Member {
+        &self.members[id.0 as usize]
+    }
+}
+
+impl std::ops::IndexMut<MemberId> for Registry {
+    fn index_mut(&mut self, id: MemberId) -> &mut Member {
+        Arc::make_mut(&mut self.members[id.0 as usize])
+    }
+}
+
+/// Accounts are dense and never all zeros, so their end can be found by doubling and then halving.
+fn count_accounts(records: &mut impl Records) -> Result<u64, Damage> {
+    let mut at_least = |count: u64| {
+        Ok(count <= FIRST_ACCOUNT && records.record(FIRST_ACCOUNT + count - 1)? != Record::default())
+    };
+    let mut bits = 0;
+    while at_least(1 << bits)? {
+        bits += 1;
+    }
+    (0..bits)
+        .rev()
+        .try_fold(0, |count, bit| Ok(if at_least(count | 1 << bit)? { count | 1 << bit } else { count }))
+}
+
+fn differences<T: BorshSerialize>(
+    at: u64,
+    width: u64,
+    new: &T,
+    old: Option<&T>,
+    into: &mut Vec<(u64, Record)>,
+) {
+    let pairs =
+        spread(new, width).into_iter().zip(old.map_or_else(|| spread(&(), width), |old| spread(old, width)));
+    into.extend(
+        (at..).zip(pairs).filter(|(_, (new, old))| new != old).map(|(address, (new, _))| (address, new)),
+    );
+}
+
+fn list_differences<T: BorshSerialize>(
+    addresses: impl Iterator<Item = u64>,
+    width: u64,
+    new: &[Arc<T>],
+    old: Option<&Vec<Arc<T>>>,
+    into: &mut Vec<(u64, Record)>,
+) {
+    for (index, (address, new)) in addresses.zip(new).enumerate() {
+        let old = old.and_then(|old| old.get(index));
+        if !old.is_some_and(|old| Arc::ptr_eq(old, new)) {
+            differences(address, width, new, old, into);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::limits::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES};
+    use epochal_protocol::{BlsKey, Position, Stake, VotingKey};
+
+    use super::*;
+    use crate::Unbonding;
+    use crate::limits::{MAX_OBSERVERS, MAX_OPEN_APPROVALS, MAX_UNBONDING};
+    use crate::member::{Call, Departure, Offer, Removal, Tenure, Wish};
+
+    #[test]
+    fn the_largest_member_governor_and_header_fit_their_slots() {
+        let key = VotingKey { bls: BlsKey::ZERO, ed25519: PublicKey::ZERO };
+        let (address, wish) = ("a".repeat(MAX_ADDRESS_BYTES), Some(Wish::new(Stake(1))));
+        let member = Member {
+            next_node_key: Some(PublicKey::ZERO),
+            next_address: Some(address.clone()),
+            observers: vec![PublicKey::ZERO; MAX_OBSERVERS],
+            seat: Some(Tenure { stake: Stake(1), key }),
+            unbonding: vec![Unbonding { amount: 1, until: Time(1) }; MAX_UNBONDING],
+            left: Some(Departure { epoch: Epoch(1), position: Position(1), relieved: false }),
+            removal: Some(Removal::Due),
+            asked: wish,
+            call: Some(Call {
+                frozen: wish,
+                offer: Some(Offer { key, newest_version: 1 }),
+                ..Call::default()
+            }),
+            ..Member::new("n".repeat(MAX_NAME_BYTES), PublicKey::ZERO, PublicKey::ZERO, address)
+        };
+        spread(&member, MEMBER_RECORDS);
+
+        let approvals = vec![Approval { motion: Hash::ZERO, expires: Time(1) }; MAX_OPEN_APPROVALS];
+        spread(&Governor { key: PublicKey::ZERO, approvals }, GOVERNOR_RECORDS);
+
+        // Six tables, none of which could double more often than the address space allows.
+        let segments = vec![0u64; 6 * FIRST_ACCOUNT.ilog2() as usize];
+        spread(&(Registry::new(Rules::default(), 1, Time(0)).header, segments), HEADER_RECORDS);
+    }
+}

@@ -1,0 +1,156 @@
+//! The roll call, from its opening to the close of the epoch.
+
+use epochal_protocol::{Content, Epoch, MemberId, Outcome, Position, Refusal, Stake, Time};
+
+use crate::books::{Books, Verdict, require};
+use crate::member::{Call, Departure, Member, Offer, Removal, Tenure, Wish};
+use crate::registry::{Phase, Registry};
+use crate::seating::{self, Candidate, Decision};
+use crate::state::Damage;
+use crate::{RollCall, Wait, evidence, history};
+
+pub fn is_due(registry: &Registry, now: Time) -> bool {
+    let header = &registry.header;
+    matches!(header.roll_call, Phase::Pending { called } if called || now >= header.since + header.rules.epoch())
+}
+
+/// Calls every member that has a seat or asks for one, and freezes what they have asked for.
+pub fn open(registry: &mut Registry) -> Content {
+    registry.header.roll_call = Phase::Open { next_called: false };
+    for id in registry.select(Member::has_or_wants_seat) {
+        let member = &mut registry[id];
+        member.call = Some(Call { frozen: member.asked.take(), ..Call::default() });
+        member.removal = member.removal.map(|_| Removal::Due);
+    }
+    Content::RollCall
+}
+
+pub fn awaits_answer(registry: &Registry, id: MemberId, epoch: Epoch) -> bool {
+    epoch == registry.header.epoch && registry[id].call.is_some_and(|call| !call.answered)
+}
+
+pub fn awaits_close(registry: &Registry, id: MemberId, epoch: Epoch) -> bool {
+    let member = &registry[id];
+    epoch == registry.header.epoch
+        && member.seat.is_some()
+        && member.call.is_some_and(|call| !call.said_close)
+}
+
+/// A refused answer is still the member's first, so nobody goes on waiting for one.
+///
+/// Only the BLS half must be new. Possession of the Ed25519 half is not proved, so anyone could copy an
+/// honest member's and get in first; and the copy gives the copier no power, since seats are not found by it.
+pub fn answer(registry: &mut Registry, id: MemberId, offer: Offer) -> Verdict {
+    let keys =
+        |member: &Member| [member.seat.map(|seat| seat.key.bls), member.offer().map(|offer| offer.key.bls)];
+    let is_fresh = registry.members().all(|(_, member)| !keys(member).contains(&Some(offer.key.bls)));
+    let call = call_of(registry, id);
+    call.answered = true;
+    require(is_fresh, Refusal::KeyInUse)?;
+    call.offer = Some(offer);
+    Ok(Outcome::Done)
+}
+
+pub fn say_close(registry: &mut Registry, id: MemberId) -> Verdict {
+    call_of(registry, id).said_close = true;
+    Ok(Outcome::Done)
+}
+
+fn call_of(registry: &mut Registry, id: MemberId) -> &mut Call {
+    registry[id].call.as_mut().expect("the requests of a member that was not called are moot")
+}
+
+pub fn is_over(registry: &Registry) -> bool {
+    matches!(registry.header.roll_call, Phase::Open { .. })
+        && (registry.members().filter_map(|(_, member)| member.call).all(|call| call.answered)
+            || registry.is_quorum(|member| member.call.is_some_and(|call| call.said_close)))
+}
+
+/// Seats the next committee and opens its epoch. The closing entry will stand at `position`.
+pub fn close(books: &mut Books, position: Position) -> Result<Content, Damage> {
+    let (now, unbonded_at) = (books.time, books.unbonded_at());
+    let registry = books.edit();
+    let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
+
+    let called = registry.select(|member| member.call.is_some());
+    let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id])).collect();
+    for (&id, decision) in called.iter().zip(seating::seat(&candidates)) {
+        take_seat(&mut registry[id], decision, departure);
+    }
+    let next_version = next_version(registry);
+    for id in called {
+        let member = &mut registry[id];
+        member.call = None;
+        member.move_node();
+        member.settle_bond(unbonded_at);
+    }
+    history::relieve_leavers(registry);
+
+    let header = &mut registry.header;
+    let called = header.roll_call == Phase::Open { next_called: true };
+    (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
+    header.roll_call = Phase::Pending { called };
+    let next = registry.seats();
+    for (address, record) in evidence::remember_committee(&mut registry.header, &next) {
+        books.state.put(address, record)?;
+    }
+    Ok(Content::Close { next, next_version })
+}
+
+fn candidate(member: &Member) -> Candidate {
+    let (frozen, answered) = (member.frozen(), member.offer().is_some());
+    Candidate {
+        stake: member.stake(),
+        wants: frozen.map_or(member.stake(), |wish| wish.stake),
+        answered,
+        expelled: member.evicted || (member.removal == Some(Removal::Due) && !answered),
+        waited_for_newcomers: frozen.is_some_and(|wish| wish.waited_for_newcomers),
+    }
+}
+
+fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
+    // A change that waits is kept, unless the member has since asked for another.
+    let postponed = member.frozen().zip(decision.waits_for).map(|(wish, waits_for)| Wish {
+        stake: wish.stake,
+        waits_for,
+        waited_for_newcomers: wish.waited_for_newcomers || waits_for == Wait::AbsentNewcomers,
+    });
+    member.asked = member.asked.or(postponed);
+
+    let key = member.offer().map(|offer| offer.key).or(member.seat.map(|seat| seat.key));
+    let seat = key.filter(|_| decision.stake > Stake(0)).map(|key| Tenure { stake: decision.stake, key });
+    if seat.is_some() {
+        member.left = None;
+    } else if member.seat.is_some() {
+        (member.left, member.holds) = (Some(departure), Position(0));
+    }
+    member.seat = seat;
+
+    if seat.is_some() && member.offer().is_none() {
+        member.absences = member.absences.saturating_add(1);
+    } else {
+        (member.absences, member.removal) = (0, None);
+    }
+}
+
+/// The newest version that a quorum of the new seats answered that it can run. It never goes back.
+fn next_version(registry: &Registry) -> u32 {
+    let offered = |member: &Member| member.offer().map_or(0, |offer| offer.newest_version);
+    let versions: std::collections::BTreeSet<_> =
+        registry.members().map(|(_, member)| offered(member)).collect();
+    let supported =
+        versions.into_iter().rfind(|&version| registry.is_quorum(|member| offered(member) >= version));
+    supported.unwrap_or(0).max(registry.header.version)
+}
+
+pub fn report(registry: &Registry) -> Option<RollCall> {
+    let those = |test: fn(Call) -> bool| {
+        registry.select(|member| member.call.is_some_and(test)).into_iter().collect()
+    };
+    matches!(registry.header.roll_call, Phase::Open { .. }).then(|| RollCall {
+        epoch: registry.header.epoch,
+        called: those(|_| true),
+        answered: those(|call| call.answered),
+        said_close: those(|call| call.said_close),
+    })
+}

@@ -1,0 +1,47 @@
+//! The settings that genesis fixes for the life of a network.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{Currency, Stake};
+use serde::{Deserialize, Serialize};
+
+const DAY: u64 = 24 * 60 * 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    /// From one close to the next roll call.
+    pub epoch_seconds: u64,
+    /// For how long a checkpoint may be relied on. Longer than an epoch.
+    pub trusting_seconds: u64,
+    /// For how long stake can be forfeited after its seat ends. Longer than the trusting period.
+    pub unbonding_seconds: u64,
+    pub stake_currency: Currency,
+    pub min_stake: Stake,
+    /// How many roll calls in a row a member must miss before the governors can remove it.
+    pub absences_to_remove: u32,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            epoch_seconds: DAY,
+            trusting_seconds: 14 * DAY,
+            unbonding_seconds: 21 * DAY,
+            stake_currency: Currency::new(*b"EUR\0").expect("three capitals"),
+            min_stake: Stake(1),
+            absences_to_remove: 3,
+        }
+    }
+}
+
+impl Rules {
+    pub fn epoch(&self) -> Duration {
+        Duration::from_secs(self.epoch_seconds)
+    }
+
+    pub fn unbonding(&self) -> Duration {
+        Duration::from_secs(self.unbonding_seconds)
+    }
+}

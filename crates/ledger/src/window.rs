@@ -1,0 +1,170 @@
+//! Exactly once: which of a sender's sequences are used.
+//!
+//! All below the floor are used, and the floor itself is not. The 64 sequences from the floor up are bits
+//! in the sender's own record, so traffic that is nearly in order touches nothing else. A sender that gets
+//! further ahead borrows a ring with a bit for every sequence of the window, and returns it, all zeros
+//! again, when its floor has caught up.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::Sequence;
+use epochal_protocol::limits::SEQUENCE_WINDOW;
+use epochal_protocol::state_tree::Record;
+
+use crate::Sequences;
+use crate::layout::{Heap, Records};
+use crate::state::{Damage, State};
+
+const NEAR: u64 = u64::BITS as u64;
+const BITS_PER_RECORD: u64 = 8 * size_of::<Record>() as u64;
+const RING_RECORDS: u64 = SEQUENCE_WINDOW / BITS_PER_RECORD;
+
+/// The first three words of a sender's record. The fourth is not the window's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Window {
+    floor: u64,
+    /// Without a ring, bit `i` is set if `floor + i` is used. With one, the count of sequences from the
+    /// floor through the highest used.
+    ahead: u64,
+    /// The address of its ring, or 0.
+    ring: u64,
+}
+
+/// The address of a returned ring, whose first word is that of the next; or 0.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct SpareRings(u64);
+
+impl Window {
+    pub fn read(record: &Record) -> Self {
+        Self { floor: word(record, 0), ahead: word(record, 1), ring: word(record, 2) }
+    }
+
+    pub fn write(self, record: &mut Record) {
+        record[..24]
+            .copy_from_slice([self.floor, self.ahead, self.ring].map(u64::to_le_bytes).as_flattened());
+    }
+
+    pub fn sequences(self) -> Sequences {
+        Sequences { floor: Sequence(self.floor), next: Sequence(self.floor + self.reach()) }
+    }
+
+    pub fn is_beyond(self, sequence: Sequence) -> bool {
+        sequence.0.saturating_sub(self.floor) >= SEQUENCE_WINDOW
+    }
+
+    pub fn is_used(self, sequence: Sequence, records: &mut impl Records) -> Result<bool, Damage> {
+        Ok(match sequence.0.checked_sub(self.floor) {
+            None => true,
+            Some(above) if above >= self.reach() => false,
+            Some(above) if self.ring == 0 => self.ahead >> above & 1 == 1,
+            Some(_) => {
+                let (address, byte, bit) = self.ring_bit(sequence.0);
+                records.record(address)?[byte] & bit != 0
+            }
+        })
+    }
+
+    /// Uses a sequence that is within the window and unused, if that takes no ring. Returns whether it did.
+    pub fn spend_near(&mut self, sequence: Sequence) -> bool {
+        let above = sequence.0 - self.floor;
+        let is_near = self.ring == 0 && above < NEAR;
+        if is_near {
+            let used = self.ahead | 1 << above;
+            let run = used.trailing_ones();
+            (self.floor, self.ahead) = (self.floor + u64::from(run), used.unbounded_shr(run));
+        }
+        is_near
+    }
+
+    /// Uses a sequence that [`Self::spend_near`] could not.
+    pub fn spend_far(
+        &mut self,
+        sequence: Sequence,
+        state: &mut State,
+        spare: &mut SpareRings,
+        heap: &mut Heap,
+    ) -> Result<(), Damage> {
+        let above = sequence.0 - self.floor;
+        if self.ring == 0 {
+            self.spill(spare.lend(state, heap)?, state)?;
+        }
+        if above > 0 {
+            self.ahead = self.ahead.max(above + 1);
+            return self.mark(sequence.0, state);
+        }
+        self.raise_floor(state)?;
+        if self.ahead == 0 {
+            spare.give_back(std::mem::take(&mut self.ring), state)?;
+        }
+        Ok(())
+    }
+
+    /// The count of sequences from the floor through the highest used.
+    fn reach(self) -> u64 {
+        if self.ring == 0 { NEAR - u64::from(self.ahead.leading_zeros()) } else { self.ahead }
+    }
+
+    fn spill(&mut self, ring: u64, state: &mut State) -> Result<(), Damage> {
+        let near = self.ahead;
+        (self.ahead, self.ring) = (self.reach(), ring);
+        (0..NEAR).filter(|i| near >> i & 1 == 1).try_for_each(|i| self.mark(self.floor + i, state))
+    }
+
+    fn mark(self, sequence: u64, state: &mut State) -> Result<(), Damage> {
+        let (address, byte, bit) = self.ring_bit(sequence);
+        let mut record = state.get(address)?;
+        record[byte] |= bit;
+        state.put(address, record)
+    }
+
+    /// Steps over the floor, and over every used sequence behind it, clearing their bits.
+    fn raise_floor(&mut self, state: &mut State) -> Result<(), Damage> {
+        self.step();
+        loop {
+            let address = self.ring_bit(self.floor).0;
+            let before = state.get(address)?;
+            let mut record = before;
+            while let (at, byte, bit) = self.ring_bit(self.floor)
+                && at == address
+                && record[byte] & bit != 0
+            {
+                record[byte] ^= bit;
+                self.step();
+            }
+            if record == before {
+                return Ok(());
+            }
+            state.put(address, record)?;
+        }
+    }
+
+    fn step(&mut self) {
+        (self.floor, self.ahead) = (self.floor + 1, self.ahead - 1);
+    }
+
+    fn ring_bit(self, sequence: u64) -> (u64, usize, u8) {
+        let bit = sequence % SEQUENCE_WINDOW;
+        (self.ring + bit / BITS_PER_RECORD, (bit % BITS_PER_RECORD / 8) as usize, 1 << (bit % 8))
+    }
+}
+
+impl SpareRings {
+    fn lend(&mut self, state: &mut State, heap: &mut Heap) -> Result<u64, Damage> {
+        let ring = self.0;
+        if ring == 0 {
+            return Ok(heap.take(RING_RECORDS));
+        }
+        self.0 = word(&state.get(ring)?, 0);
+        state.put(ring, Record::default())?;
+        Ok(ring)
+    }
+
+    fn give_back(&mut self, ring: u64, state: &mut State) -> Result<(), Damage> {
+        let mut link = Record::default();
+        link[..8].copy_from_slice(&std::mem::replace(&mut self.0, ring).to_le_bytes());
+        state.put(ring, link)
+    }
+}
+
+fn word(record: &Record, index: usize) -> u64 {
+    u64::from_le_bytes(record.as_chunks().0[index])
+}
