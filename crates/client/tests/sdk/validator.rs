@@ -1,0 +1,232 @@
+//! The client API over a [`History`], from validators that behave as a test tells them to.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use epochal_api::ledger_server::{Ledger, LedgerServer};
+use epochal_api::problem::Code;
+use epochal_api::*;
+use epochal_protocol::{Position, Request, RequestId, Sequence, codec};
+use futures_util::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use tonic::transport::server::{Server, TcpIncoming};
+use tonic::{Request as Call, Response, Status, Streaming};
+
+use crate::history::History;
+
+/// What a set of validators agrees on.
+pub struct Chain {
+    pub history: History,
+    pub stalled: bool,
+    waiting: Vec<(Request, oneshot::Sender<()>)>,
+    positions: HashMap<RequestId, Position>,
+}
+
+impl Chain {
+    pub fn start(history: History) -> Arc<Mutex<Self>> {
+        let logged =
+            history.entries.iter().filter_map(|entry| Some((entry.request()?.0.id(), entry.position)));
+        let positions = logged.collect();
+        let chain = Arc::new(Mutex::new(Self { history, stalled: false, waiting: Vec::new(), positions }));
+        let weak = Arc::downgrade(&chain);
+        std::thread::spawn(move || {
+            while weak.upgrade().map(|chain| chain.lock().make_block()).is_some() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        chain
+    }
+
+    fn make_block(&mut self) {
+        if self.stalled || self.waiting.is_empty() {
+            return;
+        }
+        let (mut block, _woken_on_drop): (Vec<_>, Vec<_>) = self.waiting.drain(..).unzip();
+        let mut last = self.history.position();
+        block.retain(|request| {
+            let is_new = *self.positions.entry(request.id()).or_insert(last.next()) > last;
+            last.0 += u64::from(is_new);
+            is_new
+        });
+        self.history.commit(block);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    /// Takes submissions and never answers them.
+    Drops,
+    Says(Code),
+    /// Changes the entry in each receipt.
+    Forges,
+    /// Holds this many submissions at once, and is busy for the rest.
+    Holds(usize),
+}
+
+#[derive(Clone)]
+pub struct Service(Arc<State>);
+
+pub struct State {
+    pub chain: Mutex<Arc<Mutex<Chain>>>,
+    pub conduct: Mutex<Conduct>,
+    pub submissions: AtomicUsize,
+    held: AtomicUsize,
+}
+
+pub struct Validator {
+    pub url: String,
+    pub state: Arc<State>,
+    runtime: Option<Runtime>,
+}
+
+impl Validator {
+    pub fn start(chain: &Arc<Mutex<Chain>>) -> Self {
+        let (chain, conduct) = (Mutex::new(chain.clone()), Mutex::new(Conduct::Honest));
+        let state = Arc::new(State { chain, conduct, submissions: 0.into(), held: 0.into() });
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let _inside = runtime.enter();
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", socket.local_addr().unwrap());
+        let incoming = TcpIncoming::from(socket.listen(4096).unwrap()).with_nodelay(Some(true));
+        runtime.spawn(
+            Server::builder().serve_with_incoming(LedgerServer::new(Service(state.clone())), incoming),
+        );
+        Self { url, state, runtime: Some(runtime) }
+    }
+
+    pub fn behave(&self, conduct: Conduct) {
+        *self.state.conduct.lock() = conduct;
+    }
+
+    pub fn submissions(&self) -> usize {
+        self.state.submissions.load(Relaxed)
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Drop for Validator {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+fn problem(code: Code) -> Option<Problem> {
+    Some(Problem { code: code.into(), message: code.as_str_name().into(), retry_after_ms: 20 })
+}
+
+impl Service {
+    fn with<T>(&self, act: impl FnOnce(&mut Chain) -> T) -> T {
+        act(&mut self.0.chain.lock().lock())
+    }
+
+    fn receipt(&self, id: RequestId, tag: u64) -> ReceiptResponse {
+        let found =
+            self.with(|chain| chain.positions.get(&id).map(|&position| chain.history.receipt(position)));
+        let Some(mut receipt) = found else { return self.refuse(Code::NotFound, tag) };
+        if *self.0.conduct.lock() == Conduct::Forges {
+            receipt.entry.time.0 += 1;
+        }
+        ReceiptResponse { tag, receipt: codec::encode(&receipt).into(), ..Default::default() }
+    }
+
+    fn refuse(&self, code: Code, tag: u64) -> ReceiptResponse {
+        let position = self.with(|chain| chain.history.position().0);
+        ReceiptResponse { tag, position, problem: problem(code), ..Default::default() }
+    }
+
+    async fn settle(self, SubmitRequest { request, tag }: SubmitRequest) -> ReceiptResponse {
+        self.0.submissions.fetch_add(1, Relaxed);
+        let conduct = *self.0.conduct.lock();
+        match conduct {
+            Conduct::Drops => return std::future::pending().await,
+            Conduct::Says(code) => return self.refuse(code, tag),
+            Conduct::Holds(most) if self.0.held.load(Relaxed) >= most => return self.refuse(Code::Busy, tag),
+            _ => {}
+        }
+        let (request, (commit, committed)) = (Request::parse(request).unwrap(), oneshot::channel());
+        self.0.held.fetch_add(1, Relaxed);
+        self.with(|chain| {
+            if !chain.positions.contains_key(&request.id()) {
+                chain.waiting.push((request.clone(), commit));
+            }
+        });
+        let _ = committed.await;
+        self.0.held.fetch_sub(1, Relaxed);
+        self.receipt(request.id(), tag)
+    }
+}
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Ledger for Service {
+    type SubmitStreamStream = BoxStream<'static, Result<ReceiptResponse, Status>>;
+    type FollowLogStream = stream::Empty<Result<LogResponse, Status>>;
+
+    async fn submit(&self, call: Call<SubmitRequest>) -> Answer<ReceiptResponse> {
+        Ok(self.clone().settle(call.into_inner()).await.into())
+    }
+
+    async fn submit_stream(&self, call: Call<Streaming<SubmitRequest>>) -> Answer<Self::SubmitStreamStream> {
+        let service = self.clone();
+        let answers = call.into_inner().map(move |request| {
+            let service = service.clone();
+            async move { Ok(service.settle(request?).await) }
+        });
+        Ok(answers.buffer_unordered(usize::MAX).boxed().into())
+    }
+
+    async fn get_receipt(&self, call: Call<GetReceiptRequest>) -> Answer<ReceiptResponse> {
+        let GetReceiptRequest { sender, sequence } = call.into_inner();
+        Ok(self
+            .receipt(RequestId { sender: sender.parse().unwrap(), sequence: Sequence(sequence) }, 0)
+            .into())
+    }
+
+    /// It pays no heed to `min_position`.
+    async fn get_balance(&self, _: Call<GetBalanceRequest>) -> Answer<BalanceResponse> {
+        let proof = self.with(|chain| codec::encode(&chain.history.balance())).into();
+        Ok(BalanceResponse { proof, ..Default::default() }.into())
+    }
+
+    async fn get_log(&self, call: Call<GetLogRequest>) -> Answer<LogResponse> {
+        let from = Position(call.get_ref().from + u64::from(*self.0.conduct.lock() == Conduct::Forges));
+        let page = self.with(|chain| (from <= chain.history.position()).then(|| chain.history.page(from, 3)));
+        Ok(Response::new(match page {
+            Some(page) => LogResponse { page: codec::encode(&page).into(), ..Default::default() },
+            None => LogResponse { problem: problem(Code::NotYet), ..Default::default() },
+        }))
+    }
+
+    async fn follow_log(&self, _: Call<GetLogRequest>) -> Answer<Self::FollowLogStream> {
+        Ok(stream::empty().into())
+    }
+
+    async fn get_checkpoints(&self, call: Call<GetCheckpointsRequest>) -> Answer<CheckpointsResponse> {
+        Ok(Response::new(self.with(|Chain { history, .. }| {
+            let page = history.checkpoints.iter().skip(call.get_ref().from_epoch as usize).take(2);
+            let checkpoints = page.map(|certified| codec::encode(certified).into()).collect();
+            CheckpointsResponse { epoch: history.epoch().0, checkpoints, ..Default::default() }
+        })))
+    }
+
+    async fn get_sequence(&self, _: Call<GetSequenceRequest>) -> Answer<SequenceResponse> {
+        Ok(SequenceResponse::default().into())
+    }
+
+    async fn get_status(&self, _: Call<GetStatusRequest>) -> Answer<StatusResponse> {
+        Ok(StatusResponse { ready: *self.0.conduct.lock() == Conduct::Honest, ..Default::default() }.into())
+    }
+}
