@@ -5,6 +5,7 @@
 //! committed state looks through it.
 
 mod cache;
+mod chunk;
 mod effects;
 mod hashing;
 mod page;
@@ -21,6 +22,9 @@ use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, RECORDS_PER_LEAF, R
 use epochal_protocol::{Hash, Position, Time};
 
 use cache::{Cache, Frame, Slot};
+pub use chunk::{
+    CHUNK_BYTES, CHUNK_DEPTH, Chunk, ChunkIndex, DraftChunk, Held, PAGES_PER_CHUNK, ProvedChunk,
+};
 pub use effects::Effects;
 use hashing::{Node, hash_leaves, join_pairs};
 pub use page::{
@@ -249,7 +253,7 @@ impl State {
         let hashes = join_pages(&leaves);
         for (at, (&page, &leaves)) in pages.iter().zip(leaves.as_chunks().0).enumerate() {
             if hashes[at] != self.tree.latest(0, page.0) {
-                return Err(Damage(format!("page {} does not match its hash", page.0)));
+                return Err(Damage::in_page(page));
             }
             self.cache.insert(page, Box::new(Frame { bytes: contents[at], leaves }));
         }

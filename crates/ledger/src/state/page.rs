@@ -41,6 +41,12 @@ impl PageIndex {
 #[error("the state is damaged: {0}")]
 pub struct Damage(pub String);
 
+impl Damage {
+    pub(super) fn in_page(page: PageIndex) -> Self {
+        Self(format!("page {} does not match its hash", page.0))
+    }
+}
+
 /// Where pages that are not cached come from. It is not trusted: each is checked against the tree.
 pub trait PageSource: Send + Sync {
     /// A page that was never written reads as zeros.

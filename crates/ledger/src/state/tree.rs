@@ -43,6 +43,11 @@ impl Tree {
         tree
     }
 
+    /// About how many pages are not zero.
+    pub fn pages(&self) -> u64 {
+        self.levels[0].runs.len() as u64 * RUN
+    }
+
     /// The node as of the newest update.
     pub fn latest(&self, level: usize, index: u64) -> Node {
         let level = &self.levels[level];
