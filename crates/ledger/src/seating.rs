@@ -91,3 +91,92 @@ fn newcomers_missing(candidates: &[Candidate], before_cuts: &[Decision]) -> bool
 fn sum(stakes: impl Iterator<Item = Stake>) -> u128 {
     stakes.map(|stake| u128::from(stake.0)).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn candidate(stake: u64, wants: u64, answered: bool) -> Candidate {
+        Candidate {
+            stake: Stake(stake),
+            wants: Stake(wants),
+            answered,
+            expelled: false,
+            waited_for_newcomers: false,
+        }
+    }
+
+    /// What the first candidate waits for.
+    fn wait(candidates: &[Candidate]) -> Option<Wait> {
+        seat(candidates)[0].waits_for
+    }
+
+    #[test]
+    fn a_leave_may_bring_the_unanswered_share_to_a_tenth_and_no_higher() {
+        let [leaver, absent] = [candidate(50, 0, true), candidate(10, 10, false)];
+        assert_eq!(wait(&[leaver, absent, candidate(90, 90, true)]), None);
+        assert_eq!(wait(&[leaver, absent, candidate(89, 89, true)]), Some(Wait::AbsentMembers));
+    }
+
+    #[test]
+    fn a_leave_waits_once_for_newcomers_of_over_a_twentieth() {
+        let [leaver, absent] = [candidate(50, 0, true), candidate(0, 5, false)];
+        assert_eq!(wait(&[leaver, absent, candidate(95, 95, true)]), None);
+        assert_eq!(wait(&[leaver, absent, candidate(94, 94, true)]), Some(Wait::AbsentNewcomers));
+        assert_eq!(
+            wait(&[Candidate { waited_for_newcomers: true, ..leaver }, absent, candidate(94, 94, true)]),
+            None
+        );
+    }
+
+    #[test]
+    fn an_absent_leaver_goes_and_so_frees_the_others() {
+        assert_eq!(wait(&[candidate(10, 0, true), candidate(10, 0, false), candidate(10, 10, true)]), None);
+    }
+
+    fn candidates() -> impl Strategy<Value = Vec<Candidate>> {
+        let stake = || prop_oneof![3 => Just(0), 9 => 1..100u64, 1 => Just(u64::MAX)];
+        let one = (
+            stake(),
+            prop::option::of(stake()),
+            prop::bool::weighted(0.8),
+            prop::bool::weighted(0.1),
+            any::<bool>(),
+        );
+        let one = one.prop_map(|(stake, wants, answered, expelled, waited_for_newcomers)| Candidate {
+            expelled,
+            waited_for_newcomers,
+            ..candidate(stake, wants.unwrap_or(stake), answered)
+        });
+        prop::collection::vec(one, 1..12)
+            .prop_filter("one sits", |all| all.iter().any(|c| c.stake > Stake(0)))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        #[test]
+        fn seating_keeps_its_promises(candidates in candidates()) {
+            let decisions = seat(&candidates);
+            let seats = || candidates.iter().zip(&decisions);
+            let total = sum(seats().map(|(_, decision)| decision.stake));
+            let unanswered = sum(seats().filter(|(c, _)| !c.answered).map(|(_, decision)| decision.stake));
+            let has_successor = seats().any(|(c, decision)| !c.expelled && decision.stake > Stake(0));
+            prop_assert!(total > 0);
+            for (c, decision) in seats() {
+                if c.expelled {
+                    prop_assert_eq!(decision.stake, if has_successor { Stake(0) } else { c.stake });
+                    continue;
+                }
+                prop_assert_eq!(decision.stake, if decision.waits_for.is_some() { c.stake } else { c.wants });
+                prop_assert!(c.wants <= c.stake || c.answered == decision.waits_for.is_none());
+                prop_assert!(decision.stake >= c.stake || !c.answered || 10 * unanswered <= total);
+                if candidates.iter().all(|c| c.answered) {
+                    prop_assert!(matches!(decision.waits_for, None | Some(Wait::Successor)));
+                }
+            }
+        }
+    }
+}

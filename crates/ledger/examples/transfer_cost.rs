@@ -1,0 +1,59 @@
+//! Times execution on one core: `cargo run --release -p epochal-ledger --example transfer_cost`.
+#![expect(clippy::disallowed_types, reason = "this measures the ledger from outside")]
+
+use std::time::{Duration, Instant};
+
+use epochal_protocol::*;
+use rand::{RngExt, SeedableRng};
+
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/rules/fixture.rs"]
+mod fixture;
+
+const BLOCKS: u64 = 100;
+const REQUESTS: u64 = 2_000;
+
+fn main() {
+    println!("accounts  clients  order      µs/request  effect bytes/request");
+    for (accounts, clients, reversed) in
+        [(16, 4, false), (16, 4, true), (1_000_000, 2_000, false), (1_000_000, 1_000_000, false)]
+    {
+        let (spent, bytes) = measure(accounts, clients, reversed);
+        let (requests, order) = ((BLOCKS * REQUESTS) as f64, if reversed { "reversed" } else { "in order" });
+        let (micros, bytes) = (1e6 * spent.as_secs_f64() / requests, bytes as f64 / requests);
+        println!("{accounts:>8} {clients:>8}  {order} {micros:>12.2} {bytes:>21.1}");
+    }
+}
+
+/// One transfer to a request, between uniformly random accounts. Sixteen accounts are one leaf of the state
+/// tree, which leaves the cost of the rules and the log tree alone.
+fn measure(accounts: u64, clients: u64, reversed: bool) -> (Duration, usize) {
+    let (mut genesis, key) = (fixture::genesis(&[10; 4]), fixture::key(fixture::client(0)));
+    genesis.clients = vec![genesis.clients[0]; clients as usize];
+    genesis.accounts.truncate(1);
+    (genesis.accounts[0].count, genesis.accounts[0].owners) = (accounts, clients as u32);
+    let mut ledger = genesis.in_memory().expect("a valid genesis").1;
+
+    let (rng, mut sequences) = (&mut Entropy::seed_from_u64(1), vec![0; clients as usize]);
+    let mut request = || {
+        let (from, to) = (rng.random_range(0..accounts), rng.random_range(0..accounts));
+        let (client, sequence) =
+            (fixture::client((from % clients) as u32), &mut sequences[(from % clients) as usize]);
+        *sequence += 1;
+        fixture::signed(&key, client, *sequence - 1, &fixture::pay(from, to, 1))
+    };
+    let (mut spent, mut bytes) = (Duration::ZERO, 0);
+    for block in 1..=BLOCKS {
+        let mut requests: Vec<_> = (0..REQUESTS).map(|_| request()).collect();
+        if reversed {
+            requests.reverse();
+        }
+        let start = Instant::now();
+        let execution = ledger.execute(Epoch(1), Time(genesis.time.0 + block), &requests).expect("no damage");
+        ledger.commit().expect("no damage");
+        spent += start.elapsed();
+        bytes += execution.effects.bytes();
+        assert!(execution.skipped.is_empty());
+    }
+    (spent, bytes)
+}

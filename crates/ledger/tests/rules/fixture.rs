@@ -1,0 +1,259 @@
+//! A small network, with short ways to say things to its ledger.
+
+use std::collections::BTreeMap;
+
+use epochal_ledger::*;
+use epochal_protocol::*;
+
+pub const BALANCE: u64 = 10_000;
+/// Accounts `0..EUROS` hold euros. Account `a` belongs to client `a % founders`, and client `c` to member `c`.
+pub const EUROS: u64 = 40;
+/// Client 0's account in another currency.
+pub const DOLLARS: u64 = EUROS;
+/// Client 0's account that can hold no more.
+pub const FULL: u64 = EUROS + 1;
+pub const SECOND: u64 = 1_000_000;
+pub const RULES_SECONDS: [u64; 3] = [100, 1_000, 2_000];
+
+pub fn client(id: u32) -> Sender {
+    Sender::Client(ClientId(id))
+}
+
+pub fn operator(id: u32) -> Sender {
+    Sender::Operator(MemberId(id))
+}
+
+pub fn governor(id: u32) -> Sender {
+    Sender::Governor(GovernorId(id))
+}
+
+pub fn node(id: u32) -> Sender {
+    Sender::Node(MemberId(id))
+}
+
+/// The key that goes by this name. A sender's first key has the sender's.
+pub fn key(name: impl ToString) -> SecretKey {
+    SecretKey::from_seed(&Domain::NETWORK.digest(&name.to_string()).0)
+}
+
+/// The voting key that a member offers in an epoch; a founder's first is that of epoch 0.
+pub fn voting_secret(member: u32, epoch: u64) -> VotingSecret {
+    let half = Domain::NETWORK.digest(&(member, epoch)).0;
+    VotingSecret::from_seed([half, half].as_flattened().try_into().unwrap())
+}
+
+pub fn currency(code: &str) -> Currency {
+    code.parse().unwrap()
+}
+
+pub fn transfer(from: u64, to: u64, amount: u64) -> Transfer {
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference: Reference::ZERO }
+}
+
+pub fn pay(from: u64, to: u64, amount: u64) -> Operation {
+    Operation::Transfers { all_or_nothing: false, transfers: vec![transfer(from, to, amount)] }
+}
+
+pub fn set_stake(stake: u64, account: u64) -> Operation {
+    Operation::SetStake { stake: Stake(stake), account: AccountId(account) }
+}
+
+pub fn admission(id: u32) -> Motion {
+    let (operator_key, node_key) = (key(operator(id)).public(), key(node(id)).public());
+    Motion::Admit { name: format!("bank {id}"), operator_key, node_key, address: format!("bank{id}:7000") }
+}
+
+/// The ledger leaves proofs of possession, and the signatures in evidence, to its caller.
+pub fn offer(epoch: Epoch, key: VotingKey, newest_version: u32) -> Operation {
+    Operation::Answer { epoch, key, possession: BlsSignature::ZERO, newest_version }
+}
+
+pub fn accusation(key: VotingKey, epoch: u64) -> Operation {
+    let signed = Box::new([(Hash([1; 32]), Share::ZERO), (Hash([2; 32]), Share::ZERO)]);
+    Operation::Accuse(Box::new(Evidence { key, offence: Offence::TwoCheckpoints(Epoch(epoch), signed) }))
+}
+
+pub fn signed(key: &SecretKey, sender: Sender, sequence: u64, operation: &Operation) -> Request {
+    Request::sign(NetworkId::ZERO, key, RequestId { sender, sequence: Sequence(sequence) }, operation)
+        .unwrap()
+}
+
+/// Founders with these stakes, and three governors of whom two decide.
+pub fn genesis(stakes: &[u64]) -> Genesis {
+    let founder = |(id, &stake): (u32, &u64)| Founder {
+        name: format!("bank {id}"),
+        operator_key: key(operator(id)).public(),
+        node_key: key(node(id)).public(),
+        voting_key: voting_secret(id, 0).public(),
+        possession: voting_secret(id, 0).prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+        address: format!("bank{id}:7000"),
+        stake: Stake(stake),
+    };
+    let owners = stakes.len() as u32;
+    let run = |count, balance, code| AccountRun {
+        count,
+        balance,
+        currency: currency(code),
+        first_owner: ClientId(0),
+        owners,
+    };
+    let [epoch_seconds, trusting_seconds, unbonding_seconds] = RULES_SECONDS;
+    Genesis {
+        name: "test".into(),
+        time: Time(SECOND),
+        rules: Rules {
+            epoch_seconds,
+            trusting_seconds,
+            unbonding_seconds,
+            min_stake: Stake(2),
+            absences_to_remove: 2,
+            ..Rules::default()
+        },
+        governors: (0..3).map(|id| key(governor(id)).public()).collect(),
+        governor_threshold: 2,
+        founders: (0..).zip(stakes).map(founder).collect(),
+        clients: (0..owners)
+            .map(|id| GenesisClient { member: MemberId(id), key: key(client(id)).public() })
+            .collect(),
+        accounts: vec![run(EUROS, BALANCE, "EUR"), run(1, BALANCE, "USD"), run(1, u64::MAX, "EUR")],
+    }
+}
+
+pub struct Net {
+    pub ledger: Ledger,
+    pub now: Time,
+    /// The epoch that is open.
+    pub epoch: Epoch,
+    sequences: BTreeMap<Sender, u64>,
+}
+
+impl Net {
+    pub fn new(stakes: &[u64]) -> Self {
+        let ledger = genesis(stakes).in_memory().unwrap().1;
+        Self { ledger, now: Time(SECOND), epoch: Epoch(1), sequences: BTreeMap::new() }
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        self.now.0 += seconds * SECOND;
+    }
+
+    /// Executes and commits one block.
+    pub fn block(&mut self, requests: &[Request]) -> Execution {
+        self.now = self.now.next();
+        let execution = self.ledger.execute(self.epoch, self.now, requests).unwrap();
+        self.ledger.commit().unwrap();
+        if closes(&execution) {
+            self.epoch = self.epoch.next();
+        }
+        execution
+    }
+
+    /// Sends a request in a block of its own, having checked that admission foresees its fate.
+    pub fn submit(&mut self, request: Request) -> Result<Outcome, Skip> {
+        let standing = self.ledger.standing(&request).unwrap();
+        let execution = self.block(&[request]);
+        assert_eq!(execution.skipped.first().map(|(_, skip)| *skip), standing);
+        standing.map_or_else(|| Ok(execution.entries.iter().find_map(Entry::request).unwrap().1.clone()), Err)
+    }
+
+    /// Sends an operation under the sender's next sequence.
+    pub fn send_with(
+        &mut self,
+        key: &SecretKey,
+        sender: Sender,
+        operation: Operation,
+    ) -> Result<Outcome, Skip> {
+        let sequence = self.sequences.get(&sender).copied().unwrap_or(0);
+        let outcome = self.submit(signed(key, sender, sequence, &operation))?;
+        if !matches!(sender, Sender::Node(_)) {
+            self.sequences.insert(sender, sequence + 1);
+        }
+        Ok(outcome)
+    }
+
+    pub fn try_send(&mut self, sender: Sender, operation: Operation) -> Result<Outcome, Skip> {
+        self.send_with(&key(sender), sender, operation)
+    }
+
+    #[track_caller]
+    pub fn send(&mut self, sender: Sender, operation: Operation) -> Outcome {
+        self.try_send(sender, operation).unwrap()
+    }
+
+    #[track_caller]
+    pub fn does(&mut self, sender: Sender, operation: Operation) {
+        assert_eq!(self.send(sender, operation), Outcome::Done);
+    }
+
+    #[track_caller]
+    pub fn refuses(&mut self, sender: Sender, operation: Operation, refusal: Refusal) {
+        assert_eq!(self.send(sender, operation), Outcome::Refused(refusal));
+    }
+
+    pub fn enact(&mut self, motion: Motion) -> Outcome {
+        assert_eq!(self.send(governor(0), Operation::Approve(motion.clone())), Outcome::Approvals(1));
+        self.send(governor(1), Operation::Approve(motion))
+    }
+
+    /// Admits the next member, gives it a client with an account, and has it ask for a seat.
+    pub fn newcomer(&mut self, stake: u64) -> u32 {
+        let id = self.ledger.members().len() as u32;
+        assert_eq!(self.enact(admission(id)), Outcome::Created(id.into()));
+        self.send(operator(id), Operation::RegisterClient { key: key(client(id)).public() });
+        let Outcome::Created(account) =
+            self.send(client(id), Operation::OpenAccount { currency: currency("EUR") })
+        else {
+            panic!("no account was opened")
+        };
+        self.does(client(0), pay(0, account, stake));
+        self.does(operator(id), set_stake(stake, account));
+        id
+    }
+
+    pub fn open_roll_call(&mut self) {
+        self.wait(RULES_SECONDS[0]);
+        assert_eq!(self.block(&[]).entries[0].content, Content::RollCall);
+    }
+
+    pub fn answer(&mut self, member: u32) {
+        self.does(node(member), offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1));
+    }
+
+    /// Ends the open roll call, with answers from all who were called but the absent.
+    pub fn close_without(&mut self, absent: &[u32]) {
+        let RollCall { epoch, called, answered, .. } = self.ledger.roll_call().unwrap();
+        called.difference(&answered).filter(|id| !absent.contains(&id.0)).for_each(|id| self.answer(id.0));
+        for (member, _) in self.seats() {
+            if self.epoch == epoch {
+                self.does(node(member), Operation::Close { epoch });
+            }
+        }
+        assert_eq!(self.epoch, epoch.next());
+    }
+
+    pub fn hand_over_without(&mut self, absent: &[u32]) {
+        self.open_roll_call();
+        self.close_without(absent);
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.ledger.checkpoint(NetworkId::ZERO, Hash::ZERO)
+    }
+
+    /// Each sitting member with its stake.
+    pub fn seats(&self) -> Vec<(u32, u64)> {
+        self.ledger.members().iter().filter_map(|member| Some((member.id.0, member.stake?.0))).collect()
+    }
+
+    pub fn member(&self, id: u32) -> MemberStatus {
+        self.ledger.members().swap_remove(id as usize)
+    }
+
+    pub fn balance(&mut self, account: u64) -> u64 {
+        self.ledger.account(AccountId(account)).unwrap().unwrap().balance
+    }
+}
+
+pub fn closes(execution: &Execution) -> bool {
+    execution.entries.last().is_some_and(|entry| matches!(entry.content, Content::Close { .. }))
+}

@@ -1,0 +1,84 @@
+use epochal_ledger::limits::{APPROVAL_LIFETIME, MAX_OPEN_APPROVALS};
+use epochal_protocol::Operation::Approve;
+use epochal_protocol::Refusal::*;
+use epochal_protocol::*;
+
+use crate::fixture::*;
+
+const REMOVE: Motion = Motion::Remove { member: MemberId(3) };
+
+fn early_close(call: u64) -> Operation {
+    Approve(Motion::EarlyClose { call })
+}
+
+#[test]
+fn a_motion_takes_distinct_governors_and_is_carried_out_once() {
+    let mut net = Net::new(&[10; 4]);
+    assert_eq!(net.send(governor(0), early_close(1)), Outcome::Approvals(1));
+    net.refuses(governor(0), early_close(1), AlreadyApproved);
+    assert_eq!(net.ledger.roll_call(), None);
+    net.does(governor(2), early_close(1));
+    net.close_without(&[]);
+    (0..3).for_each(|id| net.refuses(governor(id), early_close(1), AlreadyApproved));
+    assert_eq!(net.ledger.roll_call(), None);
+}
+
+#[test]
+fn an_approval_expires() {
+    let mut net = Net::new(&[10; 4]);
+    net.send(governor(0), Approve(admission(4)));
+    net.wait(APPROVAL_LIFETIME.as_secs());
+    assert_eq!(net.send(governor(1), Approve(admission(4))), Outcome::Approvals(1));
+    assert_eq!(net.send(governor(0), Approve(admission(4))), Outcome::Created(4));
+}
+
+#[test]
+fn a_governor_who_floods_motions_hinders_only_itself() {
+    let mut net = Net::new(&[10; 4]);
+    for call in 0..MAX_OPEN_APPROVALS as u64 {
+        assert_eq!(net.send(governor(2), early_close(call)), Outcome::Approvals(1));
+    }
+    net.refuses(governor(2), Approve(admission(4)), TooMany);
+    assert_eq!(net.enact(admission(4)), Outcome::Created(4));
+}
+
+#[test]
+fn a_call_during_a_roll_call_opens_the_next_epochs_in_its_first_block() {
+    let mut net = Net::new(&[10; 4]);
+    net.enact(Motion::EarlyClose { call: 1 });
+    net.enact(Motion::EarlyClose { call: 2 });
+    net.close_without(&[]);
+    assert!(net.checkpoint().is_some() && net.ledger.roll_call().is_none());
+    let entry = net.block(&[]).entries.remove(0);
+    assert_eq!((entry.epoch, entry.content), (Epoch(2), Content::RollCall));
+    net.close_without(&[]);
+    assert!(net.block(&[]).entries.is_empty());
+}
+
+#[test]
+fn only_the_governors_remove_a_member_and_only_after_a_long_absence() {
+    let mut net = Net::new(&[10; 4]);
+    net.refuses(governor(0), Approve(Motion::Remove { member: MemberId(9) }), UnknownMember);
+    net.hand_over_without(&[3]);
+    net.refuses(governor(0), Approve(REMOVE), NotAbsent);
+    (0..3).for_each(|_| net.hand_over_without(&[3]));
+    assert_eq!((net.seats().len(), net.member(3).absences), (4, 4));
+
+    net.open_roll_call();
+    assert_eq!(net.enact(REMOVE), Outcome::Done);
+    net.close_without(&[3]);
+    assert!(net.member(3).being_removed && net.seats().len() == 4, "the roll call had frozen the changes");
+    net.hand_over_without(&[3]);
+    assert_eq!((net.seats().len(), net.member(3).unbonding[0].amount), (3, 10));
+}
+
+#[test]
+fn an_answer_cancels_a_removal_and_a_later_absence_needs_new_approvals() {
+    let mut net = Net::new(&[10; 4]);
+    for _ in 0..2 {
+        (0..2).for_each(|_| net.hand_over_without(&[3]));
+        assert_eq!(net.enact(REMOVE), Outcome::Done);
+        net.hand_over_without(&[]);
+        assert!(!net.member(3).being_removed && net.seats().len() == 4);
+    }
+}

@@ -1,0 +1,200 @@
+use epochal_ledger::{Change, Skip, Wait};
+use epochal_protocol::Operation::*;
+use epochal_protocol::*;
+
+use crate::fixture::*;
+
+fn waiting(net: &Net, id: u32) -> Option<(Change, Wait)> {
+    net.member(id).asked.zip(net.member(id).waits_for)
+}
+
+#[test]
+fn the_roll_call_opens_once_when_the_epochs_time_is_up() {
+    let mut net = Net::new(&[10; 4]);
+    net.now.0 += RULES_SECONDS[0] * SECOND - 2;
+    assert!(net.block(&[]).entries.is_empty());
+    let execution = net.block(&[]);
+    assert!(execution.governs && execution.entries[0].content == Content::RollCall);
+    net.wait(10 * RULES_SECONDS[0]);
+    assert!(net.block(&[]).entries.is_empty());
+    net.does(client(0), pay(0, 1, 1));
+}
+
+#[test]
+fn the_close_is_the_epochs_last_entry_and_later_blocks_repeat_its_statement() {
+    let mut net = Net::new(&[10; 2]);
+    net.open_roll_call();
+    net.answer(0);
+    let last = signed(&key(node(1)), node(1), 0, &offer(Epoch(1), voting_secret(1, 1).public(), 1));
+    let late = signed(&key(client(0)), client(0), 0, &pay(0, 1, 1));
+    let closing = net.block(&[last, late.clone()]);
+    assert_eq!(closing.skipped, [(1, Skip::EpochClosed)]);
+
+    net.epoch = Epoch(1);
+    net.wait(RULES_SECONDS[0]);
+    assert_eq!(net.block(std::slice::from_ref(&late)).statement, closing.statement);
+    let checkpoint = net.checkpoint().unwrap();
+    assert_eq!(checkpoint.statement, closing.statement);
+    assert_eq!(closing.entries[1].content, Content::Close { next: checkpoint.next.clone(), next_version: 1 });
+    assert_eq!(checkpoint.next_committee().unwrap().seats()[1].voting_key, voting_secret(1, 1).public());
+
+    net.epoch = Epoch(2);
+    assert_eq!((net.submit(late), net.checkpoint()), (Ok(Outcome::Done), None));
+}
+
+#[test]
+fn it_takes_a_quorum_of_the_sitting_stake_to_cut_a_roll_call_short() {
+    let mut net = Net::new(&[10, 10, 10, 30, 30]);
+    let newcomer = net.newcomer(1_000);
+    net.open_roll_call();
+    let close = || Close { epoch: Epoch(1) };
+    assert_eq!(net.try_send(node(newcomer), close()), Err(Skip::Moot));
+    assert_eq!(net.try_send(node(0), Close { epoch: Epoch(2) }), Err(Skip::Moot));
+    (0..4).for_each(|id| net.does(node(id), close()));
+    assert_eq!(net.try_send(node(3), close()), Err(Skip::Moot));
+    assert_eq!(net.epoch, Epoch(1), "two thirds are not yet a quorum");
+    net.does(node(4), close());
+    assert_eq!(net.epoch, Epoch(2));
+}
+
+#[test]
+fn only_a_first_answer_to_this_roll_call_counts_and_the_absent_keep_seat_and_key() {
+    let mut net = Net::new(&[10; 4]);
+    let other = |epoch| offer(Epoch(epoch), voting_secret(0, 99).public(), 1);
+    assert_eq!(net.try_send(node(0), other(1)), Err(Skip::Moot));
+    net.open_roll_call();
+    assert_eq!(net.try_send(node(0), other(2)), Err(Skip::Moot));
+    assert_eq!(net.send_with(&key(node(1)), node(0), other(1)), Err(Skip::WrongKey));
+    net.answer(0);
+    assert_eq!(net.try_send(node(0), other(1)), Err(Skip::Moot));
+    net.close_without(&[3]);
+    let next = net.checkpoint().unwrap().next;
+    assert_eq!(
+        [next[0].voting_key, next[3].voting_key],
+        [voting_secret(0, 1).public(), voting_secret(3, 0).public()]
+    );
+}
+
+#[test]
+fn a_used_bls_key_is_refused_but_a_copied_ed25519_half_bars_no_one() {
+    let mut net = Net::new(&[10; 4]);
+    net.open_roll_call();
+    let honest = voting_secret(0, 1).public();
+    net.does(
+        node(1),
+        offer(Epoch(1), VotingKey { ed25519: honest.ed25519, ..voting_secret(1, 1).public() }, 1),
+    );
+    net.answer(0);
+    net.refuses(node(2), offer(Epoch(1), honest, 1), Refusal::KeyInUse);
+    assert!(net.ledger.roll_call().unwrap().answered.contains(&MemberId(2)));
+    net.refuses(node(3), offer(Epoch(1), voting_secret(2, 0).public(), 1), Refusal::KeyInUse);
+
+    let keys: Vec<_> = net.checkpoint().unwrap().next.iter().map(|seat| seat.voting_key).collect();
+    assert_eq!(
+        [keys[0], keys[2], keys[3]],
+        [honest, voting_secret(2, 0).public(), voting_secret(3, 0).public()]
+    );
+}
+
+#[test]
+fn joins_leaves_and_restakes_apply_together_if_asked_before_the_roll_call() {
+    let mut net = Net::new(&[10; 4]);
+    net.newcomer(25);
+    net.does(operator(0), Leave);
+    net.does(operator(1), set_stake(30, 1));
+    net.does(operator(2), set_stake(4, 2));
+    net.open_roll_call();
+    let late = net.newcomer(7);
+    net.does(operator(1), Leave);
+    assert!(!net.ledger.roll_call().unwrap().called.contains(&MemberId(late)));
+    net.close_without(&[]);
+    assert_eq!(net.seats(), [(1, 30), (2, 4), (3, 10), (4, 25)]);
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats(), [(2, 4), (3, 10), (4, 25), (5, 7)]);
+}
+
+#[test]
+fn leaves_wait_once_for_absent_newcomers_who_wait_until_they_answer() {
+    let mut net = Net::new(&[10; 4]);
+    let newcomer = net.newcomer(10);
+    net.does(operator(0), Leave);
+    net.hand_over_without(&[newcomer]);
+    assert_eq!(waiting(&net, 0), Some((Change::Leave, Wait::AbsentNewcomers)));
+    net.does(operator(0), Leave);
+    net.hand_over_without(&[newcomer]);
+    assert_eq!(waiting(&net, newcomer), Some((Change::Join(Stake(10)), Wait::OwnAnswer)));
+    assert_eq!(net.seats(), [(1, 10), (2, 10), (3, 10)]);
+    net.hand_over_without(&[]);
+    assert_eq!((net.seats().len(), waiting(&net, newcomer)), (4, None));
+}
+
+#[test]
+fn the_living_cannot_leave_the_network_to_the_dead() {
+    let mut net = Net::new(&[10; 4]);
+    net.does(operator(0), Leave);
+    (0..3).for_each(|_| net.hand_over_without(&[3]));
+    assert_eq!((waiting(&net, 0), net.member(0).bond), (Some((Change::Leave, Wait::AbsentMembers)), 10));
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats().len(), 3);
+}
+
+#[test]
+fn the_last_member_waits_for_a_successor() {
+    let mut net = Net::new(&[10; 2]);
+    (0..2).for_each(|id| net.does(operator(id), Leave));
+    net.hand_over_without(&[]);
+    assert_eq!((net.seats(), waiting(&net, 1)), (vec![(1, 10)], Some((Change::Leave, Wait::Successor))));
+}
+
+#[test]
+fn the_version_moves_with_a_quorum_of_the_next_committee_and_never_back() {
+    let mut net = Net::new(&[10; 4]);
+    let version_after = |net: &mut Net, versions: &[u32]| {
+        net.open_roll_call();
+        for (id, &version) in (0..).zip(versions) {
+            net.does(node(id), offer(net.epoch, voting_secret(id, net.epoch.0).public(), version));
+        }
+        net.checkpoint().unwrap().next_version
+    };
+    assert_eq!(version_after(&mut net, &[9, 9, 1, 1]), 1);
+    assert_eq!(version_after(&mut net, &[9, 3, 2, 1]), 2);
+    assert_eq!(version_after(&mut net, &[1, 1, 1, 1]), 2);
+    net.does(operator(0), Leave);
+    assert_eq!(version_after(&mut net, &[3, 3, 3, 2]), 2, "a leaver has no say");
+}
+
+#[test]
+fn a_leaver_may_switch_off_once_a_later_quorum_holds_its_history() {
+    let mut net = Net::new(&[10; 5]);
+    net.does(operator(4), Leave);
+    assert_eq!(net.ledger.history_wanted(MemberId(0)), None);
+    net.hand_over_without(&[]);
+    let (epoch, through) = net.ledger.history_wanted(MemberId(0)).unwrap();
+    assert_eq!((epoch, net.member(4).left_at), (Epoch(2), Some((Epoch(1), through))));
+    assert_eq!(net.try_send(node(4), HoldHistory { epoch, through }), Err(Skip::Moot));
+    assert_eq!(
+        net.try_send(node(0), HoldHistory { epoch, through: Position(through.0 - 1) }),
+        Err(Skip::Moot)
+    );
+    net.does(node(0), HoldHistory { epoch, through: Position(u64::MAX) });
+    assert_eq!(net.try_send(node(0), HoldHistory { epoch, through }), Err(Skip::Moot));
+    net.does(node(1), HoldHistory { epoch, through });
+
+    net.hand_over_without(&[]);
+    assert!(!net.member(4).safe_to_switch_off);
+    net.does(node(2), HoldHistory { epoch: Epoch(3), through });
+    assert!(net.member(4).safe_to_switch_off && net.ledger.history_wanted(MemberId(3)).is_none());
+    assert_eq!(net.ledger.contacts()[4].address, None);
+
+    net.does(operator(3), Leave);
+    net.hand_over_without(&[]);
+    assert!(net.ledger.history_wanted(MemberId(0)).is_some(), "no one held entries before they were made");
+}
+
+#[test]
+fn an_answer_rewrites_only_its_own_member() {
+    let mut net = Net::new(&[10; 40]);
+    net.open_roll_call();
+    let answer = signed(&key(node(7)), node(7), 0, &offer(Epoch(1), voting_secret(7, 1).public(), 1));
+    assert!(net.block(&[answer]).effects.words().count() <= 20);
+}

@@ -1,0 +1,165 @@
+//! Random histories of every operation, held against what must be true of any history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_ledger::*;
+use epochal_protocol::Operation::*;
+use epochal_protocol::*;
+use proptest::prelude::*;
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::*;
+
+const STAKES: [u64; 5] = [10, 20, 30, 10, 15];
+const MEMBERS: u32 = 8;
+
+/// A request that is often valid, and often just not.
+fn random_request(net: &mut Net, rng: &mut Entropy) -> Request {
+    let (id, epoch) = (rng.random_range(0..MEMBERS), net.epoch);
+    let mut below = |end: u64| rng.random_range(0..end);
+    // Newcomers tend to open the accounts after the last of genesis.
+    let own = if id < 5 { u64::from(id) } else { FULL + 1 + below(4) };
+    let (sender, operation) = match below(100) {
+        0..20 => {
+            let transfers = (0..=below(3))
+                .map(|_| transfer(own, FULL + 4 - below(FULL + 5).min(below(FULL)), below(BALANCE / 8)))
+                .collect();
+            (client(id), Transfers { all_or_nothing: below(2) == 0, transfers })
+        }
+        20..24 => (client(id.max(5)), OpenAccount { currency: currency("EUR") }),
+        24..27 => (operator(id.max(5)), RegisterClient { key: key(client(id.max(5))).public() }),
+        27 => (operator(id), RevokeClient { client: ClientId(id) }),
+        28..30 => (operator(id), RotateClient { client: ClientId(id), key: key(client(id)).public() }),
+        30..40 => (operator(id), set_stake(below(60), own)),
+        40..43 => (operator(id), Leave),
+        43..46 => (operator(id), Withdraw { account: AccountId(own) }),
+        46 => (operator(id), SetAddress { address: format!("host:{}", below(60_000)) }),
+        47 => (operator(id), AddObserver { key: key(below(4)).public() }),
+        48 => (operator(id), RemoveObserver { key: key(below(4)).public() }),
+        49..54 => (governor(id % 3), Approve(admission(net.ledger.members().len().min(7) as u32))),
+        54..57 => (governor(id % 3), Approve(Motion::EarlyClose { call: epoch.0 })),
+        57..60 => (governor(id % 3), Approve(Motion::Remove { member: MemberId(4) })),
+        60..80 if id != 4 => {
+            (node(id), offer(epoch, voting_secret(id, epoch.0).public(), 1 + below(2) as u32))
+        }
+        80..85 => (node(id), HoldHistory { epoch, through: net.ledger.tip().statement.position }),
+        85 if below(8) == 0 => (node(0), accusation(voting_secret(id, epoch.0 - 1).public(), epoch.0)),
+        _ => (node(id), Close { epoch }),
+    };
+    let floor = net.ledger.sequences(sender).unwrap().map(|sequences| sequences.floor.0);
+    let sequence =
+        floor.map_or(0, |floor| (floor + [1, 1, 1, 1, 1, 2, 3, 0, 100][below(9) as usize]).saturating_sub(1));
+    signed(&key(sender), sender, sequence, &operation)
+}
+
+fn random_block(net: &mut Net, rng: &mut Entropy) -> Vec<Request> {
+    net.wait([0, 0, 0, 10, 200][rng.random_range(0..5)]);
+    (0..rng.random_range(0..12)).map(|_| random_request(net, rng)).collect()
+}
+
+/// All the money there is in each currency.
+fn money(ledger: &mut Ledger) -> BTreeMap<Currency, u128> {
+    let deposit = |member: &MemberStatus| {
+        member.bond + member.unbonding.iter().map(|parcel| parcel.amount).sum::<u64>()
+    };
+    let staked: u128 = ledger.members().iter().map(|member| u128::from(deposit(member))).sum();
+    let mut money = BTreeMap::from([(currency("EUR"), staked + ledger.forfeited())]);
+    for id in 0..ledger.accounts() {
+        let account = ledger.account(AccountId(id)).unwrap().unwrap();
+        *money.entry(account.currency).or_default() += u128::from(account.balance);
+    }
+    money
+}
+
+/// A ledger that has only the pages and the tip, as a newcomer would.
+fn copy_of(pages: &BTreeMap<PageIndex, Page>, tip: Tip) -> Ledger {
+    let copy = MemoryPages::new();
+    pages.iter().for_each(|(index, page)| copy.insert(*index, page));
+    let hashes = copy.hashes();
+    Ledger::open(Arc::new(copy), hashes, tip, 1 << 20).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn money_is_conserved_seats_are_bonded_and_no_sequence_has_two_entries(seed: u64) {
+        let (mut net, rng) = (Net::new(&STAKES), &mut Entropy::seed_from_u64(seed));
+        let (at_genesis, mut ids) = (money(&mut net.ledger), BTreeSet::new());
+        for _ in 0..200 {
+            let requests = random_block(&mut net, rng);
+            let execution = net.block(&requests);
+            for (request, _) in execution.entries.iter().filter_map(Entry::request) {
+                prop_assert!(matches!(request.id().sender, Sender::Node(_)) || ids.insert(request.id()));
+            }
+            prop_assert_eq!(&money(&mut net.ledger), &at_genesis);
+            prop_assert!(net.ledger.members().iter().all(|m| m.evicted || m.bond >= m.stake.unwrap_or_default().0));
+            prop_assert!(!closes(&execution) || net.checkpoint().unwrap().next_committee().is_ok());
+        }
+        prop_assert!(net.epoch > Epoch(1));
+    }
+
+    #[test]
+    fn the_entries_alone_replay_to_the_same_statement(seed: u64) {
+        let (mut net, rng) = (Net::new(&STAKES), &mut Entropy::seed_from_u64(seed));
+        let mut log = Vec::new();
+        for _ in 0..200 {
+            let requests = random_block(&mut net, rng);
+            log.extend(net.block(&requests).entries);
+        }
+        let mut replay = Net::new(&STAKES).ledger;
+        for block in log.chunk_by(|a, b| a.time == b.time) {
+            let requests: Vec<_> = block.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
+            prop_assert_eq!(replay.execute(block[0].epoch, block[0].time, &requests).unwrap().entries, block);
+            replay.commit().unwrap();
+        }
+        let statement = net.ledger.tip().statement;
+        let other = Statement { effects_hash: Hash::ZERO, ..statement };
+        prop_assert!(!replay.adopt(other) && replay.adopt(statement));
+        prop_assert_eq!(replay.tip(), net.ledger.tip());
+    }
+
+    #[test]
+    fn tentative_blocks_are_unseen_and_leave_no_trace_when_rolled_back(seed: u64) {
+        let (mut net, rng) = (Net::new(&STAKES), &mut Entropy::seed_from_u64(seed));
+        let mut wavering = Net::new(&STAKES).ledger;
+        for _ in 0..100 {
+            let detours = rng.random_range(0..4);
+            for _ in 0..detours {
+                let requests = random_block(&mut net, rng);
+                wavering.execute(net.epoch, net.now, &requests).unwrap();
+            }
+            let (epoch, requests) = (net.epoch, random_block(&mut net, rng));
+            for request in &requests {
+                prop_assert_eq!(wavering.standing(request), net.ledger.standing(request));
+            }
+            prop_assert_eq!((wavering.members(), wavering.roll_call()), (net.ledger.members(), net.ledger.roll_call()));
+            (0..detours).for_each(|_| wavering.roll_back());
+
+            let statement = net.block(&requests).statement;
+            prop_assert_eq!(wavering.execute(epoch, net.now, &requests).unwrap().statement, statement);
+            wavering.commit().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_copy_of_the_pages_is_enough_to_go_on(seed: u64) {
+        let (mut net, rng) = (Net::new(&STAKES), &mut Entropy::seed_from_u64(seed));
+        let mut pages = BTreeMap::new();
+        genesis(&STAKES).build::<BadGenesis>(std::iter::empty(), |index, page, _| {
+            pages.insert(index, *page);
+            Ok(())
+        }).unwrap();
+        for _ in 0..100 {
+            let mut copy = copy_of(&pages, net.ledger.tip().clone());
+            prop_assert_eq!((copy.members(), copy.accounts()), (net.ledger.members(), net.ledger.accounts()));
+            let (epoch, requests) = (net.epoch, random_block(&mut net, rng));
+            let execution = net.block(&requests);
+            prop_assert_eq!(copy.execute(epoch, net.now, &requests).unwrap().statement, execution.statement);
+            for (index, offset, word) in execution.effects.words() {
+                pages.entry(index).or_insert([0; PAGE_BYTES])[offset..][..8].copy_from_slice(&word);
+            }
+        }
+    }
+}

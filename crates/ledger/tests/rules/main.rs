@@ -1,0 +1,11 @@
+//! The ledger's rules, seen from outside: requests in, entries and statements out.
+
+mod evidence;
+mod fixture;
+mod genesis;
+mod governors;
+mod handover;
+mod histories;
+mod members;
+mod sequences;
+mod transfers;

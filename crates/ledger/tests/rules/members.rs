@@ -1,0 +1,118 @@
+use epochal_ledger::limits::{MAX_OBSERVERS, MAX_UNBONDING};
+use epochal_ledger::{Change, Skip};
+use epochal_protocol::Operation::*;
+use epochal_protocol::Refusal::*;
+use epochal_protocol::*;
+
+use crate::fixture::*;
+
+#[test]
+fn only_its_own_member_rotates_revokes_and_restores_a_client() {
+    let mut net = Net::new(&[10; 4]);
+    let (id, new) = (ClientId(4), key("new"));
+    assert_eq!(net.send(operator(1), RegisterClient { key: key(client(4)).public() }), Outcome::Created(4));
+    net.does(client(4), Void);
+    net.refuses(operator(0), RevokeClient { client: id }, UnknownClient);
+    net.refuses(operator(1), RotateClient { client: ClientId(5), key: new.public() }, UnknownClient);
+
+    net.does(operator(1), RevokeClient { client: id });
+    assert_eq!(net.try_send(client(4), Void), Err(Skip::WrongKey));
+    net.does(operator(1), RotateClient { client: id, key: new.public() });
+    assert_eq!(net.try_send(client(4), Void), Err(Skip::WrongKey));
+    assert_eq!(net.send_with(&new, client(4), Void), Ok(Outcome::Done));
+}
+
+#[test]
+fn an_operator_key_changes_at_once() {
+    let mut net = Net::new(&[10; 4]);
+    net.does(operator(0), RotateOperatorKey { key: key("new").public() });
+    assert_eq!(net.try_send(operator(0), Void), Err(Skip::WrongKey));
+    assert_eq!(net.send_with(&key("new"), operator(0), Void), Ok(Outcome::Done));
+}
+
+#[test]
+fn a_sitting_members_node_key_and_address_change_at_the_close() {
+    let mut net = Net::new(&[10; 4]);
+    let new = key("new").public();
+    net.does(operator(0), RotateNodeKey { key: new });
+    net.does(operator(0), SetAddress { address: "elsewhere:1".into() });
+    assert_eq!((net.member(0).node_key, &*net.member(0).address), (key(node(0)).public(), "bank0:7000"));
+    assert!(net.ledger.contacts().iter().any(|contact| contact.node_key == new && contact.observer));
+
+    net.hand_over_without(&[]);
+    let seat = &net.checkpoint().unwrap().next[0];
+    assert_eq!((seat.node_key, &*seat.address), (new, "elsewhere:1"));
+    assert_eq!(net.ledger.contacts().len(), 4);
+}
+
+#[test]
+fn a_called_newcomers_answer_can_be_logged_whatever_its_operator_does() {
+    let mut net = Net::new(&[10; 4]);
+    let id = net.newcomer(10);
+    net.open_roll_call();
+    net.does(operator(id), RotateNodeKey { key: key("new").public() });
+    net.does(operator(id), Leave);
+    net.answer(id);
+}
+
+#[test]
+fn no_two_nodes_share_a_key() {
+    let mut net = Net::new(&[10; 4]);
+    let [waiting, watching] = [key("waiting").public(), key("watching").public()];
+    net.does(operator(0), RotateNodeKey { key: waiting });
+    net.does(operator(0), AddObserver { key: watching });
+    for taken in [key(node(0)).public(), waiting, watching] {
+        net.refuses(operator(1), RotateNodeKey { key: taken }, KeyInUse);
+        net.refuses(operator(1), AddObserver { key: taken }, KeyInUse);
+        let motion =
+            Motion::Admit { name: "x".into(), operator_key: taken, node_key: taken, address: "x:1".into() };
+        net.refuses(governor(0), Approve(motion), KeyInUse);
+    }
+    net.refuses(operator(1), RemoveObserver { key: watching }, UnknownObserver);
+    net.does(operator(0), RemoveObserver { key: watching });
+    (0..MAX_OBSERVERS).for_each(|nth| net.does(operator(1), AddObserver { key: key(nth).public() }));
+    net.refuses(operator(1), AddObserver { key: watching }, TooMany);
+}
+
+#[test]
+fn stake_is_taken_only_from_the_members_own_euros() {
+    let mut net = Net::new(&[10; 4]);
+    net.refuses(operator(0), set_stake(1, 0), StakeTooSmall);
+    net.refuses(operator(0), set_stake(50, 1), NotOwner);
+    net.refuses(operator(0), set_stake(50, DOLLARS), CurrencyMismatch);
+    net.refuses(operator(0), set_stake(BALANCE + 11, 0), InsufficientFunds);
+    net.does(operator(0), set_stake(50, 0));
+    assert_eq!((net.balance(0), net.member(0).bond), (BALANCE - 40, 50));
+    assert_eq!(net.member(0).asked, Some(Change::Restake(Stake(50))));
+
+    net.does(operator(0), set_stake(10, 0));
+    assert_eq!((net.member(0).asked, net.member(0).bond), (None, 10));
+    net.refuses(operator(0), set_stake(u64::MAX, FULL), Overflow);
+}
+
+#[test]
+fn unbonding_starts_when_the_seat_ends_and_pays_out_once() {
+    let mut net = Net::new(&[10; 4]);
+    let withdraw = || Withdraw { account: AccountId(3) };
+    net.does(operator(3), Leave);
+    assert_eq!((net.member(3).bond, net.member(3).unbonding), (10, vec![]));
+    net.hand_over_without(&[]);
+    net.refuses(operator(3), Leave, NotSeated);
+
+    net.wait(RULES_SECONDS[2] - 1);
+    net.refuses(operator(3), withdraw(), NothingToWithdraw);
+    net.wait(1);
+    net.does(operator(3), withdraw());
+    net.refuses(operator(3), withdraw(), NothingToWithdraw);
+    assert_eq!(net.balance(3), BALANCE + 10);
+}
+
+#[test]
+fn a_parcel_too_many_delays_the_latest_and_loses_nothing() {
+    let mut net = Net::new(&[10; 4]);
+    net.does(operator(0), set_stake(100, 0));
+    (80..100).rev().for_each(|stake| net.does(operator(0), set_stake(stake, 0)));
+    let parcels = net.member(0).unbonding;
+    assert_eq!((parcels.len(), parcels.iter().map(|parcel| parcel.amount).sum()), (MAX_UNBONDING, 20u64));
+    assert_eq!(parcels.last().unwrap().until, net.now + net.ledger.rules().unbonding());
+}

@@ -1,0 +1,96 @@
+use std::collections::BTreeSet;
+
+use epochal_ledger::{Sequences, Skip};
+use epochal_protocol::limits::SEQUENCE_WINDOW;
+use epochal_protocol::*;
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+fn void(sender: Sender, sequence: u64) -> Request {
+    signed(&key(sender), sender, sequence, &Operation::Void)
+}
+
+#[test]
+fn a_resend_is_used_in_the_same_block_in_a_later_epoch_and_after_its_key_is_gone() {
+    let mut net = Net::new(&[10; 4]);
+    let request = signed(&key(client(0)), client(0), 0, &pay(0, 1, 1));
+    assert_eq!(net.block(&[request.clone(), request.clone()]).skipped, [(1, Skip::Used)]);
+    net.hand_over_without(&[]);
+    net.does(operator(0), Operation::RevokeClient { client: ClientId(0) });
+    assert_eq!(net.submit(request), Err(Skip::Used));
+    assert_eq!(net.balance(1), BALANCE + 1);
+}
+
+#[test]
+fn skipped_requests_change_nothing_but_the_time() {
+    let mut net = Net::new(&[10; 4]);
+    let before = net.block(&[void(client(0), 0)]).statement;
+    let execution = net.block(&[
+        void(client(0), 0),
+        void(client(4), 0),
+        signed(&key("thief"), client(0), 1, &Operation::Void),
+        void(client(0), 1 + SEQUENCE_WINDOW),
+        void(governor(0), u64::MAX),
+        signed(&key(node(0)), node(0), 0, &Operation::Close { epoch: Epoch(1) }),
+    ]);
+    use Skip::*;
+    let skips: Vec<_> = execution.skipped.iter().map(|(_, skip)| *skip).collect();
+    assert_eq!(skips, [Used, UnknownSender, WrongKey, BeyondWindow, BeyondWindow, Moot]);
+    assert_eq!(execution.statement, Statement { time: net.now, ..before });
+    assert!(execution.effects.is_empty() && !execution.governs);
+}
+
+#[test]
+fn traffic_in_order_changes_one_word_of_its_sender() {
+    let mut net = Net::new(&[10; 4]);
+    let requests: Vec<_> = (0..200).map(|sequence| void(client(0), sequence)).collect();
+    assert_eq!(net.block(&requests).effects.words().count(), 1);
+}
+
+#[test]
+fn a_ring_is_handed_on_clean_once_its_gap_is_filled() {
+    let mut net = Net::new(&[10; 4]);
+    for id in 0..3 {
+        let backwards: Vec<_> = (0..700).rev().map(|sequence| void(client(id), sequence)).collect();
+        let execution = net.block(&backwards);
+        assert_eq!(execution.entries.len(), 700);
+        // Only the first has to take a ring from the heap.
+        assert_eq!(execution.effects.words().count() == 1, id > 0);
+    }
+}
+
+/// How far above its sender's floor a request is aimed.
+fn distance() -> impl Strategy<Value = u64> {
+    prop_oneof![6 => Just(0), 6 => 0..8u64, 3 => 60..70u64, 1 => 250..260u64, 1 => SEQUENCE_WINDOW - 2..SEQUENCE_WINDOW + 2]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn each_sequence_is_used_exactly_once_in_any_order(sends in prop::collection::vec((0..3usize, distance()), 1..600)) {
+        let mut net = Net::new(&[10]);
+        let senders = [client(0), operator(0), governor(0)];
+        let mut used = [const { BTreeSet::new() }; 3];
+        let floor_of = |used: &BTreeSet<u64>| (0..).find(|sequence| !used.contains(sequence)).unwrap();
+        for (who, distance) in sends {
+            let (sender, used) = (senders[who], &mut used[who]);
+            let sequence = floor_of(used) + distance;
+            let expected = match distance < SEQUENCE_WINDOW {
+                true if used.insert(sequence) => Ok(Outcome::Done),
+                true => Err(Skip::Used),
+                false => Err(Skip::BeyondWindow),
+            };
+            prop_assert_eq!(net.submit(void(sender, sequence)), expected);
+            let (floor, next) = (Sequence(floor_of(used)), Sequence(used.last().map_or(0, |last| last + 1)));
+            prop_assert_eq!(net.ledger.sequences(sender).unwrap(), Some(Sequences { floor, next }));
+        }
+        for (sender, used) in senders.into_iter().zip(used) {
+            for sequence in (0..600).chain(SEQUENCE_WINDOW - 2..SEQUENCE_WINDOW + 600) {
+                let id = RequestId { sender, sequence: Sequence(sequence) };
+                prop_assert_eq!(net.ledger.is_used(id).unwrap(), used.contains(&sequence));
+            }
+        }
+    }
+}
