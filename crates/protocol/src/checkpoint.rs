@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::verified::require;
 use crate::{
-    BlsMessage, Certifiable, Committee, Domain, Epoch, Hash, Invalid, NetworkId, Purpose, QuorumSignature,
-    Seat, Statement, Verified,
+    BlockId, BlockRef, BlsMessage, Certifiable, Committee, Domain, Epoch, Hash, Height, Invalid, NetworkId,
+    Purpose, QuorumSignature, Seat, Statement, Verified,
 };
 
 /// All that the next epoch starts from. Genesis is the checkpoint of epoch 0.
@@ -32,6 +32,11 @@ impl Checkpoint {
 
     pub fn digest(&self) -> Hash {
         Domain::CHECKPOINT.digest(self)
+    }
+
+    /// The checkpoint as the block from which the next epoch's chain grows.
+    pub fn root(&self) -> BlockRef {
+        BlockRef { height: Height(0), id: BlockId(self.digest().0) }
     }
 
     pub fn next_committee(&self) -> Result<Committee, Invalid> {

@@ -70,12 +70,17 @@ impl Tc {
         Ok(Verified(self))
     }
 
+    /// No block above this rank can have been committed in the view or before it.
+    pub fn highest_reported(&self) -> Rank {
+        self.timeouts.iter().map(|timeout| timeout.1).max().unwrap_or_default()
+    }
+
     fn check_shape(&self, committee: &Committee) -> Result<(), Invalid> {
         require(self.high_qc.ballot.epoch == committee.epoch(), Invalid::Epoch)?;
         require(self.timeouts.is_sorted_by(|a, b| a.0 < b.0), Invalid::Signers)?;
         let stake = committee.weigh(self.timeouts.iter().map(|timeout| timeout.0));
         require(stake >= committee.quorum(), Invalid::NoQuorum)?;
-        let covered = self.timeouts.iter().all(|timeout| timeout.1 <= self.high_qc.rank());
+        let covered = self.highest_reported() <= self.high_qc.rank();
         require(covered, Invalid::Shape("a TC lacks the highest QC that it reports"))?;
         require(self.high_qc.ballot.view <= self.view, Invalid::Shape("a QC from after the view"))
     }

@@ -161,7 +161,8 @@ impl Trust {
         }
     }
 
-    fn known(&self, epoch: Epoch) -> Option<&Checkpoint> {
+    /// The checkpoint of an epoch from the pinned one on.
+    pub fn known(&self, epoch: Epoch) -> Option<&Checkpoint> {
         let pinned = (epoch == self.pinned.epoch()).then_some(&*self.pinned);
         pinned.or_else(|| self.heard_of(epoch).map(|certified| &certified.checkpoint))
     }

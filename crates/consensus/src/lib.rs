@@ -1,0 +1,34 @@
+//! Ordering within one epoch: linear PBFT on a chain, with a window of blocks in flight.
+//!
+//! Each view has one leader. A block names its view, its height, its parent and the highest quorum
+//! certificate (QC) that its leader held: its *justify*. QCs rank by view, then height. The epoch's
+//! checkpoint counts as a certified `last` block of view 0.
+//!
+//! 1. **Vote** for a block only if it is in your view and you have not timed out there; it and its
+//!    ancestors are valid and on your disk; its justify certifies one of those ancestors; and it descends
+//!    from the last block that you voted for in this view, which was not `last`.
+//! 2. **A view's first block** has its justify's block as parent. That justify is the QC on the `last`
+//!    block of the view before, or ranks no lower than any timeout in a timeout certificate (TC) of the
+//!    view before. Vote only for such a block and its descendants.
+//! 3. **Commit.** When a block's justify is of the block's own view, the vote also signs the justified
+//!    block and the ledger after it. A QC of such votes is that block's commit certificate.
+//! 4. **Time out** only in your own view, reporting the rank of your highest QC. Enter a view only on a
+//!    TC or a `last` QC of the view before, or on a QC of that view.
+//! 5. **Record first.** No signature leaves before the record of it is on disk.
+//!
+//! [`Safety`] is these rules, and the only owner of the voting key. The rest is about progress, and can
+//! cost time but never agreement.
+
+mod chain;
+mod keyring;
+mod pacemaker;
+mod record;
+mod safety;
+mod votes;
+
+pub use chain::{Chain, Link};
+pub use keyring::Keyring;
+pub use pacemaker::{Pacemaker, Patience};
+pub use record::{Opening, Pledge, Record, Signed};
+pub use safety::{Abstain, Safety};
+pub use votes::{Counted, Votes};

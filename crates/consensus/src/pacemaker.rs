@@ -1,0 +1,128 @@
+//! When to give up on a view, and the timeouts of those who have.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{Committee, Qc, SeatIndex, Tc, Time, Timeout, Verified, View};
+
+/// Timeouts are kept for this many views ahead, since skipping dead leaders passes views in a rush.
+const VIEWS_AHEAD: u64 = 8;
+/// Each view after the first that is waited out makes the next wait half as long again, up to this many times.
+const MAX_BACK_OFF: u32 = 5;
+/// So many views given up on mere suspicion count as one waited out: the fault may be our own haste.
+const SKIPS_PER_WAIT: u32 = 8;
+/// However slow the rounds have been, they stretch the wait by no more than this factor.
+const MAX_STRETCH: u32 = 4;
+/// A longer gap between QCs is an outage, and says nothing of rounds.
+const MAX_ROUND: Duration = Duration::from_secs(1);
+
+/// How long to bear with a leader when all is well.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// Without a new QC.
+    pub stall: Duration,
+    /// In all, whatever its progress.
+    pub term: Duration,
+}
+
+#[derive(Debug)]
+pub struct Pacemaker {
+    view: View,
+    entered: Time,
+    progressed: Time,
+    /// A running mean of the time from one QC to the next.
+    round: Duration,
+    /// Failed views since the last commit, counted in skips.
+    strikes: u32,
+    timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
+}
+
+impl Pacemaker {
+    pub fn new(view: View, now: Time) -> Self {
+        Self {
+            view,
+            entered: now,
+            progressed: now,
+            round: Duration::ZERO,
+            strikes: 0,
+            timeouts: BTreeMap::new(),
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    pub fn entered(&self) -> Time {
+        self.entered
+    }
+
+    pub fn enter(&mut self, view: View, now: Time) {
+        (self.view, self.entered, self.progressed) = (view, now, now);
+        self.timeouts = self.timeouts.split_off(&view);
+    }
+
+    /// The high QC rose.
+    pub fn progress(&mut self, now: Time) {
+        self.round = (7 * self.round + (now - self.progressed).min(MAX_ROUND)) / 8;
+        self.progressed = now;
+    }
+
+    pub fn committed(&mut self) {
+        self.strikes = 0;
+    }
+
+    pub fn waited_out(&mut self) {
+        self.strikes = self.strikes.saturating_add(SKIPS_PER_WAIT);
+    }
+
+    pub fn skipped(&mut self) {
+        self.strikes = self.strikes.saturating_add(1);
+    }
+
+    pub fn round(&self) -> Duration {
+        self.round
+    }
+
+    /// How long a leader, or a peer that was pinged, may now be silent.
+    pub fn wait(&self, patience: Patience) -> Duration {
+        let measured = (3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall);
+        let back_off = (self.strikes / SKIPS_PER_WAIT).saturating_sub(1).min(MAX_BACK_OFF);
+        (0..back_off).fold(measured, |wait, _| wait * 3 / 2)
+    }
+
+    pub fn deadline(&self, patience: Patience) -> Time {
+        let wait = self.wait(patience);
+        (self.progressed + wait).min(self.entered + patience.term + 2 * wait)
+    }
+
+    /// Whether this timeout would be news, and so is worth verifying.
+    pub fn wants(&self, timeout: &Timeout) -> bool {
+        timeout.view.0.checked_sub(self.view.0).is_some_and(|ahead| ahead <= VIEWS_AHEAD)
+            && self.timeouts.get(&timeout.view).is_none_or(|seats| !seats.contains_key(&timeout.seat))
+    }
+
+    /// Counts a timeout only if we hold a QC as high as it reports, or one liar could spoil every TC.
+    pub fn count(&mut self, timeout: Verified<Timeout>, high_qc: &Verified<Qc>) {
+        if self.wants(&timeout) && timeout.high <= high_qc.rank() {
+            self.timeouts.entry(timeout.view).or_default().insert(timeout.seat, timeout);
+        }
+    }
+
+    pub fn has_timed_out(&self, seat: SeatIndex) -> bool {
+        self.timeouts.get(&self.view).is_some_and(|seats| seats.contains_key(&seat))
+    }
+
+    /// The stake that has timed out in the current view.
+    pub fn stake_timed_out(&self, committee: &Committee) -> u128 {
+        self.timeouts.get(&self.view).map_or(0, |seats| committee.weigh(seats.keys().copied()))
+    }
+
+    /// The TC of the latest view for which there is one.
+    pub fn certificate(&self, committee: &Committee, high_qc: &Verified<Qc>) -> Option<Verified<Tc>> {
+        let mut views = self.timeouts.iter().rev();
+        let (&view, seats) =
+            views.find(|(_, seats)| committee.weigh(seats.keys().copied()) >= committee.quorum())?;
+        Tc::assemble(committee, view, seats.values(), high_qc).ok()
+    }
+}
