@@ -1,0 +1,177 @@
+//! The requests that wait for a leader's next block. Peers take turns, so none can starve the rest.
+//!
+//! Nothing here is precious: whoever forwarded a request holds it until it has an entry.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::time::Duration;
+
+use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+use epochal_protocol::{Payload, PublicKey, Request, Time, Verified};
+
+use crate::job::{Checker, Work};
+use crate::replica::Fatal;
+use crate::{Replica, limits};
+
+/// Requests that came for a term which has not begun by now were misdirected.
+const SHELF_LIFE: Duration = Duration::from_secs(2);
+/// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
+const FULL_BATCH: usize = 256;
+const MAX_JOBS: usize = 3;
+
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    origins: BTreeMap<PublicKey, Origin>,
+    /// Who was served last.
+    turn: Option<PublicKey>,
+    unchecked: usize,
+    unchecked_bytes: usize,
+    /// When the oldest unchecked request came.
+    since: Option<Time>,
+    jobs: usize,
+    costly_job: bool,
+    next_check: Time,
+    ready: VecDeque<Verified<Request>>,
+    ready_bytes: usize,
+    ready_costly: VecDeque<Verified<Request>>,
+}
+
+#[derive(Debug, Default)]
+struct Origin {
+    queue: VecDeque<Request>,
+    /// Apart, so that no transfer waits for a pairing.
+    costly: VecDeque<Request>,
+    bytes: usize,
+    /// The ends of the signatures that it has sent. A peer can shadow only its own requests this way.
+    seen: BTreeSet<[u8; 8]>,
+}
+
+impl Backlog {
+    pub fn push(&mut self, from: PublicKey, requests: &[Request], now: Time) {
+        let share = limits::BACKLOG_BYTES / 2 / (self.origins.len() + 1);
+        let origin = self.origins.entry(from).or_default();
+        self.since = self.since.or(Some(now));
+        for request in requests {
+            let crowded = self.unchecked_bytes >= limits::BACKLOG_BYTES / 2 && origin.bytes >= share;
+            let full = self.unchecked_bytes >= limits::BACKLOG_BYTES;
+            let fingerprint = *request.bytes()[..request.bytes().len() - 8].last_chunk().expect("signed");
+            if crowded || full || !origin.seen.insert(fingerprint) {
+                continue;
+            }
+            if !request.is_costly() {
+                origin.bytes += request.bytes().len();
+                self.unchecked_bytes += request.bytes().len();
+                self.unchecked += 1;
+                origin.queue.push_back(request.clone());
+            } else if origin.costly.len() < limits::COSTLY_PER_BLOCK {
+                origin.costly.push_back(request.clone());
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { jobs: self.jobs, costly_job: self.costly_job, ..Self::default() };
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty() || !self.ready_costly.is_empty()
+    }
+
+    pub fn take_payload(&mut self) -> Payload {
+        let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
+        let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
+        let size = |request: &Request| 4 + request.bytes().len();
+        let mut bytes: usize = taken.iter().map(|request| size(request)).sum();
+        while let Some(request) =
+            self.ready.pop_front_if(|request| bytes + size(request) <= MAX_PAYLOAD_BYTES)
+        {
+            bytes += size(&request);
+            self.ready_bytes -= request.bytes().len();
+            taken.push(request);
+        }
+        Payload::new(taken.iter().map(|request| &**request))
+    }
+
+    pub fn checked(&mut self, costly: bool, checked: Vec<Result<Verified<Request>, Request>>) {
+        let valid = checked.into_iter().flatten();
+        if costly {
+            self.costly_job = false;
+            self.ready_costly.extend(valid);
+        } else {
+            self.jobs -= 1;
+            self.ready.extend(valid.inspect(|request| self.ready_bytes += request.bytes().len()));
+        }
+    }
+
+    /// A few requests from each peer in turn.
+    fn take_batch(&mut self) -> Vec<Request> {
+        const HELPING: usize = 32;
+        let mut batch = Vec::new();
+        let mut bytes = 0;
+        while self.unchecked > batch.len() && batch.len() < limits::CHECK_BATCH && bytes < MAX_PAYLOAD_BYTES {
+            let after = (self.turn.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+            let next = self.origins.range_mut(after).next();
+            self.turn = next.as_ref().map(|(key, _)| **key);
+            let Some((_, origin)) = next else { continue };
+            for request in origin.queue.drain(..origin.queue.len().min(HELPING)) {
+                origin.bytes -= request.bytes().len();
+                bytes += request.bytes().len();
+                batch.push(request);
+            }
+        }
+        self.unchecked -= batch.len();
+        self.unchecked_bytes -= bytes;
+        batch
+    }
+}
+
+impl Replica {
+    /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
+    pub(crate) fn check_backlog(&mut self) -> Result<(), Fatal> {
+        let Some(since) = self.backlog.since else { return Ok(()) };
+        if !self.is_leading() {
+            if self.out.due(since + SHELF_LIFE) {
+                self.backlog.clear();
+            }
+            if self.next_leader().1 != self.me() {
+                return Ok(());
+            }
+        }
+        let period = self.tuning.pace(self.committee.seats().len()) / 8;
+        while self.backlog.unchecked > 0
+            && self.backlog.jobs < MAX_JOBS
+            && self.backlog.ready_bytes < MAX_PAYLOAD_BYTES
+            && (self.backlog.unchecked >= FULL_BATCH || self.out.due(self.backlog.next_check))
+        {
+            self.backlog.next_check = self.out.now + period;
+            self.backlog.jobs += 1;
+            let batch = self.backlog.take_batch();
+            self.work(Work::Requests(Checker::Backlog { costly: false }, batch));
+        }
+        self.check_costly()
+    }
+
+    fn check_costly(&mut self) -> Result<(), Fatal> {
+        let Self { backlog, books: Some(books), .. } = self else { return Ok(()) };
+        if backlog.costly_job || backlog.ready_costly.len() >= limits::COSTLY_PER_BLOCK {
+            return Ok(());
+        }
+        let mut batch = Vec::new();
+        // The fullest queues go last, so a peer that keeps its own full delays nobody.
+        for most in [1, limits::COSTLY_PER_BLOCK] {
+            for origin in backlog.origins.values_mut().filter(|origin| origin.costly.len() <= most) {
+                if batch.len() < limits::COSTLY_PER_BLOCK
+                    && let Some(request) = origin.costly.pop_front()
+                    && books.ledger.standing(&request)?.is_none()
+                {
+                    batch.push(request);
+                }
+            }
+        }
+        if !batch.is_empty() {
+            backlog.costly_job = true;
+            self.work(Work::Requests(Checker::Backlog { costly: true }, batch));
+        }
+        Ok(())
+    }
+}

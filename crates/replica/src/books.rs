@@ -1,0 +1,184 @@
+//! The ledger, kept in step with the chain: executed ahead of the certificates, and committed by them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_ledger::{Execution, Flushed, Ledger};
+use epochal_protocol::{BlockRef, Content, Position, Qc, Seal, Time};
+
+use crate::replica::Fatal;
+use crate::{Committed, Milestone, Replica, Task};
+
+const FLUSH_PERIOD: Duration = Duration::from_millis(50);
+
+pub(crate) struct Books {
+    pub ledger: Ledger,
+    /// What makes the ledger's committed tip final; nothing in the middle of a replay.
+    pub seal: Option<Seal>,
+    pub committed_at: Time,
+    /// The blocks executed beyond the chain's root, oldest first.
+    tentative: VecDeque<(BlockRef, Execution)>,
+    next_flush: Time,
+}
+
+impl Books {
+    pub fn new(ledger: Ledger, seal: Option<Seal>, now: Time) -> Self {
+        Self { ledger, seal, committed_at: now, tentative: VecDeque::new(), next_flush: now }
+    }
+
+    pub fn position(&self) -> Position {
+        self.ledger.tip().statement.position
+    }
+}
+
+fn closes(execution: &Execution) -> bool {
+    execution.entries.last().is_some_and(|entry| matches!(entry.content, Content::Close { .. }))
+}
+
+impl Replica {
+    /// Whether the committed ledger stands at the root of this epoch's chain, so that blocks can be executed.
+    pub(crate) fn is_anchored(&self) -> bool {
+        let sealed = match self.books.as_ref().and_then(|books| books.seal.as_ref()) {
+            Some(Seal::Commit(qc)) => qc.ballot.epoch == self.committee.epoch(),
+            Some(Seal::Checkpoint(statement)) => **statement == self.trust.latest().statement,
+            None => false,
+        };
+        sealed && self.replay.is_none()
+    }
+
+    /// Whether the epoch has closed on the branch that has been executed.
+    pub(crate) fn is_closed(&self) -> bool {
+        let mut tentative = self.books.iter().flat_map(|books| &books.tentative);
+        self.handover.is_closing() || tentative.any(|(_, execution)| closes(execution))
+    }
+
+    /// Whether the present leader's `last` block has been executed.
+    pub(crate) fn is_term_over(&self) -> bool {
+        let tip = self.books.as_ref().and_then(|books| books.tentative.back());
+        let tip = tip.and_then(|(at, _)| self.ordering.chain.get(*at)).map(|link| link.header());
+        tip.is_some_and(|header| header.last && header.view == self.safety.view())
+    }
+
+    /// Executes while the votes travel, so that the next vote finds its statement ready. It waits until
+    /// all that is more urgent has left.
+    pub(crate) fn execute_ahead(&mut self) -> Result<(), Fatal> {
+        let (root, head) = (self.ordering.chain.root(), self.ordering.chain.head());
+        let tip = self.books.as_ref().and_then(|books| books.tentative.back()).map_or(root, |(at, _)| *at);
+        if tip == head || !self.is_anchored() || self.out.pledges > 0 {
+            return Ok(());
+        }
+        self.out.wake_at(self.out.now);
+        if self.out.actions.is_empty() { self.execute_to(head, 1) } else { Ok(()) }
+    }
+
+    /// Executes at most `most` blocks on the way to `goal`, first undoing any that are on another branch.
+    pub(crate) fn execute_to(&mut self, goal: BlockRef, most: usize) -> Result<(), Fatal> {
+        let Some(books) = &self.books else { return Ok(()) };
+        let path = self.ordering.chain.path_to(goal);
+        let shared =
+            path.iter().zip(&books.tentative).take_while(|(wanted, (done, _))| *wanted == done).count();
+        if shared < path.len() {
+            self.roll_back_to(shared);
+        }
+        let books = self.books.as_mut().expect("just seen");
+        for &at in path.iter().skip(shared).take(most) {
+            let block = &self.ordering.chain.get(at).expect("on the path").block;
+            let execution =
+                books.ledger.execute(block.header().epoch, block.header().time, block.payload.requests())?;
+            self.ordering.chain.executed(at, execution.statement);
+            self.admission.placed(&execution.entries);
+            if closes(&execution) {
+                self.out.reached(Milestone::CloseProposed);
+            }
+            books.tentative.push_back((at, execution));
+        }
+        Ok(())
+    }
+
+    /// Keeps only so many tentative blocks.
+    pub(crate) fn roll_back_to(&mut self, kept: usize) {
+        let Some(books) = self.books.as_mut().filter(|books| books.tentative.len() > kept) else { return };
+        for (_, execution) in books.tentative.drain(kept..).rev() {
+            books.ledger.roll_back();
+            self.admission.displaced(&execution.entries);
+        }
+        self.out.reached(Milestone::RolledBack);
+    }
+
+    /// Acts on the highest commit certificate whose block is linked.
+    pub(crate) fn commit(&mut self) -> Result<(), Fatal> {
+        let (chain, seals) = (&self.ordering.chain, &self.ordering.seals);
+        let mut commits = seals.iter().rev().filter_map(|seal| Some((seal, seal.ballot.commits?)));
+        let reachable = commits.find(|(_, commit)| commit.block != chain.root() && chain.holds(commit.block));
+        let Some((seal, commit)) = reachable.filter(|_| self.is_anchored()) else { return Ok(()) };
+        let seal = Seal::Commit(Arc::new(Qc::clone(seal)));
+
+        self.execute_to(commit.block, usize::MAX)?;
+        if self.ordering.chain.statement(commit.block) != Some(commit.statement) {
+            return Err(Fatal::Diverged(commit.statement.position));
+        }
+        let books = self.books.as_mut().expect("anchored");
+        let mut executions = Vec::new();
+        while let Some((at, execution)) =
+            books.tentative.pop_front_if(|(at, _)| at.height <= commit.block.height)
+        {
+            books.ledger.commit()?;
+            if !execution.entries.is_empty() {
+                executions.push((Some(at.id), execution));
+            }
+        }
+        self.hand_out_receipts(&executions, &seal);
+        self.log(Committed { executions, seal: Some(seal) });
+        Ok(())
+    }
+
+    /// Follows up on what the ledger has just committed, from blocks or from a replay.
+    pub(crate) fn log(&mut self, committed: Committed) {
+        let books = self.books.as_mut().expect("there is a ledger");
+        books.seal.clone_from(&committed.seal);
+        books.committed_at = self.out.now;
+        if let Some(Seal::Commit(qc)) = &committed.seal {
+            let commit = qc.ballot.commits.expect("a seal commits");
+            let above =
+                |seal: &Qc| seal.ballot.commits.is_some_and(|later| later.block.height > commit.block.height);
+            self.ordering.chain.commit(commit.block, commit.statement);
+            self.ordering.seals.retain(|seal| above(seal));
+            self.ordering.pacemaker.committed();
+        }
+        if !committed.executions.is_empty() {
+            self.out.reached(Milestone::Committed(books.position()));
+        }
+        let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
+        self.out.store(Task::Commit(committed));
+        self.out.wake_at(self.out.now);
+        self.reads.stir();
+        if governs {
+            self.governance_changed();
+        }
+    }
+
+    pub(crate) fn governance_changed(&mut self) {
+        self.choose_peers();
+        self.read_roll_call();
+    }
+
+    /// Lets the state write pages out, once the effects that could redo them are safe.
+    pub(crate) fn write_back(&mut self) {
+        // Heartbeats wake us often enough, so this sets no timer.
+        let Some(books) = self.books.as_mut().filter(|books| self.out.now >= books.next_flush) else {
+            return;
+        };
+        books.next_flush = self.out.now + FLUSH_PERIOD;
+        if let Some(flush) = books.ledger.state().flush(self.out.now) {
+            self.history.when_synced(flush.as_of, Task::Flush(flush), &mut self.out);
+        }
+    }
+
+    pub(crate) fn on_flushed(&mut self, flushed: Flushed) {
+        if let Some(books) = &mut self.books {
+            books.ledger.state().flushed(flushed);
+            books.next_flush = self.out.now;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What clients ask, and what they are told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_ledger::Sequences;
+use epochal_protocol::{
+    AccountId, Balance, CertifiedCheckpoint, Epoch, LogPage, Position, Receipt, Request, RequestId, Sender,
+};
+
+use crate::Status;
+
+/// The shell's name for one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// The replica checks the signature.
+    Submit(Request),
+    Receipt(RequestId),
+    Balance {
+        account: AccountId,
+        min_position: Position,
+    },
+    Log {
+        from: Position,
+        limit: usize,
+    },
+    Checkpoints {
+        from: Epoch,
+    },
+    Sequences(Sender),
+    Status,
+}
+
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// Where the replica stood when it replied.
+    pub epoch: Epoch,
+    pub position: Position,
+    pub answer: Result<Answer, Problem>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    Receipt(Receipt),
+    Balance(Balance),
+    Log(LogPage),
+    Checkpoints(Vec<Arc<CertifiedCheckpoint>>),
+    Sequences(Sequences),
+    Status(Box<Status>),
+}
+
+/// Why there is no answer. None of these is final; only a certificate is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error("{0}")]
+    Malformed(&'static str),
+    #[error("the signature does not verify; check the key, and that the request was signed for this network")]
+    BadSignature,
+    #[error("the ledger knows no such sender; register it first")]
+    UnknownSender,
+    #[error("the request is not signed with the sender's current key, or the sender is revoked")]
+    WrongKey,
+    #[error("that sequence has no entry yet")]
+    NotFound,
+    #[error(
+        "the sequence is too far above the sender's lowest unused one; fill the gap, with a void if need be"
+    )]
+    BeyondWindow,
+    #[error("the queue is full; send the same bytes again")]
+    Busy,
+    #[error("nothing has committed for a while, so a quorum may be down; send the same bytes again")]
+    NoQuorum,
+    #[error("this node is catching up; ask another")]
+    CatchingUp,
+    #[error("this node has not reached that position; ask again")]
+    NotYet,
+    #[error("this node does not hold that part of the history; ask another")]
+    HistoryMissing,
+}
+
+impl Problem {
+    /// How long to wait before asking this node again; nothing if that would not help.
+    pub fn retry_after(self) -> Option<Duration> {
+        let millis = match self {
+            Self::Malformed(_)
+            | Self::BadSignature
+            | Self::UnknownSender
+            | Self::WrongKey
+            | Self::NotFound => None,
+            Self::NotYet => Some(10),
+            Self::Busy | Self::CatchingUp => Some(200),
+            Self::BeyondWindow | Self::NoQuorum | Self::HistoryMissing => Some(500),
+        };
+        millis.map(Duration::from_millis)
+    }
+}

@@ -1,0 +1,81 @@
+//! What goes into a replica, and what comes out.
+
+use epochal_protocol::{Epoch, Position, PublicKey, View};
+
+use crate::{Call, Job, Message, Reply, Stored, Task, Ticket, Worked};
+
+#[derive(Debug)]
+pub enum Event {
+    /// The link has proved that the message comes from the holder of this node key.
+    Message {
+        from: PublicKey,
+        message: Message,
+    },
+    Connected(PublicKey),
+    Disconnected(PublicKey),
+    /// A client's call. Each gets exactly one [`Action::Reply`].
+    Call {
+        ticket: Ticket,
+        call: Call,
+    },
+    Worked(Worked),
+    Stored(Stored),
+    /// The process is about to stop, so a leader should end its term.
+    Resign,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Best effort: a message to a peer that is not connected, or is far behind in reading, is dropped.
+    Send {
+        to: Vec<PublicKey>,
+        message: Message,
+    },
+    /// Replaces the set of nodes that may be connected.
+    Peers(Vec<Peer>),
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// Run the job on any thread, and report [`Event::Worked`].
+    Work(Job),
+    /// Run the task after all earlier ones of its lane, and report what comes of it as [`Event::Stored`].
+    Store(Task),
+    Reached(Milestone),
+    /// The node must stop, for this reason.
+    Halt(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub key: PublicKey,
+    /// Where to dial it. Without one, it is only let in.
+    pub address: Option<String>,
+}
+
+/// Something worth a line in a log, a count in the metrics, or a crash in the simulator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Milestone {
+    /// A quorum has answered the challenge.
+    Recovered,
+    EnteredView(View),
+    TimedOut(View),
+    Committed(Position),
+    /// Blocks were executed, and then abandoned.
+    RolledBack,
+    FetchedBlock,
+    RebuiltFromStripes,
+    ReplayBegan,
+    ReplayEnded,
+    RollCallOpened,
+    Answered,
+    SaidClose,
+    /// A block that closes the epoch has been executed, but is not yet committed.
+    CloseProposed,
+    CloseCommitted,
+    SignedCheckpoint,
+    /// The checkpoint before this epoch is certified, and on its way to the disk.
+    EnteredEpoch(Epoch),
+    FoundEvidence,
+    HistoryComplete,
+}

@@ -1,0 +1,265 @@
+//! From a committed close to the next epoch: everyone signs the checkpoint, and whoever holds a quorum of
+//! those signatures moves on. No leader is involved.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_protocol::{
+    CertifiedCheckpoint, Checkpoint, Distrust, Epoch, Hash, Invalid, Offence, PublicKey, Qc, Seal, SeatIndex,
+    Share, Tally, Time, Trust, VERSION, codec,
+};
+
+use crate::ordering::Ordering;
+use crate::{Committed, Message, Milestone, Replica, Task, Whereabouts, limits};
+
+const RESEND_PERIOD: Duration = Duration::from_millis(500);
+/// The least time between two requests for checkpoints, whomever they go to.
+const ASK_PERIOD: Duration = Duration::from_millis(40);
+
+#[derive(Debug, Default)]
+pub(crate) struct Handover {
+    closing: Option<Closing>,
+    /// Each seat's first share, and those of them not yet counted. They may come before we see the close.
+    shares: BTreeMap<SeatIndex, (Hash, Share)>,
+    uncounted: Vec<SeatIndex>,
+    /// Messages from peers that are already in the next epoch.
+    early: Vec<(PublicKey, Message)>,
+    early_bytes: usize,
+    next_ask: Time,
+    /// Why the last checkpoint that a peer sent was not taken, for the operator to see.
+    pub trouble: Option<String>,
+}
+
+#[derive(Debug)]
+struct Closing {
+    tally: Tally<Checkpoint>,
+    digest: Hash,
+    /// The certificate that commits the close.
+    seal: Arc<Qc>,
+    /// Our own share, once it is on record.
+    share: Option<Share>,
+    next_resend: Time,
+}
+
+impl Handover {
+    /// Whether the epoch's close is committed.
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_some()
+    }
+}
+
+impl Replica {
+    pub(crate) fn close_epoch(&mut self) {
+        if self.handover.closing.is_none() {
+            self.notice_close();
+        }
+        let Handover { closing: Some(closing), shares, uncounted, .. } = &mut self.handover else { return };
+        let mut counted = uncounted.drain(..).filter(|seat| shares[seat].0 == closing.digest);
+        let count =
+            |seat| closing.tally.add(&self.committee, seat, &shares[&seat].1, &mut self.ordering.forgers);
+        let certified = counted.find_map(count);
+        drop(counted);
+        if let Some(certified) = certified {
+            return self.sat_through(certified.into_inner());
+        }
+        if let Some(share) = closing.share.filter(|_| self.out.every(RESEND_PERIOD, &mut closing.next_resend))
+        {
+            let message =
+                Message::CheckpointShare { digest: closing.digest, share, seal: Qc::clone(&closing.seal) };
+            self.out.send_all(self.peers.connected(), message);
+        }
+    }
+
+    /// The pledge syncs the log first, so whoever signs a checkpoint can serve all that leads to it.
+    fn notice_close(&mut self) {
+        let Some(books) = self.books.as_ref().filter(|_| self.is_anchored()) else { return };
+        let Some(Seal::Commit(seal)) = books.seal.clone() else { return };
+        let checkpoint = books.ledger.checkpoint(self.committee.network(), self.committee.checkpoint());
+        let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.epoch() == self.committee.epoch())
+        else {
+            return;
+        };
+        self.out.reached(Milestone::CloseCommitted);
+        if let Ok(pledge) = self.safety.sign_checkpoint(&checkpoint) {
+            self.out.pledge(pledge);
+        }
+        let (digest, tally) = (checkpoint.digest(), Tally::new(checkpoint));
+        self.handover.closing = Some(Closing { tally, digest, seal, share: None, next_resend: self.out.now });
+    }
+
+    pub(crate) fn send_share(&mut self, digest: Hash, share: Share) {
+        let Some(closing) = &mut self.handover.closing else { return };
+        closing.share = Some(share);
+        self.out.reached(Milestone::SignedCheckpoint);
+        self.keep_share(self.me(), digest, share);
+    }
+
+    pub(crate) fn on_checkpoint_share(
+        &mut self,
+        from: PublicKey,
+        digest: Hash,
+        share: Share,
+        seal: &Qc,
+    ) -> Result<(), Invalid> {
+        if !self.handover.is_closing() {
+            self.learn_from(seal)?;
+        }
+        self.keep_share(from, digest, share);
+        Ok(())
+    }
+
+    fn keep_share(&mut self, from: PublicKey, digest: Hash, share: Share) {
+        let Some(seat) = self.committee.seat_of(&from) else { return };
+        match self.handover.shares.get(&seat) {
+            None => {
+                self.handover.shares.insert(seat, (digest, share));
+                self.handover.uncounted.push(seat);
+            }
+            Some(&first) if first.0 != digest => {
+                self.accuse(
+                    seat,
+                    Offence::TwoCheckpoints(self.committee.epoch(), Box::new([first, (digest, share)])),
+                );
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Our own ledger reached this checkpoint. For a validator that puts it beyond doubt. An observer could
+    /// have been led there by retired keys, so it goes on cross-checking.
+    fn sat_through(&mut self, certified: CertifiedCheckpoint) {
+        if self.safety.seat().is_some() {
+            self.trust =
+                Trust::new(certified.checkpoint.clone()).expect("the ledger seats a sound committee");
+        } else if let Err(distrust) = self.trust.hear(certified.clone(), self.out.now) {
+            return self.distrust(distrust);
+        }
+        self.enter_epoch(certified);
+    }
+
+    pub(crate) fn on_checkpoints(
+        &mut self,
+        from: PublicKey,
+        page: Vec<Arc<CertifiedCheckpoint>>,
+    ) -> Result<(), Invalid> {
+        if page.len() > limits::CHECKPOINT_PAGE {
+            return Err(Invalid::Shape("too many checkpoints"));
+        }
+        if self.peers.is_shunned(&from, self.out.now) {
+            return Ok(());
+        }
+        self.on_old_checkpoints(&page)?;
+        for certified in page.iter().map(|certified| CertifiedCheckpoint::clone(certified)) {
+            if self
+                .handover
+                .closing
+                .as_ref()
+                .is_some_and(|closing| *closing.tally.subject() == certified.checkpoint)
+            {
+                self.sat_through(certified.verify(&self.committee)?.into_inner());
+                continue;
+            }
+            match self.trust.hear(certified.clone(), self.out.now) {
+                Ok(true) => self.enter_epoch(certified),
+                Ok(false) => {}
+                Err(Distrust::Invalid(invalid)) => return Err(invalid),
+                Err(Distrust::Diverges { from: epoch }) => {
+                    self.out.send(from, Message::FetchCheckpoints { from: epoch, limit: u8::MAX });
+                    return Ok(());
+                }
+                Err(distrust) => {
+                    self.distrust(distrust);
+                    return Ok(());
+                }
+            }
+        }
+        if let Some(last) = page.last().filter(|_| page.len() == limits::CHECKPOINT_PAGE) {
+            self.out.send(
+                from,
+                Message::FetchCheckpoints { from: last.checkpoint.epoch().next(), limit: u8::MAX },
+            );
+        }
+        Ok(())
+    }
+
+    fn distrust(&mut self, distrust: Distrust) {
+        match &distrust {
+            Distrust::Conflict(conflict) => {
+                let evidence: String =
+                    codec::encode(&**conflict).iter().map(|byte| format!("{byte:02x}")).collect();
+                self.halt(format!("{distrust}\nevidence: {evidence}"));
+            }
+            Distrust::Expired { .. } if self.handover.trouble.replace(distrust.to_string()).is_none() => {
+                tracing::error!("cannot follow the network: {distrust}");
+            }
+            _ => tracing::debug!("a checkpoint was not taken: {distrust}"),
+        }
+    }
+
+    /// The peer names a checkpoint other than our latest. Unless it is simply behind, we ask for its own.
+    pub(crate) fn compare_checkpoints(&mut self, peer: PublicKey, theirs: Whereabouts) {
+        let named = Epoch(theirs.epoch.0.saturating_sub(1));
+        match self.trust.known(named) {
+            None if named > self.trust.latest().epoch() => {
+                self.ask_for_checkpoints(peer, self.committee.epoch())
+            }
+            Some(ours) if named > self.trust.pinned().epoch() && ours.digest() != theirs.checkpoint => {
+                self.ask_for_checkpoints(peer, named);
+            }
+            _ => {}
+        }
+    }
+
+    fn ask_for_checkpoints(&mut self, peer: PublicKey, from: Epoch) {
+        if self.out.now >= self.handover.next_ask && self.peers.may_nudge(&peer, self.out.now) {
+            self.handover.next_ask = self.out.now + ASK_PERIOD;
+            self.out.send(peer, Message::FetchCheckpoints { from, limit: u8::MAX });
+        }
+    }
+
+    /// A peer is in a later epoch. If that is the next, we will probably be there in a moment.
+    pub(crate) fn on_early(&mut self, from: PublicKey, epoch: Epoch, message: Message) {
+        self.ask_for_checkpoints(from, self.committee.epoch());
+        let Handover { early, early_bytes, .. } = &mut self.handover;
+        let bytes = borsh::object_length(&message).unwrap_or(limits::EARLY_BYTES);
+        if epoch == self.committee.epoch().next()
+            && *early_bytes + bytes <= limits::EARLY_BYTES
+            && early.iter().filter(|(peer, _)| *peer == from).count() < limits::EARLY_MESSAGES
+        {
+            *early_bytes += bytes;
+            early.push((from, message));
+        }
+    }
+
+    /// Trust has moved to this checkpoint. The next epoch starts from its content alone.
+    fn enter_epoch(&mut self, certified: CertifiedCheckpoint) {
+        let statement = certified.checkpoint.statement;
+        self.roll_back_to(0);
+        self.end_term();
+        self.committee = self.trust.committee().clone();
+        self.safety.begin_epoch(certified.clone(), self.committee.clone());
+        self.out.store(Task::Keep(Arc::new(certified)));
+        self.ordering = Ordering::new(&self.safety, None, self.out.now);
+        (self.arrivals, self.attendance, self.replay) = Default::default();
+        let early = std::mem::take(&mut self.handover).early;
+        if self.books.as_ref().is_some_and(|books| books.ledger.tip().statement == statement) {
+            self.log(Committed { executions: Vec::new(), seal: Some(Seal::Checkpoint(Arc::new(statement))) });
+        }
+        self.record_epoch();
+        self.recover_in_new_epoch();
+        self.governance_changed();
+        self.out.reached(Milestone::EnteredEpoch(self.committee.epoch()));
+        self.out.wake_at(self.out.now);
+        early.into_iter().for_each(|(from, message)| self.receive(from, message));
+    }
+
+    /// Records the latest checkpoint, which erases the keys that it retires.
+    pub(crate) fn record_epoch(&mut self) {
+        self.out.pledge(self.safety.save());
+        let needed = self.trust.latest().next_version;
+        if needed > VERSION {
+            self.halt(format!("the network has moved to protocol version {needed}, and this is version {VERSION}; upgrade it"));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Work that needs no state, and so can be done on another core.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochal_protocol::{
+    BlockRef, Entropy, Excerpt, Header, NetworkId, Payload, Position, Request, Statement, Verified,
+};
+use rand::SeedableRng;
+
+use crate::{Action, Replica, stripes};
+
+#[derive(Debug)]
+pub struct Job {
+    network: NetworkId,
+    entropy: Box<Entropy>,
+    work: Work,
+}
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Payload(BlockRef, Payload),
+    Stripes(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
+    Requests(Checker, Vec<Request>),
+    Excerpt(Position, Excerpt, Statement),
+}
+
+/// Who wants requests checked.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Checker {
+    Admission,
+    Backlog { costly: bool },
+}
+
+#[derive(Debug)]
+pub struct Worked(pub(crate) Finding);
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    Payload(BlockRef, Verdict),
+    Requests(Checker, Vec<Result<Verified<Request>, Request>>),
+    /// The entries from this position on, unless their proof failed.
+    Excerpt(Position, Option<Excerpt>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    Valid(Payload),
+    Invalid,
+    /// These stripes do not give the payload, though others might.
+    Garbled,
+}
+
+impl Job {
+    pub fn run(mut self) -> Worked {
+        let mut judge = |payload: Payload| match payload.is_valid(self.network, &mut self.entropy) {
+            true => Verdict::Valid(payload),
+            false => Verdict::Invalid,
+        };
+        Worked(match self.work {
+            Work::Payload(at, payload) => Finding::Payload(at, judge(payload)),
+            Work::Stripes(at, header, held) => {
+                Finding::Payload(at, stripes::rebuild(&header, &held).map_or(Verdict::Garbled, judge))
+            }
+            Work::Requests(checker, requests) => {
+                Finding::Requests(checker, Request::verify_each(requests, self.network, &mut self.entropy))
+            }
+            Work::Excerpt(from, excerpt, statement) => {
+                let starts = excerpt.entries.first().is_some_and(|entry| entry.position == from);
+                Finding::Excerpt(from, (starts && excerpt.verify(&statement).is_ok()).then_some(excerpt))
+            }
+        })
+    }
+}
+
+impl Replica {
+    pub(crate) fn work(&mut self, work: Work) {
+        let entropy = Box::new(Entropy::from_rng(&mut self.entropy));
+        self.out.push(Action::Work(Job { network: self.committee.network(), entropy, work }));
+    }
+}

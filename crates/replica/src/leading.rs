@@ -1,0 +1,223 @@
+//! A leader's term: when to propose, and what to do with the votes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochal_consensus::{Counted, Opening, Votes};
+use epochal_protocol::{
+    Block, BlockRef, Header, Height, Offence, Payload, Proposal, PublicKey, Qc, Time, Vote,
+};
+use rand::seq::SliceRandom;
+
+use crate::stripes::Stripes;
+use crate::{Message, Replica};
+
+/// With fewer peers than this, relays save the leader little.
+const MIN_RELAYS: usize = 6;
+
+#[derive(Debug)]
+pub(crate) struct Term {
+    ends: Time,
+    /// Our latest block, its time, and the height of its justify.
+    tip: BlockRef,
+    tip_time: Time,
+    justified: Height,
+    proposed_at: Option<Time>,
+    /// Our blocks that someone is waiting on, and that no proposal has yet set out to commit.
+    awaited: VecDeque<Height>,
+    /// Whether the `last` block has been proposed.
+    over: bool,
+    /// Blocks whose signature is waiting for the disk.
+    unsigned: VecDeque<Draft>,
+    votes: Votes,
+}
+
+#[derive(Debug)]
+struct Draft {
+    payload: Payload,
+    stripes: Option<Stripes>,
+    /// One for each stripe.
+    relays: Vec<PublicKey>,
+}
+
+impl Replica {
+    pub(crate) fn is_leading(&self) -> bool {
+        self.ordering.term.as_ref().is_some_and(|term| !term.over)
+    }
+
+    pub(crate) fn resign(&mut self) {
+        self.recovery.resigned = true;
+        if let Some(term) = &mut self.ordering.term {
+            term.ends = self.out.now;
+        }
+    }
+
+    /// Those who forwarded the backlog still hold it, and will send it to the next leader.
+    pub(crate) fn end_term(&mut self) {
+        if self.ordering.term.take().is_some_and(|term| !term.over) {
+            self.backlog.clear();
+        }
+    }
+
+    pub(crate) fn lead(&mut self) {
+        let ours = self.leader_of(self.safety.view()) == self.me();
+        if !ours || !self.can_vote() || self.safety.has_timed_out() || self.handover.is_closing() {
+            return;
+        }
+        if self.ordering.term.is_none() {
+            self.begin_term();
+        }
+        if self.next_proposal().is_some_and(|time| self.out.due(time)) {
+            self.propose();
+            self.out.wake_at(self.out.now);
+        }
+    }
+
+    /// The first block builds on the high QC's block, so that has to be fetched first.
+    fn begin_term(&mut self) {
+        let base = self.safety.high_qc().ballot.block;
+        if !self.ordering.chain.holds(base) || self.recovery.resigned {
+            return;
+        }
+        if let Opening::Tc(_) = self.safety.opening() {
+            self.out.send_all(self.connected_seats(), Message::Certificate(self.safety.opening().clone()));
+        }
+        self.ordering.term = Some(Term {
+            ends: self.ordering.pacemaker.entered() + self.patience().term,
+            tip: base,
+            tip_time: self.ordering.chain.time_of(base),
+            justified: base.height,
+            proposed_at: None,
+            awaited: VecDeque::new(),
+            over: false,
+            unsigned: VecDeque::new(),
+            votes: Votes::default(),
+        });
+        self.queue_answers();
+    }
+
+    /// When the next block is due, unless the window is full.
+    fn next_proposal(&self) -> Option<Time> {
+        let term = self.ordering.term.as_ref().filter(|term| !term.over)?;
+        let Some(previous) = term.proposed_at else { return Some(self.out.now) };
+        let (seats, high_qc) = (self.committee.seats().len(), self.safety.high_qc());
+        let own = high_qc.ballot.view == self.safety.view();
+        let certified = if own { high_qc.ballot.block.height } else { term.justified };
+        if term.tip.height.0.saturating_sub(certified.0) >= self.tuning.window(seats, self.peers.round_trip())
+        {
+            return None;
+        }
+        let pace = self.tuning.pace(seats);
+        let would_commit = term.awaited.front().is_some_and(|&awaited| awaited <= certified);
+        let wait = match (self.backlog.has_ready() && !self.is_closed(), would_commit) {
+            // A block that leaves just after a QC carries it at once, so the QCs set the beat.
+            (true, _) if certified > term.justified => pace,
+            (true, _) => 2 * pace,
+            (false, true) => Duration::ZERO,
+            (false, false) => Duration::from_millis(self.tuning.heartbeat_ms),
+        };
+        Some(if own { term.ends.min(previous + wait) } else { previous + wait })
+    }
+
+    fn propose(&mut self) {
+        let payload = if self.is_closed() { Payload::default() } else { self.backlog.take_payload() };
+        let relays = self.choose_relays(payload.bytes().len());
+        let stripes = (!relays.is_empty()).then(|| Stripes::cut(payload.bytes(), relays.len()));
+        let (now, view) = (self.out.now, self.safety.view());
+        let term = self.ordering.term.as_mut().expect("leading");
+        let justify = Qc::clone(self.safety.high_qc());
+        let header = Header {
+            epoch: self.committee.epoch(),
+            view,
+            height: term.tip.height.next(),
+            parent: term.tip.id,
+            time: now.max(term.tip_time.next()),
+            last: now >= term.ends && justify.ballot.view == view,
+            payload_hash: payload.hash(),
+            payload_len: payload.bytes().len() as u32,
+            striping: stripes.as_ref().map(Stripes::striping),
+            justify,
+        };
+        if header.justify.ballot.view == view {
+            term.justified = header.justify.ballot.block.height;
+            term.awaited.retain(|&height| height > term.justified);
+        }
+        // The first block is awaited for the sake of those that earlier leaders left uncommitted.
+        if term.proposed_at.replace(now).is_none() || header.payload_len > 0 {
+            term.awaited.push_back(header.height);
+        }
+        (term.tip, term.tip_time, term.over) = (header.reference(), header.time, header.last);
+        if term.over {
+            self.backlog.clear();
+        }
+        match self.safety.propose(header) {
+            Ok(pledge) => {
+                term.votes.open(term.tip);
+                term.unsigned.push_back(Draft { payload, stripes, relays });
+                self.out.pledge(pledge);
+            }
+            Err(_) => self.time_out(),
+        }
+    }
+
+    /// None for a small block. Otherwise enough that none sends for long, from those lately seen alive.
+    fn choose_relays(&mut self, bytes: usize) -> Vec<PublicKey> {
+        let everyone = bytes * self.peers.connected().len();
+        if everyone <= self.tuning.direct_bytes {
+            return Vec::new();
+        }
+        let high_qc = self.safety.high_qc();
+        let alive: Vec<_> = match self.safety.opening() {
+            Opening::Tc(tc) if high_qc.ballot.view <= tc.view => {
+                tc.timeouts.iter().map(|timeout| timeout.0).collect()
+            }
+            _ => high_qc.quorum.signers().collect(),
+        };
+        let alive = alive.into_iter().map(|seat| self.committee[seat].node_key);
+        let mut relays: Vec<_> = alive.filter(|key| self.peers.is_connected(key)).collect();
+        if relays.len() < MIN_RELAYS {
+            relays = self.connected_seats();
+        }
+        relays.shuffle(&mut self.entropy);
+        let wanted = (everyone * 3 / 2).div_ceil(self.tuning.relay_bytes.max(1));
+        relays.truncate(wanted.clamp(MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES));
+        if relays.len() < MIN_RELAYS { Vec::new() } else { relays }
+    }
+
+    /// Sends a block whose proposal is on record, and then treats it like anyone else's.
+    pub(crate) fn publish(&mut self, proposal: Proposal) {
+        let term = self.ordering.term.as_mut().filter(|_| proposal.header.view == self.safety.view());
+        let Some(Draft { payload, stripes, relays }) = term.and_then(|term| term.unsigned.pop_front()) else {
+            return;
+        };
+        let block = Block { proposal, payload };
+        match stripes {
+            Some(stripes) => {
+                for (relay, stripe) in relays.into_iter().zip(stripes.under(&block.proposal)) {
+                    self.out.send(relay, Message::Stripe(stripe));
+                }
+            }
+            None => self.out.send_all(self.peers.connected(), Message::Block(block.clone())),
+        }
+        self.accept_own(block);
+    }
+
+    pub(crate) fn on_vote(&mut self, from: PublicKey, vote: Vote) {
+        let term = self.ordering.term.as_mut().filter(|_| vote.ballot.view == self.safety.view());
+        let Some((term, seat)) = term.zip(self.committee.seat_of(&from)) else { return };
+        match term.votes.count(&self.committee, seat, vote, &mut self.ordering.forgers) {
+            Counted::Nothing => {}
+            Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
+            Counted::Certified(qc) => {
+                // The next block will carry it too, but receipts and the next leader should not wait for that.
+                let position = |qc: &Qc| qc.ballot.commits.map(|commit| commit.statement.position);
+                let sealed = self.safety.seal().and_then(|seal| position(seal));
+                let sealed = sealed.unwrap_or(self.trust.latest().statement.position);
+                if qc.ballot.last || position(&qc) > Some(sealed) {
+                    self.out.send_all(self.peers.connected(), Message::certificate(&qc));
+                }
+                self.observe_qc(*qc);
+            }
+        }
+    }
+}

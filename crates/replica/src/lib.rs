@@ -1,0 +1,58 @@
+//! A whole validator as one state machine: an [`Event`] and the time go in, [`Action`]s come out.
+//!
+//! A transfer passes through the modules in this order:
+//!
+//! | module | what it does with the transfer |
+//! |---|---|
+//! | `admission` | takes it from a client, checks it, and holds it until it has an entry |
+//! | `backlog` | queues it at the leader, fairly, and checks it again |
+//! | `leading` | puts it in a block |
+//! | `stripes`, `spreading` | bring the block to everyone, and check it |
+//! | `ordering` | votes, follows certificates, and times out |
+//! | `books` | executes the block, and commits it; `admission` then hands out the receipt |
+//!
+//! An epoch ends by way of `roll_call` and `handover`. A node that was away comes back by way of
+//! `recovery`, `fetching`, `replay` and `backfill`.
+
+#![allow(
+    clippy::large_enum_variant,
+    reason = "an event is moved once or twice, which is cheaper than boxing it"
+)]
+
+mod accusation;
+mod admission;
+mod backfill;
+mod backlog;
+mod books;
+mod call;
+mod event;
+mod fetching;
+mod handover;
+mod history;
+mod job;
+mod leading;
+pub mod limits;
+mod message;
+mod ordering;
+mod outbox;
+mod peers;
+mod reads;
+mod recovery;
+mod replay;
+mod replica;
+mod roll_call;
+mod spreading;
+mod status;
+mod stripes;
+mod task;
+mod tuning;
+
+pub use call::*;
+pub use event::*;
+pub use job::{Job, Worked};
+pub use message::*;
+pub use replica::{Replica, Setup};
+pub use status::*;
+pub use stripes::Stripe;
+pub use task::*;
+pub use tuning::Tuning;

@@ -1,0 +1,43 @@
+//! The bound on every queue and message of a replica.
+
+/// One message between peers.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// Requests that a node holds for its clients, and their bytes.
+pub(crate) const HELD_REQUESTS: usize = 32 << 10;
+pub(crate) const HELD_BYTES: usize = 16 << 20;
+/// Calls that wait on one held request.
+pub(crate) const WAITERS: usize = 4;
+/// Signatures in one job, so that no job holds a worker for long.
+pub(crate) const CHECK_BATCH: usize = 1024;
+/// One message that forwards requests to the leader.
+pub(crate) const FORWARD_BYTES: usize = 256 << 10;
+/// A leader's unchecked requests. Beyond half of it, each peer may use only its share.
+pub(crate) const BACKLOG_BYTES: usize = 64 << 20;
+/// Answers and accusations that a leader puts in one block. Each delays every vote by a pairing or two.
+pub(crate) const COSTLY_PER_BLOCK: usize = 4;
+
+/// Blocks that a leader may have in flight.
+pub(crate) const WINDOW: u64 = 16;
+/// Blocks that are known of but not yet linked, and their payloads' bytes.
+pub(crate) const ARRIVALS: usize = 128;
+pub(crate) const ARRIVAL_BYTES: usize = 64 << 20;
+/// Blocks sent for one request.
+pub(crate) const FETCH_BLOCKS: u64 = 8;
+/// Verified QCs that are remembered, so that each is verified once.
+pub(crate) const KNOWN_QCS: usize = 32;
+/// Messages of the next epoch that are kept for it, from each peer, and their bytes in all.
+pub(crate) const EARLY_MESSAGES: usize = 16;
+pub(crate) const EARLY_BYTES: usize = 16 << 20;
+
+/// Reads that wait for a position or for the disk.
+pub(crate) const WAITING_READS: usize = 16 << 10;
+/// Reads from the disk that one peer may have under way.
+pub(crate) const READS_PER_PEER: u8 = 4;
+/// One page of the log, for a client or a peer.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
+/// Checkpoints in one answer.
+pub(crate) const CHECKPOINT_PAGE: usize = 8;
+/// Entries replayed before other work gets a turn, and fetched ahead of that.
+pub(crate) const REPLAY_STEP: usize = 2048;
+pub(crate) const REPLAY_AHEAD: usize = 32 << 10;

@@ -1,0 +1,242 @@
+//! Following certificates, voting and timing out. The rules themselves are in [`Safety`].
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Safety};
+use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote};
+
+use crate::books::Books;
+use crate::leading::Term;
+use crate::peers::Absence;
+use crate::replica::Fatal;
+use crate::{Message, Milestone, Replica, limits};
+
+/// One epoch's ordering.
+#[derive(Debug)]
+pub(crate) struct Ordering {
+    pub chain: Chain,
+    pub pacemaker: Pacemaker,
+    /// While we lead.
+    pub term: Option<Term>,
+    /// Seats that have sent a false share.
+    pub forgers: BTreeSet<SeatIndex>,
+    /// Commit certificates that have not been acted on, in order of height.
+    pub seals: VecDeque<Verified<Qc>>,
+    known_qcs: VecDeque<Verified<Qc>>,
+    /// The view in which we last timed out, and when to say so again.
+    resend: Option<(View, Time)>,
+}
+
+impl Ordering {
+    /// Rooted where the books stand if that is in this epoch, and otherwise at its checkpoint.
+    pub fn new(safety: &Safety, books: Option<&Books>, now: Time) -> Self {
+        let checkpoint = &safety.checkpoint().checkpoint;
+        let commit = match books.and_then(|books| books.seal.as_ref()) {
+            Some(Seal::Commit(qc)) if qc.ballot.epoch == checkpoint.epoch().next() => qc.ballot.commits,
+            _ => None,
+        };
+        let chain = match commit {
+            Some(commit) => Chain::new(commit.block, commit.statement),
+            None => Chain::new(checkpoint.root(), checkpoint.statement),
+        };
+        Self {
+            chain,
+            pacemaker: Pacemaker::new(safety.view(), now),
+            term: None,
+            forgers: BTreeSet::new(),
+            seals: safety.seal().cloned().into_iter().collect(),
+            known_qcs: VecDeque::new(),
+            resend: None,
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn leader_of(&self, view: View) -> PublicKey {
+        self.committee[self.committee.leader(view)].node_key
+    }
+
+    pub(crate) fn patience(&self) -> Patience {
+        let round_trip = self.peers.round_trip();
+        Patience {
+            stall: Duration::from_millis(self.tuning.timeout_ms) + 2 * round_trip,
+            term: Duration::from_millis(self.tuning.term_ms) + 8 * round_trip,
+        }
+    }
+
+    /// How long a peer may be silent before it is given up on.
+    pub(crate) fn wait(&self) -> Duration {
+        self.ordering.pacemaker.wait(self.patience())
+    }
+
+    pub(crate) fn absence_of_leader(&self, view: View) -> Option<Absence> {
+        self.peers.absence(&self.leader_of(view), self.committee.epoch(), self.out.now, self.wait())
+    }
+
+    pub(crate) fn on_certificate(&mut self, certificate: Opening) -> Result<(), Invalid> {
+        match certificate {
+            Opening::Qc(qc) => self.learn_from(&qc),
+            Opening::Tc(tc) => {
+                let (opens, view) = (tc.view.next(), self.safety.view());
+                if opens > view || (opens == view && self.safety.lowers_floor(tc.highest_reported())) {
+                    self.observe_tc(Tc::clone(&tc).verify(&self.committee)?);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Verifies a QC only if it would be news.
+    pub(crate) fn learn_from(&mut self, qc: &Qc) -> Result<(), Invalid> {
+        let seals_more =
+            qc.ballot.commits.is_some_and(|commit| commit.block.height > self.safety.sealed_height());
+        if seals_more || qc.rank() > self.safety.high_qc().rank() { self.verify_qc(qc) } else { Ok(()) }
+    }
+
+    pub(crate) fn verify_qc(&mut self, qc: &Qc) -> Result<(), Invalid> {
+        if !self.ordering.known_qcs.iter().any(|known| **known == *qc) {
+            self.observe_qc(qc.clone().verify(&self.committee)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
+        let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;
+        if qc.rank() > self.safety.high_qc().rank() && qc.ballot.view >= self.safety.view() {
+            pacemaker.progress(self.out.now);
+        }
+        self.safety.observe_qc(&qc);
+        let height = |qc: &Qc| qc.ballot.commits.map(|commit| commit.block.height);
+        if height(&qc) > Some(chain.root().height)
+            && let Err(place) = seals.binary_search_by_key(&height(&qc), |seal| height(seal))
+        {
+            seals.insert(place, qc.clone());
+            if seals.len() > limits::KNOWN_QCS {
+                seals.pop_front();
+            }
+        }
+        known_qcs.push_front(qc);
+        known_qcs.truncate(limits::KNOWN_QCS);
+        self.follow_view();
+    }
+
+    fn observe_tc(&mut self, tc: Verified<Tc>) {
+        self.observe_qc(tc.high_qc());
+        self.safety.observe_tc(tc);
+        self.follow_view();
+    }
+
+    fn follow_view(&mut self) {
+        let view = self.safety.view();
+        if view > self.ordering.pacemaker.view() {
+            self.ordering.pacemaker.enter(view, self.out.now);
+            self.end_term();
+            self.out.reached(Milestone::EnteredView(view));
+            self.out.wake_at(self.out.now);
+        }
+    }
+
+    /// Votes for every block on the way to the head that can still use a vote.
+    pub(crate) fn vote(&mut self) -> Result<(), Fatal> {
+        let head = self.ordering.chain.head();
+        let voted = self.safety.last_vote().map(|ballot| ballot.rank());
+        let settled = voted.unwrap_or_default().max(self.safety.high_qc().rank());
+        let is_open =
+            |header: &epochal_protocol::Header| header.view == self.safety.view() && header.rank() > settled;
+        let chain = &self.ordering.chain;
+        let open = chain.ancestry(head).take_while(|link| is_open(link.header()));
+        let open: Vec<_> =
+            open.map(|link| (link.at, link.header().time, link.header().justify.ballot)).collect();
+        if open.is_empty() || !self.can_vote() || self.safety.has_timed_out() {
+            return Ok(());
+        }
+        let drift = 1000 * self.tuning.clock_drift_ms;
+        for (at, time, justify) in open.into_iter().rev() {
+            if !self.out.due(Time(time.0.saturating_sub(drift))) {
+                break;
+            }
+            if justify.view == self.safety.view() && self.ordering.chain.statement(justify.block).is_none() {
+                self.execute_to(justify.block, usize::MAX)?;
+            }
+            let chain = &self.ordering.chain;
+            match self.safety.vote(chain, chain.get(at).expect("just seen")) {
+                Ok(pledge) => self.out.pledge(pledge),
+                Err(why) => tracing::trace!(block = ?at, %why, "no vote"),
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send_vote(&mut self, vote: Vote) {
+        self.deliver(self.leader_of(vote.ballot.view), Message::Vote(vote));
+    }
+
+    /// Times out when the view is hopeless, and keeps saying so.
+    pub(crate) fn keep_pace(&mut self) {
+        if self.recovery.is_asking() || self.safety.seat().is_none() || self.handover.is_closing() {
+            return;
+        }
+        let view = self.safety.view();
+        if let Some((_, again)) = self.ordering.resend.filter(|(timed_out, _)| *timed_out == view) {
+            if self.out.due(again) {
+                self.time_out();
+                // Whichever of us is in the earlier view will be sent the way into the later.
+                self.ping(self.connected_seats());
+            }
+            return;
+        }
+        let pacemaker = &self.ordering.pacemaker;
+        let leader = self.committee.leader(view);
+        let absence = match self.safety.seat() == Some(leader) {
+            true => (self.recovery.resigned && self.ordering.term.is_none()).then_some(Absence::Certain),
+            false if pacemaker.has_timed_out(leader) => Some(Absence::Certain),
+            false => self.absence_of_leader(view),
+        };
+        if absence.is_some() || pacemaker.stake_timed_out(&self.committee) >= self.committee.blocking() {
+            if absence != Some(Absence::Certain) {
+                self.ordering.pacemaker.skipped();
+            }
+        } else if self.out.due(pacemaker.deadline(self.patience())) {
+            self.ordering.pacemaker.waited_out();
+        } else {
+            return;
+        }
+        self.time_out();
+    }
+
+    pub(crate) fn time_out(&mut self) {
+        let Ok(pledge) = self.safety.time_out() else { return };
+        let (view, again) = (self.safety.view(), self.out.now + self.patience().stall);
+        self.out.pledge(pledge);
+        self.out.wake_at(again);
+        if self.ordering.resend.replace((view, again)).is_none_or(|(before, _)| before != view) {
+            self.out.reached(Milestone::TimedOut(view));
+        }
+    }
+
+    pub(crate) fn send_timeout(&mut self, timeout: Timeout) {
+        let message = Message::Timeout { timeout, high_qc: Qc::clone(self.safety.high_qc()) };
+        self.out.send_all(self.connected_seats(), message.clone());
+        self.deliver(self.me(), message);
+    }
+
+    pub(crate) fn on_timeout(
+        &mut self,
+        from: PublicKey,
+        timeout: Timeout,
+        high_qc: &Qc,
+    ) -> Result<(), Invalid> {
+        if self.committee.seat_of(&from) != Some(timeout.seat) {
+            return Err(Invalid::Signers);
+        }
+        self.learn_from(high_qc)?;
+        if self.ordering.pacemaker.wants(&timeout) {
+            self.ordering.pacemaker.count(timeout.verify(&self.committee)?, self.safety.high_qc());
+            if let Some(tc) = self.ordering.pacemaker.certificate(&self.committee, self.safety.high_qc()) {
+                self.observe_tc(tc);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Who is there, how far away, and whether they or we have fallen behind.
+//!
+//! Pings go only to the next few leaders and to one other peer, so their number grows with the committee,
+//! not with its square. They are how a dead leader is known to be dead before its turn.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{Entropy, Epoch, PublicKey, Time, View};
+use rand::RngExt;
+
+use crate::{Action, Message, Peer, Replica, Whereabouts};
+
+const PING_PERIOD: Duration = Duration::from_millis(400);
+const LEADERS_WATCHED: u64 = 5;
+/// How long a peer is not listened to after it has made us verify something false.
+const SHUN: Duration = Duration::from_secs(1);
+/// The least time between two hints to one peer, or two requests for its checkpoints.
+const NUDGE_PERIOD: Duration = Duration::from_millis(250);
+/// A peer that measures farther than this is more likely slow than distant.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    me: PublicKey,
+    seeds: Vec<Peer>,
+    wanted: Vec<Peer>,
+    known: BTreeMap<PublicKey, Acquaintance>,
+    round_trip: Duration,
+    next_ping: Time,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Acquaintance {
+    link: Link,
+    /// When the oldest ping went out that nothing has followed.
+    silent_since: Option<Time>,
+    /// The shortest seen, which is distance without queues.
+    round_trip: Option<Duration>,
+    cannot_lead: Option<(Epoch, Time)>,
+    shunned_until: Time,
+    next_nudge: Time,
+    /// Reads from our disk that are under way for it.
+    pub reads: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Link {
+    /// Wanted since then, and never yet connected.
+    Expected(Time),
+    Up,
+    #[default]
+    Down,
+}
+
+/// Why a leader is not worth waiting for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Absence {
+    Certain,
+    /// It may only be slow, or we may.
+    Suspected,
+}
+
+impl Peers {
+    pub fn new(me: PublicKey, seeds: Vec<Peer>) -> Self {
+        Self {
+            me,
+            seeds,
+            wanted: Vec::new(),
+            known: BTreeMap::new(),
+            round_trip: Duration::ZERO,
+            next_ping: Time(0),
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: &PublicKey) {
+        self.update(peer, |known| known.link = Link::Down);
+    }
+
+    pub fn heard(&mut self, peer: &PublicKey) {
+        self.update(peer, |known| known.silent_since = None);
+    }
+
+    pub fn shun(&mut self, peer: &PublicKey, now: Time) {
+        self.update(peer, |known| known.shunned_until = now + SHUN);
+    }
+
+    pub fn is_shunned(&self, peer: &PublicKey, now: Time) -> bool {
+        self.known.get(peer).is_some_and(|known| now < known.shunned_until)
+    }
+
+    pub fn update<T>(&mut self, peer: &PublicKey, change: impl FnOnce(&mut Acquaintance) -> T) -> Option<T> {
+        self.known.get_mut(peer).map(change)
+    }
+
+    /// Whether it has been long enough since this last returned true for the peer.
+    pub fn may_nudge(&mut self, peer: &PublicKey, now: Time) -> bool {
+        let known = self.known.get_mut(peer).filter(|known| now >= known.next_nudge);
+        known.map(|known| known.next_nudge = now + NUDGE_PERIOD).is_some()
+    }
+
+    pub fn is_connected(&self, peer: &PublicKey) -> bool {
+        self.known.get(peer).is_some_and(|known| known.link == Link::Up)
+    }
+
+    pub fn connected(&self) -> Vec<PublicKey> {
+        self.known.iter().filter(|(_, known)| known.link == Link::Up).map(|(peer, _)| *peer).collect()
+    }
+
+    /// To the farther validators.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn absence(&self, peer: &PublicKey, epoch: Epoch, now: Time, wait: Duration) -> Option<Absence> {
+        let known = self.known.get(peer)?;
+        let unable =
+            known.cannot_lead.is_some_and(|(said_in, at)| said_in == epoch && now - at < 2 * PING_PERIOD);
+        match known.link {
+            Link::Down => Some(Absence::Certain),
+            Link::Up if unable => Some(Absence::Certain),
+            Link::Up => {
+                known.silent_since.is_some_and(|since| now - since >= wait).then_some(Absence::Suspected)
+            }
+            Link::Expected(since) => (now - since >= wait).then_some(Absence::Suspected),
+        }
+    }
+}
+
+/// Any one of them.
+pub(crate) fn pick(peers: &[PublicKey], entropy: &mut Entropy) -> Option<PublicKey> {
+    (!peers.is_empty()).then(|| peers[entropy.random_range(0..peers.len())])
+}
+
+impl Replica {
+    /// Tells the shell who may be connected: the committee, the ledger's members and observers, and the seeds.
+    pub(crate) fn choose_peers(&mut self) {
+        let mut wanted = BTreeMap::new();
+        let contacts = self.books.iter().flat_map(|books| books.ledger.contacts());
+        let contacts = contacts.map(|contact| (contact.node_key, contact.address));
+        let seeds = self.peers.seeds.iter().map(|seed| (seed.key, seed.address.clone()));
+        let seats = self.committee.seats().iter().map(|seat| (seat.node_key, Some(seat.address.clone())));
+        for (key, address) in contacts.chain(seats).chain(seeds).filter(|(key, _)| *key != self.peers.me) {
+            let known: &mut Option<String> = wanted.entry(key).or_default();
+            *known = address.or(known.take());
+        }
+        self.peers.known.retain(|key, known| wanted.contains_key(key) || known.link == Link::Up);
+        for key in wanted.keys() {
+            let link = Link::Expected(self.out.now);
+            self.peers.known.entry(*key).or_insert(Acquaintance { link, ..Acquaintance::default() });
+        }
+        let wanted: Vec<_> = wanted.into_iter().map(|(key, address)| Peer { key, address }).collect();
+        if wanted != self.peers.wanted {
+            self.peers.wanted = wanted.clone();
+            self.out.push(Action::Peers(wanted));
+        }
+    }
+
+    /// The connected peers that hold a seat.
+    pub(crate) fn connected_seats(&self) -> Vec<PublicKey> {
+        self.committee
+            .seats()
+            .iter()
+            .map(|seat| seat.node_key)
+            .filter(|key| self.peers.is_connected(key))
+            .collect()
+    }
+
+    /// A connected seat, or now and then any peer: a leaver may be the only one that can help.
+    pub(crate) fn pick_peer(&mut self) -> Option<PublicKey> {
+        let seats = self.connected_seats();
+        let anyone = seats.is_empty() || self.entropy.random_ratio(1, 4);
+        pick(&if anyone { self.peers.connected() } else { seats }, &mut self.entropy)
+    }
+
+    pub(crate) fn on_connected(&mut self, peer: PublicKey) {
+        let known = self.peers.known.entry(peer).or_default();
+        (known.link, known.silent_since, known.cannot_lead) = (Link::Up, None, None);
+        self.ping(vec![peer]);
+        self.challenge(vec![peer]);
+    }
+
+    pub(crate) fn watch_peers(&mut self) {
+        if !self.out.every(PING_PERIOD, &mut self.peers.next_ping) {
+            return;
+        }
+        let view = self.safety.view();
+        let leaders = (1..=LEADERS_WATCHED).map(|ahead| self.leader_of(View(view.0.saturating_add(ahead))));
+        let mut watched: Vec<_> = leaders.filter(|key| self.peers.is_connected(key)).collect();
+        watched.extend(pick(&self.peers.connected(), &mut self.entropy));
+        watched.sort();
+        watched.dedup();
+        self.ping(watched);
+
+        // A quorum's round is set by about the second tertile, which liars alone cannot inflate.
+        let seats = self.committee.seats().iter().filter_map(|seat| self.peers.known.get(&seat.node_key));
+        let mut round_trips: Vec<_> = seats.filter_map(|known| known.round_trip).collect();
+        round_trips.sort();
+        let far = round_trips.get(round_trips.len() * 2 / 3).copied();
+        self.peers.round_trip = far.unwrap_or_default().min(MAX_ROUND_TRIP);
+    }
+
+    pub(crate) fn ping(&mut self, peers: Vec<PublicKey>) {
+        let now = self.out.now;
+        for peer in &peers {
+            self.peers.update(peer, |known| known.silent_since = known.silent_since.or(Some(now)));
+        }
+        self.out.send_all(peers, Message::Ping(now.0, self.whereabouts()));
+    }
+
+    pub(crate) fn on_ping(&mut self, from: PublicKey, number: u64, theirs: Whereabouts) {
+        self.out.send(from, Message::Pong(Some(number), self.whereabouts()));
+        self.compare_whereabouts(from, theirs);
+    }
+
+    pub(crate) fn on_pong(&mut self, from: PublicKey, number: Option<u64>, theirs: Whereabouts) {
+        if let Some(sent) = number {
+            let took = self.out.now - Time(sent);
+            self.peers.update(&from, |known| {
+                known.round_trip = Some(known.round_trip.map_or(took, |best| best.min(took)))
+            });
+        }
+        self.compare_whereabouts(from, theirs);
+    }
+
+    /// The peer spoke of an epoch that is over. Told so, it will ask for the checkpoint if it needs it.
+    pub(crate) fn on_straggler(&mut self, from: PublicKey) {
+        if self.peers.may_nudge(&from, self.out.now) {
+            self.out.send(from, Message::Pong(None, self.whereabouts()));
+        }
+    }
+
+    fn compare_whereabouts(&mut self, peer: PublicKey, theirs: Whereabouts) {
+        let now = self.out.now;
+        self.peers
+            .update(&peer, |known| known.cannot_lead = (!theirs.can_lead).then_some((theirs.epoch, now)));
+        if theirs.checkpoint != self.committee.checkpoint() {
+            self.compare_checkpoints(peer, theirs);
+        } else if theirs.view < self.safety.view() && self.peers.may_nudge(&peer, now) {
+            self.out.send(peer, Message::Certificate(self.safety.opening().clone()));
+        }
+    }
+
+    fn whereabouts(&self) -> Whereabouts {
+        Whereabouts {
+            epoch: self.committee.epoch(),
+            checkpoint: self.committee.checkpoint(),
+            view: self.safety.view(),
+            can_lead: self.can_vote() && !self.recovery.resigned,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Coming back. A node cannot tell by itself that its disk is old, so on every start it asks a quorum
+//! what they can prove, and catches up with that before it votes or answers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochal_consensus::Opening;
+use epochal_protocol::{Entropy, Height, Invalid, PublicKey, SeatIndex, Time, VotingKey};
+use rand::Rng;
+
+use crate::{Message, Milestone, Replica};
+
+const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
+
+#[derive(Debug)]
+pub(crate) struct Recovery {
+    stage: Stage,
+    /// The newest voting key made since this start. No earlier life of this node can have signed with it.
+    pub fresh_key: Option<VotingKey>,
+    /// The process is about to stop.
+    pub resigned: bool,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Asking {
+        nonce: u64,
+        reported: BTreeSet<SeatIndex>,
+        next: Time,
+    },
+    /// A quorum has proved that this height is committed.
+    CatchingUp(Height),
+    Awake,
+}
+
+impl Stage {
+    fn asking(entropy: &mut Entropy) -> Self {
+        Self::Asking { nonce: entropy.next_u64(), reported: BTreeSet::new(), next: Time(0) }
+    }
+}
+
+impl Recovery {
+    pub fn new(entropy: &mut Entropy) -> Self {
+        Self { stage: Stage::asking(entropy), fresh_key: None, resigned: false }
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Asking { .. })
+    }
+
+    pub fn is_awake(&self) -> bool {
+        matches!(self.stage, Stage::Awake)
+    }
+}
+
+impl Replica {
+    /// Whether the node may answer clients.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.recovery.is_awake() && self.is_anchored()
+    }
+
+    pub(crate) fn can_vote(&self) -> bool {
+        self.is_ready() && self.safety.seat().is_some()
+    }
+
+    /// In a new epoch, only a node that was awake and has no older key to sign with may skip the challenge.
+    pub(crate) fn recover_in_new_epoch(&mut self) {
+        let key = self.safety.seat().map(|seat| self.committee[seat].voting_key);
+        if !self.recovery.is_awake() || key.is_some_and(|key| Some(key) != self.recovery.fresh_key) {
+            self.recovery.stage = Stage::asking(&mut self.entropy);
+        }
+    }
+
+    pub(crate) fn recover(&mut self) {
+        let (seat, anchored) = (self.committee.seat_of(&self.me()), self.is_anchored());
+        match &mut self.recovery.stage {
+            Stage::Asking { reported, next, .. } => {
+                reported.extend(seat);
+                if self.committee.weigh(reported.iter().copied()) >= self.committee.quorum() {
+                    self.recovery.stage = Stage::CatchingUp(self.safety.sealed_height());
+                    self.out.reached(Milestone::Recovered);
+                    // An earlier life may have voted in this view, and lost the record of it.
+                    self.time_out();
+                    self.out.wake_at(self.out.now);
+                } else if self.out.every(CHALLENGE_PERIOD, next) {
+                    self.challenge(self.connected_seats());
+                }
+            }
+            Stage::CatchingUp(height) if anchored && self.ordering.chain.root().height >= *height => {
+                self.recovery.stage = Stage::Awake;
+            }
+            _ => {}
+        }
+    }
+
+    /// Challenges those of `peers` whose report is still wanted.
+    pub(crate) fn challenge(&mut self, mut peers: Vec<PublicKey>) {
+        if let Stage::Asking { nonce, reported, .. } = &self.recovery.stage {
+            peers.retain(|peer| self.committee.seat_of(peer).is_some_and(|seat| !reported.contains(&seat)));
+            self.out.send_all(peers, Message::Challenge { epoch: self.committee.epoch(), nonce: *nonce });
+        }
+    }
+
+    pub(crate) fn on_challenge(&mut self, from: PublicKey, nonce: u64) {
+        let (epoch, certificates) = (self.committee.epoch(), self.safety.certificates());
+        self.out.send(from, Message::Report { epoch, nonce, certificates });
+    }
+
+    pub(crate) fn on_report(
+        &mut self,
+        from: PublicKey,
+        nonce: u64,
+        certificates: Vec<Opening>,
+    ) -> Result<(), Invalid> {
+        if certificates.len() > 3 {
+            return Err(Invalid::Shape("a report holds at most three certificates"));
+        }
+        certificates.into_iter().try_for_each(|certificate| self.on_certificate(certificate))?;
+        if let Stage::Asking { nonce: asked, reported, .. } = &mut self.recovery.stage
+            && *asked == nonce
+        {
+            reported.extend(self.committee.seat_of(&from));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,302 @@
+//! The state machine itself: what it holds, and which part gets each event.
+
+use std::sync::Arc;
+
+use epochal_consensus::{Safety, Signed};
+use epochal_ledger::Damage;
+use epochal_protocol::{
+    CertifiedCheckpoint, Committee, Entropy, Invalid, PublicKey, Seal, SecretKey, Time, Trust,
+};
+
+use crate::admission::Admission;
+use crate::backfill::Backfill;
+use crate::backlog::Backlog;
+use crate::books::Books;
+use crate::handover::Handover;
+use crate::history::History;
+use crate::job::{Checker, Finding};
+use crate::ordering::Ordering;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::reads::Reads;
+use crate::recovery::Recovery;
+use crate::replay::Replay;
+use crate::roll_call::Attendance;
+use crate::spreading::Arrivals;
+use crate::{Action, Event, Message, Peer, Recovered, Stored, Task, Tuning};
+
+/// What a replica is given, as opposed to what it finds on its disks.
+pub struct Setup {
+    pub node_key: SecretKey,
+    /// A checkpoint given out of band. A later one on the disks takes its place.
+    pub trusted: CertifiedCheckpoint,
+    /// Peers to keep in touch with, whatever the committee.
+    pub seeds: Vec<Peer>,
+    pub tuning: Tuning,
+    pub entropy: Entropy,
+}
+
+pub struct Replica {
+    pub(crate) node_key: SecretKey,
+    pub(crate) tuning: Tuning,
+    pub(crate) entropy: Entropy,
+    pub(crate) out: Outbox,
+    pub(crate) peers: Peers,
+    pub(crate) trust: Trust,
+    pub(crate) safety: Safety,
+    pub(crate) recovery: Recovery,
+
+    // These start afresh with each epoch.
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) ordering: Ordering,
+    pub(crate) arrivals: Arrivals,
+    pub(crate) attendance: Attendance,
+    pub(crate) handover: Handover,
+
+    /// Nothing until the state has been copied.
+    pub(crate) books: Option<Books>,
+    pub(crate) replay: Option<Replay>,
+    pub(crate) history: History,
+    pub(crate) backfill: Backfill,
+
+    pub(crate) admission: Admission,
+    pub(crate) backlog: Backlog,
+    pub(crate) reads: Reads,
+    halted: bool,
+}
+
+/// Why a replica cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fatal {
+    #[error(transparent)]
+    Damage(#[from] Damage),
+    #[error(
+        "execution differs from what a quorum certified at position {0}; keep the data folder for inspection"
+    )]
+    Diverged(epochal_protocol::Position),
+}
+
+impl Replica {
+    pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
+        let Recovered { signing, state, checkpoints, gap } = recovered;
+        let kept = checkpoints.as_ref().map(|(latest, _)| &**latest);
+        let recorded = signing.as_ref().map(|(keyring, _)| keyring.checkpoint());
+        // Of equals the last wins, so the one given out of band overrides a rival.
+        let known = [kept, recorded].into_iter().flatten().chain([&setup.trusted]);
+        let latest = known.max_by_key(|known| known.checkpoint.epoch()).expect("one is given").clone();
+        if [kept, recorded]
+            .into_iter()
+            .flatten()
+            .any(|known| known.checkpoint.network != setup.trusted.checkpoint.network)
+        {
+            return Err(Invalid::Shape("the trusted checkpoint and the disks are of different networks"));
+        }
+
+        let trust = Trust::new(latest.checkpoint.clone())?;
+        let committee = trust.committee().clone();
+        let safety = Safety::resume(latest.clone(), committee.clone(), setup.node_key.public(), signing);
+        let latest = Arc::new(latest);
+        let mut entropy = setup.entropy;
+        let (books, blocks) =
+            state.map(|state| (Books::new(state.ledger, state.seal, now), state.blocks)).unzip();
+        let mut replica = Self {
+            out: Outbox::new(now),
+            peers: Peers::new(setup.node_key.public(), setup.seeds),
+            recovery: Recovery::new(&mut entropy),
+            ordering: Ordering::new(&safety, books.as_ref(), now),
+            arrivals: Arrivals::default(),
+            attendance: Attendance::default(),
+            handover: Handover::default(),
+            history: History::new(books.as_ref().map(Books::position).unwrap_or_default()),
+            backfill: Backfill::new(gap, checkpoints, latest.clone()),
+            admission: Admission::default(),
+            backlog: Backlog::default(),
+            reads: Reads::default(),
+            replay: None,
+            halted: false,
+            node_key: setup.node_key,
+            tuning: setup.tuning,
+            entropy,
+            trust,
+            safety,
+            committee,
+            books,
+        };
+        replica.out.store(Task::Keep(latest));
+        replica.record_epoch();
+        replica.governance_changed();
+        // The data can be a commit or two ahead of the record.
+        if let Some(Seal::Commit(qc)) = replica.books.as_ref().and_then(|books| books.seal.clone())
+            && qc.ballot.epoch == replica.committee.epoch()
+        {
+            replica.verify_qc(&qc)?;
+        }
+        blocks.into_iter().flatten().for_each(|block| replica.reload(block));
+        Ok(replica)
+    }
+
+    /// Takes note of an event. What follows from it comes out of [`Self::advance`].
+    pub fn handle(&mut self, now: Time, event: Event) {
+        if self.halted {
+            return;
+        }
+        self.out.now = now;
+        self.out.wake_at(now);
+        match event {
+            Event::Message { from, message } => self.receive(from, message),
+            Event::Connected(peer) => self.on_connected(peer),
+            Event::Disconnected(peer) => self.peers.disconnected(&peer),
+            Event::Call { ticket, call } => {
+                let outcome = self.on_call(ticket, call);
+                self.survive(outcome);
+            }
+            Event::Worked(worked) => self.on_worked(worked.0),
+            Event::Stored(stored) => self.on_stored(stored),
+            Event::Resign => self.resign(),
+        }
+    }
+
+    /// Does all that can now be done. The actions should be on their way before it is called again.
+    pub fn advance(&mut self, now: Time) -> Vec<Action> {
+        (self.out.now, self.out.deadline) = (now, Time::NEVER);
+        if !self.halted {
+            let outcome = self.take_steps();
+            self.survive(outcome);
+        }
+        std::mem::take(&mut self.out.actions)
+    }
+
+    /// When to call [`Self::advance`] if nothing happens before.
+    pub fn deadline(&self) -> Time {
+        self.out.deadline
+    }
+
+    /// Each step looks at the state and does what is due, so the order of events does not matter.
+    fn take_steps(&mut self) -> Result<(), Fatal> {
+        self.replay_entries()?;
+        self.assemble_blocks();
+        self.commit()?;
+        self.close_epoch();
+        self.recover();
+        self.keep_pace();
+        self.lead();
+        self.vote()?;
+        self.fetch_blocks();
+        self.attend_roll_call()?;
+        self.admit()?;
+        self.check_backlog()?;
+        self.serve_reads()?;
+        self.watch_peers();
+        self.fill_history();
+        self.write_back();
+        self.execute_ahead()
+    }
+
+    fn survive(&mut self, outcome: Result<(), Fatal>) {
+        if let Err(fatal) = outcome {
+            self.halt(fatal.to_string());
+        }
+    }
+
+    pub(crate) fn halt(&mut self, reason: String) {
+        self.halted = true;
+        self.out.push(Action::Halt(reason));
+    }
+
+    pub(crate) fn me(&self) -> PublicKey {
+        self.node_key.public()
+    }
+
+    /// Sends a message that may be for ourselves.
+    pub(crate) fn deliver(&mut self, to: PublicKey, message: Message) {
+        if to == self.me() {
+            self.receive(to, message);
+            self.out.wake_at(self.out.now);
+        } else {
+            self.out.send(to, message);
+        }
+    }
+
+    pub(crate) fn receive(&mut self, from: PublicKey, message: Message) {
+        self.peers.heard(&from);
+        match message.epoch() {
+            Some(epoch) if epoch < self.committee.epoch() => return self.on_straggler(from),
+            Some(epoch) if epoch > self.committee.epoch() => return self.on_early(from, epoch, message),
+            Some(_) if self.peers.is_shunned(&from, self.out.now) => return,
+            _ => {}
+        }
+        if let Err(invalid) = self.dispatch(from, message) {
+            tracing::warn!(peer = ?from, %invalid, "a peer sent something false");
+            self.peers.shun(&from, self.out.now);
+        }
+    }
+
+    fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+        match message {
+            Message::Forward(payload) => self.backlog.push(from, payload.requests(), self.out.now),
+            Message::Block(block) => self.on_block(block)?,
+            Message::Stripe(stripe) => self.on_stripe(from, stripe)?,
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Certificate(certificate) => self.on_certificate(certificate)?,
+            Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
+            Message::Answer(answer) => self.on_answer(from, answer)?,
+            Message::CheckpointShare { digest, share, seal } => {
+                self.on_checkpoint_share(from, digest, share, &seal)?
+            }
+            Message::Ping(number, whereabouts) => self.on_ping(from, number, whereabouts),
+            Message::Pong(number, whereabouts) => self.on_pong(from, number, whereabouts),
+            Message::Challenge { nonce, .. } => self.on_challenge(from, nonce),
+            Message::Report { nonce, certificates, .. } => self.on_report(from, nonce, certificates)?,
+            Message::FetchBlocks { newest, count, .. } => self.serve_blocks(from, newest, count),
+            Message::FetchCheckpoints { from: epoch, limit } => self.serve_checkpoints(from, epoch, limit),
+            Message::Checkpoints(checkpoints) => self.on_checkpoints(from, checkpoints)?,
+            Message::FetchEntries { from: first, through, under } => {
+                self.serve_entries(from, first, through, under)
+            }
+            Message::Entries { from: first, under, excerpt } => self.on_entries(from, first, under, excerpt),
+        }
+        Ok(())
+    }
+
+    fn on_worked(&mut self, finding: Finding) {
+        match finding {
+            Finding::Payload(block, verdict) => self.arrivals.judged(block, verdict),
+            Finding::Requests(Checker::Admission, checked) => {
+                let outcome = self.on_checked(checked);
+                self.survive(outcome);
+            }
+            Finding::Requests(Checker::Backlog { costly }, checked) => self.backlog.checked(costly, checked),
+            Finding::Excerpt(from, excerpt) => self.on_excerpt(from, excerpt),
+        }
+    }
+
+    fn on_stored(&mut self, stored: Stored) {
+        match stored {
+            Stored::Logged { written, synced } => self.history.logged(written, synced, &mut self.out),
+            Stored::Signed(all) => all.into_iter().for_each(|signed| self.on_signed(signed)),
+            Stored::Receipt { ticket, receipt } => self.on_receipt_found(ticket, receipt),
+            Stored::Entries { asker, from, under, excerpt } => {
+                self.on_entries_read(asker, from, under, excerpt)
+            }
+            Stored::Checkpoints { asker, checkpoints, .. } => self.on_checkpoints_read(asker, checkpoints),
+            Stored::Flushed(flushed) => self.on_flushed(flushed),
+            Stored::Gap(gap) => self.on_gap(gap),
+        }
+    }
+
+    /// The record is on disk, so the signature may leave, unless its epoch has passed meanwhile.
+    fn on_signed(&mut self, signed: Signed) {
+        self.out.pledges -= 1;
+        let epoch = self.committee.epoch();
+        match signed {
+            Signed::Vote(vote) if vote.ballot.epoch == epoch => self.send_vote(vote),
+            Signed::Proposal(proposal) if proposal.header.epoch == epoch => self.publish(proposal),
+            Signed::Timeout(timeout) if timeout.epoch == epoch => self.send_timeout(timeout),
+            Signed::Checkpoint { epoch: closed, digest, share } if closed == epoch => {
+                self.send_share(digest, share)
+            }
+            Signed::Answer(answer) => self.send_answer(answer),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! What a node says on the log in its own name: its answer to the roll call, `close`, that it holds the
+//! history, and accusations. The ledger does the seating.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochal_ledger::RollCall;
+use epochal_protocol::{
+    Epoch, Invalid, MemberId, Operation, Payload, PublicKey, Request, RequestId, SeatIndex, Sender, Sequence,
+    Time, View,
+};
+
+use crate::replica::Fatal;
+use crate::{Message, Milestone, Replica};
+
+const REPEAT_PERIOD: Duration = Duration::from_millis(1000);
+
+/// This node's part in one epoch's governance.
+#[derive(Debug, Default)]
+pub(crate) struct Attendance {
+    pub member: Option<MemberId>,
+    /// The open roll call as the committed ledger has it, and when we saw it open.
+    pub roll_call: Option<(RollCall, Time)>,
+    answered: bool,
+    /// The answers that came to us directly, one from each node key.
+    heard: BTreeMap<PublicKey, Request>,
+    grace: Grace,
+    vouched_for_history: bool,
+    pub accused: BTreeSet<SeatIndex>,
+    /// Our own requests that are not yet on the log, the term to which they were sent, and when to repeat them.
+    unsaid: Vec<Request>,
+    said_to: Option<(Epoch, View)>,
+    next_repeat: Time,
+    /// The ledger has changed since they were last held against it.
+    stale: bool,
+}
+
+#[derive(Debug, Default)]
+enum Grace {
+    #[default]
+    Running,
+    /// The answers heard by its end that are not yet on the log. The last is known to be valid if so marked.
+    Over {
+        awaited: Vec<Request>,
+        last_is_valid: bool,
+    },
+    SaidClose,
+}
+
+impl Replica {
+    pub(crate) fn read_roll_call(&mut self) {
+        let Some(books) = &self.books else { return };
+        let me = self.me();
+        let attendance = &mut self.attendance;
+        let ours =
+            books.ledger.contacts().into_iter().find(|contact| contact.node_key == me && !contact.observer);
+        attendance.member = ours.map(|contact| contact.member);
+        let roll_call =
+            books.ledger.roll_call().filter(|roll_call| roll_call.epoch == self.committee.epoch());
+        if roll_call.is_some() && attendance.roll_call.is_none() {
+            self.out.reached(Milestone::RollCallOpened);
+        }
+        let opened = attendance.roll_call.take().map_or(self.out.now, |(_, opened)| opened);
+        attendance.roll_call = roll_call.map(|roll_call| (roll_call, opened));
+        attendance.stale = true;
+    }
+
+    pub(crate) fn attend_roll_call(&mut self) -> Result<(), Fatal> {
+        let Some(member) = self.attendance.member.filter(|_| self.is_ready() && !self.handover.is_closing())
+        else {
+            return Ok(());
+        };
+        let stale = std::mem::take(&mut self.attendance.stale);
+        if stale {
+            self.vouch_for_history(member);
+            let ledger = &mut self.books.as_mut().expect("ready").ledger;
+            for request in std::mem::take(&mut self.attendance.unsaid) {
+                if ledger.standing(&request)?.is_none() {
+                    self.attendance.unsaid.push(request);
+                }
+            }
+        }
+        self.answer(member);
+        self.say_close(stale)?;
+        self.repeat_unsaid();
+        Ok(())
+    }
+
+    fn answer(&mut self, member: MemberId) {
+        let Some((roll_call, _)) = &self.attendance.roll_call else { return };
+        let called = roll_call.called.contains(&member) && !roll_call.answered.contains(&member);
+        if called && !std::mem::replace(&mut self.attendance.answered, true) {
+            let (pledge, made) = self.safety.answer(member, &self.node_key, &mut self.entropy);
+            self.recovery.fresh_key = made.or(self.recovery.fresh_key);
+            self.out.pledge(pledge);
+            self.out.reached(Milestone::Answered);
+        }
+    }
+
+    /// The key is on disk. Every validator hears of it, so that no leader can quietly leave it out.
+    pub(crate) fn send_answer(&mut self, answer: Request) {
+        self.attendance.heard.insert(self.me(), answer.clone());
+        self.keep_saying(answer);
+    }
+
+    pub(crate) fn on_answer(&mut self, from: PublicKey, answer: Request) -> Result<(), Invalid> {
+        let Operation::Answer { epoch, .. } = answer.operation() else {
+            return Err(Invalid::Shape("not an answer"));
+        };
+        if epoch == self.committee.epoch()
+            && answer.key() == from
+            && !self.attendance.heard.contains_key(&from)
+        {
+            if self.is_leading() {
+                self.backlog.push(from, std::slice::from_ref(&answer), self.out.now);
+            }
+            self.attendance.heard.insert(from, answer);
+        }
+        Ok(())
+    }
+
+    /// A new leader offers every answer that it has heard.
+    pub(crate) fn queue_answers(&mut self) {
+        for (from, answer) in &self.attendance.heard {
+            self.backlog.push(*from, std::slice::from_ref(answer), self.out.now);
+        }
+    }
+
+    /// Says `close` once everyone from whom we had a valid answer when the grace ended has one on the log.
+    /// Most are on the log by then, so only the one that we are waiting for is ever checked here.
+    fn say_close(&mut self, ledger_changed: bool) -> Result<(), Fatal> {
+        let seated = self.committee.seat_of(&self.me()).is_some();
+        let Attendance { roll_call: Some((_, opened)), grace, heard, .. } = &mut self.attendance else {
+            return Ok(());
+        };
+        match grace {
+            Grace::Running
+                if seated && self.out.due(*opened + Duration::from_millis(self.tuning.grace_ms)) =>
+            {
+                *grace = Grace::Over { awaited: heard.values().cloned().collect(), last_is_valid: false };
+            }
+            Grace::Over { .. } if ledger_changed => {}
+            _ => return Ok(()),
+        }
+        let Grace::Over { awaited, last_is_valid } = grace else { return Ok(()) };
+        let (ledger, network) = (&mut self.books.as_mut().expect("ready").ledger, self.committee.network());
+        while let Some(answer) = awaited.last() {
+            if ledger.standing(answer)?.is_none()
+                && (*last_is_valid || (answer.is_signed(network) && answer.proves_its_claim(network)))
+            {
+                *last_is_valid = true;
+                return Ok(());
+            }
+            *last_is_valid = false;
+            awaited.pop();
+        }
+        *grace = Grace::SaidClose;
+        self.say(&Operation::Close { epoch: self.committee.epoch() });
+        self.out.reached(Milestone::SaidClose);
+        Ok(())
+    }
+
+    /// Lets leavers go, once we hold all that they did.
+    fn vouch_for_history(&mut self, member: MemberId) {
+        let wanted = self.books.as_ref().and_then(|books| books.ledger.history_wanted(member));
+        if let Some((epoch, through)) = wanted.filter(|_| self.backfill.is_complete())
+            && !std::mem::replace(&mut self.attendance.vouched_for_history, true)
+        {
+            self.say(&Operation::HoldHistory { epoch, through });
+        }
+    }
+
+    pub(crate) fn say(&mut self, operation: &Operation) {
+        let Some(member) = self.attendance.member else { return };
+        let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
+        let request = Request::sign(self.committee.network(), &self.node_key, id, operation);
+        self.keep_saying(request.expect("a node may say this"));
+    }
+
+    fn keep_saying(&mut self, request: Request) {
+        self.attendance.unsaid.push(request);
+        (self.attendance.said_to, self.attendance.next_repeat) = (None, self.out.now);
+        self.out.wake_at(self.out.now);
+    }
+
+    fn repeat_unsaid(&mut self) {
+        if self.attendance.unsaid.is_empty() {
+            return;
+        }
+        let (term, leader) = self.next_leader();
+        let periodic = self.out.every(REPEAT_PERIOD, &mut self.attendance.next_repeat);
+        if self.attendance.said_to.replace(term) != Some(term) || periodic {
+            self.deliver(leader, Message::Forward(Payload::new(&self.attendance.unsaid)));
+        }
+        let answer =
+            self.attendance.heard.get(&self.me()).filter(|answer| self.attendance.unsaid.contains(answer));
+        if let Some(answer) = answer.filter(|_| periodic) {
+            self.out.send_all(self.connected_seats(), Message::Answer(answer.clone()));
+        }
+    }
+}

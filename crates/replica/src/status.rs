@@ -1,0 +1,111 @@
+//! What a node knows of itself and the others, for operators. None of it is proved.
+
+use std::ops::Range;
+
+use epochal_ledger::{MemberStatus, RollCall};
+use epochal_protocol::{Epoch, Hash, Height, MemberId, NetworkId, Position, PublicKey, Stake, Time, View};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub network: NetworkId,
+    pub epoch: Epoch,
+    /// The digest of the checkpoint that began the epoch.
+    pub checkpoint: Hash,
+    pub view: View,
+    pub leader: MemberId,
+    /// Of the last committed block.
+    pub height: Height,
+    pub position: Position,
+    pub time: Time,
+    pub node_key: PublicKey,
+    pub member: Option<MemberId>,
+    pub role: Role,
+    /// Whether the node answers clients, and has a recent certificate.
+    pub ready: bool,
+    /// What an operator must do before the node can go on.
+    pub trouble: Option<String>,
+    pub committee: Vec<SeatStatus>,
+    pub quorum: u128,
+    pub round_trip_us: u64,
+    pub roll_call: Option<RollCall>,
+    pub members: Vec<MemberStatus>,
+    /// The lowest stretch of old entries that is still to be filled in.
+    pub history_gap: Option<Range<Position>>,
+    /// Clients' requests that are waiting for an entry.
+    pub held_requests: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeatStatus {
+    pub member: MemberId,
+    pub stake: Stake,
+    pub address: String,
+    pub connected: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Voting,
+    /// Following and serving, with no seat or no key for it.
+    Observing,
+    /// Waiting for a quorum to say how far the network has got, or for the last blocks.
+    Recovering,
+    Replaying,
+    Copying,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Replica {
+    /// Whether nothing has committed for longer than one failed leader would explain.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.books.as_ref().is_none_or(|books| self.out.now - books.committed_at > 3 * self.patience().stall)
+    }
+
+    pub fn status(&self) -> Status {
+        let role = match () {
+            _ if self.books.is_none() => Role::Copying,
+            _ if self.replay.is_some() => Role::Replaying,
+            _ if self.can_vote() => Role::Voting,
+            _ if self.is_ready() => Role::Observing,
+            _ => Role::Recovering,
+        };
+        let ledger = self.books.as_ref().map(|books| &books.ledger);
+        let committee = self.committee.seats().iter().map(|seat| SeatStatus {
+            member: seat.member,
+            stake: seat.stake,
+            address: seat.address.clone(),
+            connected: seat.node_key == self.me() || self.peers.is_connected(&seat.node_key),
+        });
+        Status {
+            network: self.committee.network(),
+            epoch: self.committee.epoch(),
+            checkpoint: self.committee.checkpoint(),
+            view: self.safety.view(),
+            leader: self.committee[self.committee.leader(self.safety.view())].member,
+            height: self.ordering.chain.root().height,
+            position: self.position(),
+            time: ledger.map(|ledger| ledger.tip().statement.time).unwrap_or_default(),
+            node_key: self.me(),
+            member: self.attendance.member,
+            role,
+            ready: self.is_ready() && !self.is_stalled(),
+            trouble: self.handover.trouble.clone(),
+            committee: committee.collect(),
+            quorum: self.committee.quorum(),
+            round_trip_us: self.peers.round_trip().as_micros() as u64,
+            roll_call: self.attendance.roll_call.as_ref().map(|(roll_call, _)| roll_call.clone()),
+            members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
+            history_gap: self.backfill.gap.clone(),
+            held_requests: self.admission.len(),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Reed-Solomon stripes of a payload. Any two thirds rebuild it, and each is provable alone.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
+use epochal_protocol::{Domain, Header, Invalid, Payload, Proposal, Striping};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Stripe {
+    pub proposal: Proposal,
+    pub index: u16,
+    pub bytes: Bytes,
+    pub proof: RangeProof,
+}
+
+impl Stripe {
+    /// Checks the stripe against its header, though not the header's signature.
+    pub(crate) fn verify(&self) -> Result<(), Invalid> {
+        let header = &self.proposal.header;
+        let striping = header.striping.as_ref().ok_or(Invalid::Shape("the block is not striped"))?;
+        if self.bytes.len() != stripe_len(header.payload_len as usize, striping.needed.into()) {
+            return Err(Invalid::Shape("a stripe of the wrong length"));
+        }
+        let leaf = [Domain::STRIPE.hash(&self.bytes)].into_iter();
+        self.proof.verify(self.index.into(), leaf, striping.total.into(), &striping.root)
+    }
+}
+
+/// The coder works on pairs of bytes.
+fn stripe_len(payload_len: usize, needed: usize) -> usize {
+    payload_len.div_ceil(needed.max(1)).max(1).next_multiple_of(2)
+}
+
+/// All the stripes of one payload: first its own pieces, then the parity.
+#[derive(Debug)]
+pub(crate) struct Stripes {
+    needed: usize,
+    stripes: Vec<Bytes>,
+    tree: Growth,
+}
+
+impl Stripes {
+    pub fn cut(payload: &[u8], total: usize) -> Self {
+        let needed = total * 2 / 3;
+        let len = stripe_len(payload.len(), needed);
+        let mut padded = Vec::with_capacity(needed * len);
+        padded.extend(payload);
+        padded.resize(needed * len, 0);
+        let padded = Bytes::from(padded);
+        let parity =
+            reed_solomon_simd::encode(needed, total - needed, padded.chunks(len)).expect("supported counts");
+        let pieces = padded.chunks(len).map(|piece| padded.slice_ref(piece));
+        let stripes: Vec<_> = pieces.chain(parity.into_iter().map(Bytes::from)).collect();
+        let mut tree = Growth::new(Frontier::default());
+        stripes.iter().for_each(|stripe| tree.push(Domain::STRIPE.hash(stripe)));
+        Self { needed, stripes, tree }
+    }
+
+    pub fn striping(&self) -> Striping {
+        Striping {
+            needed: self.needed as u16,
+            total: self.stripes.len() as u16,
+            root: self.tree.after().root(),
+        }
+    }
+
+    pub fn under(&self, proposal: &Proposal) -> impl Iterator<Item = Stripe> {
+        (0..).zip(&self.stripes).map(|(index, bytes)| {
+            let subtree =
+                |subtree| Ok::<_, Infallible>(self.tree.get(subtree).expect("the whole tree is held"));
+            let Ok(proof) = RangeProof::build(index..index + 1, self.stripes.len() as u64, subtree);
+            Stripe { proposal: proposal.clone(), index: index as u16, bytes: bytes.clone(), proof }
+        })
+    }
+}
+
+/// The payload, unless the leader's stripes were not a true coding of it.
+pub(crate) fn rebuild(header: &Header, held: &BTreeMap<u16, Bytes>) -> Option<Payload> {
+    let Striping { needed, total, .. } = *header.striping.as_ref()?;
+    let pieces = held.range(..needed).map(|(&index, bytes)| (usize::from(index), bytes));
+    let parity = held.range(needed..).map(|(&index, bytes)| (usize::from(index - needed), bytes));
+    let restored = reed_solomon_simd::decode(needed.into(), (total - needed).into(), pieces, parity).ok()?;
+    let mut bytes = Vec::with_capacity(header.payload_len as usize + 2 * usize::from(needed));
+    for index in 0..needed {
+        let restored = || restored.get(&usize::from(index)).map(Vec::as_slice);
+        bytes.extend(held.get(&index).map(|bytes| &bytes[..]).or_else(restored)?);
+    }
+    bytes.truncate(header.payload_len as usize);
+    Payload::parse(bytes.into()).ok().filter(|payload| payload.hash() == header.payload_hash)
+}

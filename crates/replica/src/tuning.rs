@@ -1,0 +1,64 @@
+//! What an operator may adjust. None of it bears on safety, and validators need not agree on it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// How long a leader may go without a new QC. Distance and slow rounds stretch it.
+    pub timeout_ms: u64,
+    /// How long a leader leads. Distance stretches it.
+    pub term_ms: u64,
+    /// The time between empty blocks on an idle network.
+    pub heartbeat_ms: u64,
+    /// The least time between blocks under load. By default it grows with the committee.
+    pub pace_us: Option<u64>,
+    /// Blocks in flight. By default, as many as the distance between validators calls for.
+    pub window: Option<u64>,
+    /// A block is striped if sending it to everyone would take more bytes than this.
+    pub direct_bytes: usize,
+    /// A striped block gets enough relays that each sends about this many bytes.
+    pub relay_bytes: usize,
+    /// How long a roll call stays open for those who have not answered.
+    pub grace_ms: u64,
+    /// A node this many blocks behind replays entries rather than fetch blocks.
+    pub far_blocks: u64,
+    /// How fast a newcomer fills in old history.
+    pub backfill_bytes_per_s: u64,
+    /// How far ahead of our clock a block's time may be.
+    pub clock_drift_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            timeout_ms: 750,
+            term_ms: 1000,
+            heartbeat_ms: 250,
+            pace_us: None,
+            window: None,
+            direct_bytes: 1 << 20,
+            relay_bytes: 512 << 10,
+            grace_ms: 2000,
+            far_blocks: 32,
+            backfill_bytes_per_s: 8 << 20,
+            clock_drift_ms: 2000,
+        }
+    }
+}
+
+impl Tuning {
+    /// Every block costs each validator a pairing, and its leader a message to and from each seat.
+    pub(crate) fn pace(&self, seats: usize) -> Duration {
+        Duration::from_micros(self.pace_us.unwrap_or(8000 + 80 * seats as u64))
+    }
+
+    /// A round is three hops: to the relays, to everyone, and back. Only that time is worth filling with
+    /// more blocks. If rounds are slow for want of processors, fewer and larger blocks are the cure.
+    pub(crate) fn window(&self, seats: usize, round_trip: Duration) -> u64 {
+        let fitting = (3 * round_trip / 2).as_micros() / self.pace(seats).as_micros().max(1);
+        self.window.unwrap_or(1 + fitting as u64).clamp(1, crate::limits::WINDOW)
+    }
+}
