@@ -159,6 +159,15 @@ impl Client {
         if state_tree::address_of(account).is_none() {
             return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
         }
+        Ok(self.read(account, deadline).await?.0)
+    }
+
+    /// A verified seal on the whole ledger, no older than anything that this client has verified.
+    pub async fn seal(&self, deadline: Duration) -> Result<Seal, Error> {
+        Ok(self.read(AccountId(0), deadline).await?.1)
+    }
+
+    async fn read(&self, account: AccountId, deadline: Duration) -> Result<(Reading, Seal), Error> {
         let seen = self.seen();
         let attempt = |connection: Arc<Connection>| async move {
             let call = GetBalanceRequest { account: account.0, min_position: seen.0 };
@@ -171,7 +180,7 @@ impl Client {
             }
             let account = balance.proof.account(account, &statement.state_root)?;
             self.has_seen(statement.position);
-            Ok(Reading { epoch: statement.epoch, position: statement.position, account })
+            Ok((Reading { epoch: statement.epoch, position: statement.position, account }, balance.seal))
         };
         Ok(self.ask(deadline, attempt).await?.0)
     }

@@ -41,5 +41,5 @@ pub use epochal_api::StatusResponse;
 pub use epochal_api::problem::Code;
 pub use error::Error;
 pub use follower::Follower;
-pub use network::Network;
+pub use network::{Network, now};
 pub use signer::Signer;

@@ -236,6 +236,7 @@ async fn find(digest: Hash, connection: &Connection) -> Result<Option<Trust>, Se
     }
 }
 
-pub(crate) fn now() -> Time {
+/// The time by the system's clock, against which trust expires.
+pub fn now() -> Time {
     Time(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
