@@ -3,6 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use crate::error::Result;
+use crate::names::UNFINISHED;
+
 /// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
 pub trait Disk: Send + Sync {
     /// Makes an empty file that only its owner can read, in place of any that had the name.
@@ -25,4 +28,17 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+}
+
+/// Makes a file that has its name only once it is whole and synced. The name itself is not synced.
+pub(crate) fn write_whole(
+    disk: &dyn Disk,
+    name: &str,
+    write: impl FnOnce(&dyn DiskFile) -> Result<()>,
+) -> Result<()> {
+    let unfinished = format!("{name}{UNFINISHED}");
+    let file = disk.create(&unfinished)?;
+    write(&*file)?;
+    file.sync()?;
+    Ok(disk.rename(&unfinished, name)?)
 }

@@ -1,11 +1,36 @@
-//! What a replica keeps on disk.
+//! What a replica keeps on disk: the log and its indexes, the state file, checkpoints and the signing
+//! record. `docs/storage.md` gives the formats, and the argument for each order of writes.
+//!
+//! There are no threads or clocks here. Whoever holds the [`Store`] runs its lanes.
 
+mod backfill;
+mod catalog;
+mod checkpoints;
 mod disk;
+mod error;
 #[cfg(feature = "faulty")]
 mod faulty;
 mod folder;
+mod frame;
+mod history;
+mod index;
+mod log;
+mod names;
+mod record;
+mod recovery;
+mod signing;
+mod slots;
+mod state_file;
+mod store;
+mod survey;
+mod table;
+mod upkeep;
+mod volume;
 
 pub use disk::{Disk, DiskFile};
+pub use error::StoreError;
 #[cfg(feature = "faulty")]
 pub use faulty::FaultyDisk;
 pub use folder::Folder;
+pub use store::Store;
+pub use volume::Options;

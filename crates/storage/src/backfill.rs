@@ -1,0 +1,86 @@
+//! Fills gaps in the history, in segments that hold entries alone.
+
+use std::sync::Arc;
+
+use epochal_protocol::log_tree::{Frontier, Growth, cover};
+use epochal_protocol::{Entry, Excerpt};
+use parking_lot::RwLock;
+
+use crate::catalog::Segment;
+use crate::error::Result;
+use crate::frame::Frames;
+use crate::index::OpenIndex;
+use crate::names::Kind;
+use crate::record::LogRecord;
+use crate::volume::{SegmentFile, Volume};
+use crate::{StoreError, survey};
+
+/// Syncing as it goes keeps the disk's queue short for the votes.
+const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Backfill(Option<Filling>);
+
+struct Filling {
+    segment: SegmentFile,
+    frames: Frames,
+    index: Arc<RwLock<OpenIndex>>,
+}
+
+impl Backfill {
+    /// Ignores entries that no longer begin the lowest gap, since a repair may have opened a lower one.
+    pub fn keep(&mut self, volume: &Volume, Excerpt { mut entries, proof }: Excerpt) -> Result<()> {
+        let first = entries.first().and_then(|entry| entry.position.0.checked_sub(1));
+        let Some(gap) = volume.catalog.lock().missing().filter(|gap| Some(gap.start) == first) else {
+            return Ok(());
+        };
+        let before =
+            Frontier::new(gap.start, proof.before).ok_or(StoreError::Misuse("keep unproved entries"))?;
+        let bridge = cover(gap.start + entries.len() as u64..u64::MAX).zip(proof.after);
+        // What the proof holds beyond the gap depends on the length that it was made under.
+        let bridge = bridge.take_while(|(subtree, _)| (subtree.index + 1) << subtree.level <= gap.end).collect();
+        entries.truncate(usize::try_from(gap.end - gap.start).unwrap_or(usize::MAX));
+        let growth = survey::grow(before, &entries);
+        self.add(volume, entries, &growth)?;
+        volume.catalog.lock().bridge = bridge;
+        if growth.after().leaves() == gap.end {
+            self.finish(volume)?;
+        }
+        Ok(())
+    }
+
+    pub fn add(&mut self, volume: &Volume, entries: Vec<Entry>, growth: &Growth) -> Result<()> {
+        let goes_on = |filling: &Filling| {
+            filling.index.read().leaves().end == growth.before().leaves()
+                && filling.frames.end() < volume.options.segment_bytes
+        };
+        let filling = match &mut self.0 {
+            Some(filling) if goes_on(filling) => filling,
+            _ => {
+                self.finish(volume)?;
+                let segment = volume.create_segment(Kind::Fill)?;
+                let index = Arc::new(RwLock::new(OpenIndex::new(growth.before().clone())));
+                self.0.insert(Filling { frames: Frames::marked(segment.name.marker), segment, index })
+            }
+        };
+        filling.index.write().add(filling.frames.end(), &entries, growth);
+        filling.frames.push(&LogRecord::Fill(growth.before().clone(), entries));
+        filling.frames.write(&*filling.segment.file)?;
+        if filling.frames.unsynced() > MAX_UNSYNCED_BYTES {
+            filling.frames.sync(&*filling.segment.file)?;
+        }
+        volume.catalog.lock().insert(Segment::growing(filling.segment.name, &filling.index));
+        Ok(())
+    }
+
+    /// Syncs the segment being filled, and ends it.
+    pub fn finish(&mut self, volume: &Volume) -> Result<()> {
+        if let Some(Filling { segment, mut frames, index }) = self.0.take() {
+            frames.sync(&*segment.file)?;
+            frames.push(&LogRecord::Witness);
+            frames.write(&*segment.file)?;
+            volume.catalog.lock().insert(Segment::finished(segment.name, index));
+        }
+        Ok(())
+    }
+}

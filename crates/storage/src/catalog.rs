@@ -1,0 +1,130 @@
+//! Which segment holds which part of the history. Every lane consults it, so nothing here touches a disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_protocol::log_tree::Subtree;
+use epochal_protocol::{Hash, Position};
+use parking_lot::RwLock;
+
+use crate::index::{INDEX, OpenIndex};
+use crate::names::SegmentName;
+
+#[derive(Clone)]
+pub struct Segment {
+    pub name: SegmentName,
+    /// The entry at position `p` is leaf `p - 1`.
+    pub leaves: Range<u64>,
+    pub stage: Stage,
+}
+
+#[derive(Clone)]
+pub enum Stage {
+    Growing(Arc<RwLock<OpenIndex>>),
+    /// It will not change, and recovery no longer needs its head or blocks.
+    Finished(Arc<RwLock<OpenIndex>>),
+    /// Its index is on disk.
+    Sealed,
+}
+
+impl Segment {
+    pub fn growing(name: SegmentName, index: &Arc<RwLock<OpenIndex>>) -> Self {
+        Self { name, leaves: index.read().leaves(), stage: Stage::Growing(index.clone()) }
+    }
+
+    pub fn finished(name: SegmentName, index: Arc<RwLock<OpenIndex>>) -> Self {
+        let leaves = index.read().leaves();
+        Self { name, leaves, stage: Stage::Finished(index) }
+    }
+
+    pub fn index_name(&self) -> String {
+        self.name.beside(&self.leaves, INDEX)
+    }
+
+    pub fn is_growing(&self) -> bool {
+        matches!(self.stage, Stage::Growing(_))
+    }
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    /// By first leaf. Two may overlap, after a copy of an older state, but none lies within another.
+    segments: BTreeMap<u64, Segment>,
+    /// No gap lies below this leaf.
+    complete: u64,
+    /// The length of the log, and how much of it would survive a power loss.
+    pub written: Position,
+    pub synced: Position,
+    /// Finished, and waiting for their indexes to be written.
+    pub unsealed: Vec<Segment>,
+    /// Where a read met damage, by first leaf.
+    pub suspects: BTreeSet<u64>,
+    /// No longer part of the history, and to be deleted once the state file needs none of their effects.
+    pub garbage: Vec<Segment>,
+    /// Subtrees that span the lowest gap, without which entries just below it cannot be proved.
+    pub bridge: BTreeMap<Subtree, Hash>,
+}
+
+impl Catalog {
+    /// Adds a segment, or brings it up to date.
+    pub fn insert(&mut self, segment: Segment) {
+        let Range { start, end } = segment.leaves;
+        let covers = |other: &Segment| other.name != segment.name && other.leaves.end >= end;
+        if start == end || self.at_or_before(start).is_some_and(covers) {
+            return self.discard(segment);
+        }
+        let covered: Vec<_> = self.segments.extract_if(start..end, |_, other| other.leaves.end <= end).collect();
+        for (_, other) in covered.into_iter().filter(|(_, other)| other.name != segment.name) {
+            self.discard(other);
+        }
+        if matches!(segment.stage, Stage::Finished(_)) {
+            self.unsealed.push(segment.clone());
+        }
+        self.segments.insert(start, segment);
+    }
+
+    /// Leaves a gap. The caller decides what becomes of the files.
+    pub fn remove(&mut self, start: u64) {
+        self.segments.remove(&start);
+        self.complete = self.complete.min(start);
+    }
+
+    /// A growing segment still has a writer, who will offer it again.
+    fn discard(&mut self, segment: Segment) {
+        if !segment.is_growing() {
+            self.garbage.push(Segment { stage: Stage::Sealed, ..segment });
+        }
+    }
+
+    /// The present form of a segment, if it is still part of the history.
+    pub fn current(&self, segment: &Segment) -> Option<&Segment> {
+        self.segments.get(&segment.leaves.start).filter(|held| held.name == segment.name)
+    }
+
+    pub fn holding(&self, leaf: u64) -> Option<&Segment> {
+        self.at_or_before(leaf).filter(|segment| leaf < segment.leaves.end)
+    }
+
+    pub fn at_or_before(&self, leaf: u64) -> Option<&Segment> {
+        self.segments.range(..=leaf).next_back().map(|(_, segment)| segment)
+    }
+
+    pub fn at_or_after(&self, leaf: u64) -> Option<&Segment> {
+        self.segments.range(leaf..).next().map(|(_, segment)| segment)
+    }
+
+    /// The lowest leaves that are missing.
+    pub fn missing(&mut self) -> Option<Range<u64>> {
+        while let Some(segment) = self.holding(self.complete) {
+            self.complete = segment.leaves.end;
+        }
+        let next = self.at_or_after(self.complete).map_or(u64::MAX, |segment| segment.leaves.start);
+        Some(self.complete..next.min(self.written.0)).filter(|leaves| !leaves.is_empty())
+    }
+
+    /// The same as positions: from the first that is missing up to, but without, the next that is not.
+    pub fn gap(&mut self) -> Option<Range<Position>> {
+        self.missing().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1))
+    }
+}

@@ -1,0 +1,111 @@
+//! The chain of checkpoints, one to a file.
+//!
+//! A checkpoint goes to the log first, where it shares a sync with the votes, and gets its file later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_protocol::{CertifiedCheckpoint, Epoch};
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::frame::{self, Frames};
+use crate::{Disk, disk};
+
+const PREFIX: &str = "checkpoint-";
+
+type Kept = Arc<CertifiedCheckpoint>;
+
+pub struct Checkpoints {
+    disk: Arc<dyn Disk>,
+    held: Mutex<Held>,
+    /// Held by whoever is writing the files.
+    filing: Mutex<()>,
+}
+
+struct Held {
+    filed: BTreeSet<Epoch>,
+    unfiled: BTreeMap<Epoch, Kept>,
+}
+
+pub fn file_name(epoch: Epoch) -> String {
+    format!("{PREFIX}{:010}", epoch.0)
+}
+
+pub fn epoch_of(name: &str) -> Option<Epoch> {
+    name.strip_prefix(PREFIX)?.parse().ok()
+}
+
+impl Checkpoints {
+    pub fn new(disk: Arc<dyn Disk>, names: &[String]) -> Self {
+        let filed = names.iter().filter_map(|name| epoch_of(name)).collect();
+        Self { disk, held: Mutex::new(Held { filed, unfiled: BTreeMap::new() }), filing: Mutex::new(()) }
+    }
+
+    /// Whether it is new.
+    pub fn add(&self, checkpoint: &Kept) -> bool {
+        let (mut held, epoch) = (self.held.lock(), checkpoint.checkpoint.epoch());
+        !held.filed.contains(&epoch) && held.unfiled.insert(epoch, checkpoint.clone()).is_none()
+    }
+
+    /// Those that only the log holds.
+    pub fn unfiled(&self) -> Vec<Kept> {
+        self.held.lock().unfiled.values().cloned().collect()
+    }
+
+    pub fn file(&self) -> Result<()> {
+        let _filing = self.filing.lock();
+        let unfiled = self.unfiled();
+        if unfiled.is_empty() {
+            return Ok(());
+        }
+        for checkpoint in &unfiled {
+            let mut frames = Frames::at(0);
+            frames.push(checkpoint);
+            disk::write_whole(&*self.disk, &file_name(checkpoint.checkpoint.epoch()), |file| frames.write(file))?;
+        }
+        self.disk.sync_dir()?;
+        let mut held = self.held.lock();
+        for epoch in unfiled.iter().map(|checkpoint| checkpoint.checkpoint.epoch()) {
+            held.unfiled.remove(&epoch);
+            held.filed.insert(epoch);
+        }
+        Ok(())
+    }
+
+    /// A damaged one is forgotten, so that it can be kept again.
+    pub fn read(&self, epoch: Epoch) -> Result<Option<Kept>> {
+        let held = self.held.lock();
+        if !held.filed.contains(&epoch) {
+            return Ok(held.unfiled.get(&epoch).cloned());
+        }
+        drop(held);
+        let name = file_name(epoch);
+        let read = self.disk.open(&name)?.map(|file| frame::load::<Kept>(&*file, 0)).transpose()?;
+        let checkpoint = read.flatten().filter(|kept| kept.checkpoint.epoch() == epoch);
+        if checkpoint.is_none() {
+            tracing::warn!("{name} is damaged, and will not be served");
+            self.disk.remove(&name)?;
+            self.held.lock().filed.remove(&epoch);
+        }
+        Ok(checkpoint)
+    }
+
+    pub fn read_from(&self, from: Epoch, limit: usize) -> Result<Vec<Kept>> {
+        (from.0..=u64::MAX).take(limit).map_while(|epoch| self.read(Epoch(epoch)).transpose()).collect()
+    }
+
+    /// The latest that is filed, and the earliest from which all up to that one are.
+    pub fn latest_run(&self) -> Result<Option<(Kept, Kept)>> {
+        loop {
+            let held = self.held.lock();
+            let Some(&latest) = held.filed.last() else { return Ok(None) };
+            let run = held.filed.iter().rev().zip((0..=latest.0).rev()).take_while(|(held, next)| held.0 == *next);
+            let earliest = run.last().map_or(latest, |(epoch, _)| *epoch);
+            drop(held);
+            if let Some(run) = self.read(latest)?.zip(self.read(earliest)?) {
+                return Ok(Some(run));
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Why storage cannot go on.
+
+use std::io::{self, ErrorKind};
+
+use epochal_ledger::BadGenesis;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk is full ({0}); make room and start again, and nothing will have been lost")]
+    Full(io::Error),
+    #[error("the disk failed ({0}); check it, then start again")]
+    Io(io::Error),
+    #[error("{0} is damaged")]
+    Damaged(String),
+    #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
+    Format(u32),
+    #[error("the folder is already in use; choose an empty one")]
+    NotEmpty,
+    #[error(transparent)]
+    Genesis(#[from] BadGenesis),
+    /// From whatever supplies the accounts of a genesis.
+    #[error("{0}")]
+    Import(String),
+    #[error("storage was asked to {0}; this is a bug, please report it")]
+    Misuse(&'static str),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full(error),
+            _ => Self::Io(error),
+        }
+    }
+}
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -1,0 +1,207 @@
+//! Reads entries back, and proves them under any length of the log.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
+use epochal_protocol::{Domain, Entry, Excerpt, Hash, Position, Receipt, RequestId, Seal};
+
+use crate::catalog::{Segment, Stage};
+use crate::error::Result;
+use crate::index::{Index, LOWEST_KEPT_LEVEL, leaves_of};
+use crate::names::SegmentName;
+use crate::volume::Volume;
+use crate::{StoreError, record, table};
+
+/// How many indexes, and how many records' entries, a reader keeps at hand.
+const MAX_INDEXES: usize = 32;
+const MAX_RECORDS: usize = 8;
+
+/// Lasts for one batch of reads, so it never holds a file that has been repaired or deleted for long.
+pub struct Reader<'a> {
+    volume: &'a Volume,
+    indexes: BTreeMap<SegmentName, Rc<Opened>>,
+    /// The entries of recently read records, with the first one's leaf. The newest is last.
+    records: Vec<(u64, Rc<[Entry]>)>,
+    /// Whether the proof being built has used the catalog's bridge.
+    bridged: bool,
+}
+
+struct Opened {
+    segment: Segment,
+    index: Index,
+    start: Frontier,
+}
+
+enum Unreadable {
+    /// In a gap, or damaged. The asker can go elsewhere.
+    Missing,
+    Failed(StoreError),
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(volume: &'a Volume) -> Self {
+        Self { volume, indexes: BTreeMap::new(), records: Vec::new(), bridged: false }
+    }
+
+    pub fn receipt(&mut self, id: RequestId, seal: Seal) -> Result<Option<Receipt>> {
+        let Some(under) = seal.statement().map(|statement| statement.position) else { return Ok(None) };
+        let Some(leaf) = self.find(id, under.0)? else { return Ok(None) };
+        let Some(Excerpt { mut entries, proof }) = self.excerpt(Position(leaf + 1), under, 1, 0)? else {
+            return Ok(None);
+        };
+        Ok(entries.pop().map(|entry| Receipt { entry, proof, seal }))
+    }
+
+    pub fn excerpt(
+        &mut self,
+        from: Position,
+        under: Position,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<Option<Excerpt>> {
+        if from.0 == 0 || from > under || under > self.volume.catalog.lock().written {
+            return Ok(None);
+        }
+        let first = from.0 - 1;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for leaf in (first..under.0).take(limit.max(1)) {
+            let Some(entry) = or_none(self.entry(leaf))? else { break };
+            bytes += borsh::object_length(&entry)?;
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry);
+        }
+        let proof = or_none(self.prove(first..first + entries.len() as u64, under.0, &entries))?;
+        Ok(proof.map(|proof| Excerpt { entries, proof }))
+    }
+
+    /// Looks in the newest segments first, where nearly every resend is.
+    fn find(&mut self, id: RequestId, under: u64) -> Result<Option<u64>> {
+        let mut below = under;
+        while let Some(last) = below.checked_sub(1) {
+            let Some(segment) = self.volume.catalog.lock().at_or_before(last).cloned() else { break };
+            below = segment.leaves.start;
+            let found = self.open(segment).and_then(|opened| self.check(&opened.segment, opened.index.find(id).map(Some)));
+            if let Some(Some(leaf)) = or_none(found)? {
+                return Ok(Some(leaf));
+            }
+        }
+        Ok(None)
+    }
+
+    fn prove(&mut self, leaves: Range<u64>, len: u64, entries: &[Entry]) -> Result<RangeProof, Unreadable> {
+        let home = self.holding(leaves.start).filter(|_| !leaves.is_empty()).ok_or(Unreadable::Missing)?;
+        let home = self.open(home)?;
+        self.bridged = false;
+        let proof = RangeProof::build(leaves.clone(), len, |subtree| self.node(subtree, &home))?;
+        if self.bridged {
+            // The bridge may come from a proof under too short a log, and then it is wrong.
+            let last = self.open(self.holding(len - 1).ok_or(Unreadable::Missing)?)?;
+            let peaks = cover(0..len).map(|peak| self.node(peak, &last)).collect::<Result<_, _>>()?;
+            let root = Frontier::new(len, peaks).ok_or(Unreadable::Missing)?.root();
+            proof.verify(leaves.start, entries.iter().map(Entry::hash), len, &root).or(Err(Unreadable::Missing))?;
+        }
+        Ok(proof)
+    }
+
+    /// Whatever lies to the left of an entry is in its segment, `near`, or is a peak of the tree before it.
+    fn node(&mut self, subtree: Subtree, near: &Rc<Opened>) -> Result<Hash, Unreadable> {
+        let peak_before = |opened: &Opened| opened.start.peaks().find(|peak| peak.0 == subtree).map(|peak| peak.1);
+        if let Some(hash) = peak_before(near) {
+            return Ok(hash);
+        }
+        let last = leaves_of(subtree).end - 1;
+        let held = if near.segment.leaves.contains(&last) { Some(near.segment.clone()) } else { self.holding(last) };
+        let near = match held {
+            Some(_) if subtree.level == 0 => return Ok(self.entry(last)?.hash()),
+            Some(segment) => {
+                let opened = self.open(segment)?;
+                if subtree.level >= LOWEST_KEPT_LEVEL {
+                    return self.check(&opened.segment, opened.index.node(subtree));
+                }
+                opened
+            }
+            None => {
+                let next = self.volume.catalog.lock().at_or_after(last).cloned();
+                if let Some(hash) = next.map(|next| self.open(next)).transpose()?.and_then(|next| peak_before(&next)) {
+                    return Ok(hash);
+                }
+                if let Some(&hash) = self.volume.catalog.lock().bridge.get(&subtree) {
+                    self.bridged = true;
+                    return Ok(hash);
+                }
+                near.clone()
+            }
+        };
+        let level = subtree.level.checked_sub(1).ok_or(Unreadable::Missing)?;
+        let left = self.node(Subtree { level, index: 2 * subtree.index }, &near)?;
+        Ok(Domain::LOG_NODE.join(&left, &self.node(Subtree { level, index: 2 * subtree.index + 1 }, &near)?))
+    }
+
+    fn entry(&mut self, leaf: u64) -> Result<Entry, Unreadable> {
+        let within = |(first, entries): &(u64, Rc<[Entry]>)| entries.get(leaf.checked_sub(*first)? as usize).cloned();
+        if let Some(entry) = self.records.iter().rev().find_map(within) {
+            return Ok(entry);
+        }
+        let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
+        let segment = &opened.segment;
+        let (first, offset) = self.check(segment, opened.index.record(leaf))?;
+        let read = self.volume.open(&segment.name.to_string()).and_then(|file| record::read_entries(&*file, offset));
+        let record = (first, self.check(segment, read)?.into());
+        let entry = self.check(segment, Ok(within(&record).filter(|entry| entry.position.0 == leaf + 1)))?;
+        if self.records.len() == MAX_RECORDS {
+            self.records.remove(0);
+        }
+        self.records.push(record);
+        Ok(entry)
+    }
+
+    fn holding(&self, leaf: u64) -> Option<Segment> {
+        self.volume.catalog.lock().holding(leaf).cloned()
+    }
+
+    fn open(&mut self, segment: Segment) -> Result<Rc<Opened>, Unreadable> {
+        if let Some(opened) = self.indexes.get(&segment.name) {
+            return Ok(opened.clone());
+        }
+        let index = match &segment.stage {
+            Stage::Growing(index) | Stage::Finished(index) => Index::Open(index.clone()),
+            Stage::Sealed => {
+                let file = self.volume.open(&segment.index_name());
+                self.check(&segment, file.and_then(|file| Ok(Some(Index::Sealed(file.clone(), table::read_head(&*file)?)))))?
+            }
+        };
+        if self.indexes.len() == MAX_INDEXES {
+            self.indexes.clear();
+        }
+        let opened = Rc::new(Opened { start: index.start(), index, segment });
+        self.indexes.insert(opened.segment.name, opened.clone());
+        Ok(opened)
+    }
+
+    /// Takes something that the segment must hold. If it does not, the segment is put up for repair.
+    fn check<T>(&self, segment: &Segment, read: Result<Option<T>>) -> Result<T, Unreadable> {
+        match read {
+            Ok(Some(value)) => Ok(value),
+            Ok(None) | Err(StoreError::Damaged(_)) => {
+                let mut catalog = self.volume.catalog.lock();
+                if catalog.current(segment).is_some() {
+                    catalog.suspects.insert(segment.leaves.start);
+                }
+                Err(Unreadable::Missing)
+            }
+            Err(error) => Err(Unreadable::Failed(error)),
+        }
+    }
+}
+
+fn or_none<T>(read: Result<T, Unreadable>) -> Result<Option<T>> {
+    match read {
+        Ok(value) => Ok(Some(value)),
+        Err(Unreadable::Missing) => Ok(None),
+        Err(Unreadable::Failed(error)) => Err(error),
+    }
+}

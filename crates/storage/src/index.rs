@@ -1,0 +1,143 @@
+//! One segment's index: position to record, request to position, and the upper nodes of the log tree.
+//!
+//! It grows in memory with its segment, and is then written out once, off the voting path.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::log_tree::{Frontier, Growth, Subtree};
+use epochal_protocol::{Entry, Hash, RequestId, Sender, Sequence};
+use parking_lot::RwLock;
+
+use crate::error::Result;
+use crate::table::{self, Table, TableWriter};
+use crate::{Disk, DiskFile};
+
+pub const INDEX: &str = "index";
+/// Nodes below this level of the log tree are recomputed from their entries. It is part of the format.
+pub const LOWEST_KEPT_LEVEL: u32 = 5;
+
+/// One past a subtree's last leaf, and its level: the order in which subtrees are completed.
+type NodeKey = (u64, u8);
+
+pub fn leaves_of(subtree: Subtree) -> Range<u64> {
+    subtree.index << subtree.level..(subtree.index + 1) << subtree.level
+}
+
+pub struct OpenIndex {
+    start: Frontier,
+    end: u64,
+    /// Each record's first leaf, and its offset.
+    records: Vec<(u64, u64)>,
+    nodes: Vec<(NodeKey, Hash)>,
+    /// In the order of the log, so that adding one is a push. Leaves count from `start`.
+    requests: BTreeMap<Sender, Vec<(Sequence, u32)>>,
+}
+
+impl OpenIndex {
+    pub fn new(start: Frontier) -> Self {
+        Self { end: start.leaves(), start, records: Vec::new(), nodes: Vec::new(), requests: BTreeMap::new() }
+    }
+
+    pub fn leaves(&self) -> Range<u64> {
+        self.start.leaves()..self.end
+    }
+
+    /// Adds the next entries, which are among those of the record at `offset`.
+    pub fn add(&mut self, offset: u64, entries: &[Entry], growth: &Growth) {
+        if self.records.last().is_none_or(|&(_, last)| last != offset) {
+            self.records.push((self.end, offset));
+        }
+        for entry in entries {
+            if let Some((request, _)) = entry.request() {
+                let RequestId { sender, sequence } = request.id();
+                self.requests.entry(sender).or_default().push((sequence, (self.end - self.start.leaves()) as u32));
+            }
+            self.end += 1;
+            for level in LOWEST_KEPT_LEVEL..=self.end.trailing_zeros() {
+                let hash = growth.get(Subtree { level, index: (self.end >> level) - 1 });
+                self.nodes.push(((self.end, level as u8), hash.expect("these entries completed it")));
+            }
+        }
+    }
+
+    pub fn write(&self, disk: &dyn Disk, name: &str) -> Result<()> {
+        let requests = self.requests.iter().flat_map(|(&sender, used)| {
+            let mut used = used.clone();
+            used.sort_unstable();
+            used.into_iter().map(move |(sequence, leaf)| (RequestId { sender, sequence }, leaf))
+        });
+        let senders = self.requests.iter().filter_map(|(&sender, used)| {
+            let sequences = || used.iter().map(|&(sequence, _)| sequence);
+            Some((sender, (sequences().min()?, sequences().max()?)))
+        });
+        let mut writer = TableWriter::new();
+        let head = IndexHead {
+            start: self.start.clone(),
+            records: writer.table(self.records.iter().copied()),
+            nodes: writer.table(self.nodes.iter().copied()),
+            requests: writer.table(requests),
+            senders: writer.table(senders),
+        };
+        writer.finish(&head, disk, name)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct IndexHead {
+    start: Frontier,
+    records: Table<u64>,
+    nodes: Table<NodeKey>,
+    requests: Table<RequestId>,
+    /// The lowest and highest sequence of each.
+    pub senders: Table<Sender>,
+}
+
+pub enum Index {
+    Open(Arc<RwLock<OpenIndex>>),
+    Sealed(Arc<dyn DiskFile>, IndexHead),
+}
+
+impl Index {
+    /// The log tree just before the segment.
+    pub fn start(&self) -> Frontier {
+        match self {
+            Self::Open(index) => index.read().start.clone(),
+            Self::Sealed(_, head) => head.start.clone(),
+        }
+    }
+
+    /// The first leaf and the offset of the record that holds `leaf`.
+    pub fn record(&self, leaf: u64) -> Result<Option<(u64, u64)>> {
+        match self {
+            Self::Open(index) => Ok(table::floor(&index.read().records, leaf).copied()),
+            Self::Sealed(file, head) => head.records.floor(&**file, leaf),
+        }
+    }
+
+    /// A subtree that the segment completed, if it is high enough to be kept.
+    pub fn node(&self, subtree: Subtree) -> Result<Option<Hash>> {
+        let key = (leaves_of(subtree).end, subtree.level as u8);
+        match self {
+            Self::Open(index) => {
+                Ok(table::floor(&index.read().nodes, key).filter(|row| row.0 == key).map(|row| row.1))
+            }
+            Self::Sealed(file, head) => head.nodes.get(&**file, key),
+        }
+    }
+
+    /// The leaf of the request's entry; the last, for a node's.
+    pub fn find(&self, id: RequestId) -> Result<Option<u64>> {
+        let (start, nth) = match self {
+            Self::Open(index) => {
+                let index = index.read();
+                let used = index.requests.get(&id.sender).map_or(&[][..], Vec::as_slice);
+                (index.start.leaves(), used.iter().rfind(|row| row.0 == id.sequence).map(|row| row.1))
+            }
+            Self::Sealed(file, head) => (head.start.leaves(), head.requests.get::<u32>(&**file, id)?),
+        };
+        Ok(nth.map(|nth| start + u64::from(nth)))
+    }
+}

@@ -1,0 +1,177 @@
+//! The end of the log, which is on the voting path: a batch of records is one write and at most one sync.
+
+use std::sync::Arc;
+
+use epochal_ledger::Tip;
+use epochal_protocol::{Block, BlockId, CertifiedCheckpoint, Position, Seal, Statement};
+use epochal_replica::Committed;
+use parking_lot::RwLock;
+
+use crate::StoreError;
+use crate::catalog::Segment;
+use crate::error::Result;
+use crate::frame::Frames;
+use crate::index::OpenIndex;
+use crate::names::Kind;
+use crate::record::{Head, LogRecord, Step};
+use crate::volume::{SegmentFile, Volume};
+
+/// Beyond this many, the log lane files the checkpoints itself.
+const MAX_UNFILED_CHECKPOINTS: usize = 32;
+
+pub struct Log {
+    volume: Arc<Volume>,
+    segment: SegmentFile,
+    frames: Frames,
+    /// Where the preamble ended, and where the frames that want a sync do.
+    begun: u64,
+    wanted: u64,
+    index: Arc<RwLock<OpenIndex>>,
+    head: Option<Head>,
+    /// The blocks above the floor, each with its offset in this segment.
+    blocks: Vec<(BlockId, u64, Block)>,
+    /// The segment before, which recovery falls back on until this one has been synced.
+    previous: Option<Segment>,
+}
+
+impl Log {
+    /// Begins a segment that needs no other: it repeats the head, and all that is still wanted.
+    pub fn begin(
+        volume: Arc<Volume>,
+        segment: SegmentFile,
+        head: Option<Head>,
+        blocks: impl IntoIterator<Item = (BlockId, Block)>,
+    ) -> Self {
+        let start = head.as_ref().map(|head| head.tip.frontier.clone()).unwrap_or_default();
+        let mut log = Self {
+            frames: Frames::marked(segment.name.marker),
+            segment,
+            begun: 0,
+            wanted: 0,
+            index: Arc::new(RwLock::new(OpenIndex::new(start))),
+            head,
+            blocks: Vec::new(),
+            previous: None,
+            volume,
+        };
+        blocks.into_iter().for_each(|(id, block)| log.append(id, block));
+        for checkpoint in log.volume.checkpoints.unfiled() {
+            log.push(&LogRecord::Checkpoint(checkpoint));
+        }
+        log.push(&LogRecord::Begin(log.head.clone().map(Box::new)));
+        log.begun = log.frames.end();
+        log
+    }
+
+    pub fn append(&mut self, id: BlockId, block: Block) {
+        if self.blocks.iter().all(|(held, ..)| *held != id) {
+            let offset = self.push(&LogRecord::Block(Box::new(block.clone())));
+            self.blocks.push((id, offset, block));
+        }
+    }
+
+    pub fn keep(&mut self, checkpoint: Arc<CertifiedCheckpoint>) -> Result<()> {
+        if self.volume.checkpoints.add(&checkpoint) {
+            self.push(&LogRecord::Checkpoint(checkpoint));
+        }
+        if self.volume.checkpoints.unfiled().len() > MAX_UNFILED_CHECKPOINTS {
+            self.volume.checkpoints.file()?;
+        }
+        Ok(())
+    }
+
+    pub fn commit(&mut self, Committed { executions, seal }: Committed) -> Result<()> {
+        let earlier = self.head.as_ref().ok_or(StoreError::Misuse("commit before there was a state"))?;
+        let mut tip = earlier.tip.clone();
+        let mut steps = Vec::with_capacity(executions.len());
+        for (id, execution) in executions {
+            if *execution.growth.before() != tip.frontier {
+                return Err(StoreError::Misuse("commit entries that do not follow the log"));
+            }
+            tip = Tip { statement: execution.statement, frontier: execution.growth.after().clone() };
+            self.index.write().add(self.frames.end(), &execution.entries, &execution.growth);
+            let block = self.blocks.iter().find(|(held, ..)| Some(*held) == id);
+            steps.extend(Step::new(execution, block.map(|(_, offset, block)| (*offset, block))));
+        }
+        if let Some(&sealed) = seal.as_ref().and_then(Seal::statement) {
+            if sealed != (Statement { epoch: sealed.epoch, time: sealed.time, ..tip.statement }) {
+                return Err(StoreError::Misuse("commit under a seal on another ledger"));
+            }
+            tip.statement = sealed;
+        }
+        let head = Head::new(tip, seal, Some(earlier));
+        self.blocks.retain(|(_, _, block)| head.awaits(block.header()));
+        self.push(&LogRecord::Commit(Box::new(head.clone()), steps));
+        self.head = Some(head);
+        Ok(())
+    }
+
+    /// Goes on from a tip that the log did not lead to. It has been synced when this returns.
+    pub fn rebase(&mut self, tip: Tip, seal: Seal) -> Result<()> {
+        self.write(true)?;
+        let head = Head::new(tip, Some(seal), self.head.as_ref());
+        self.blocks.retain(|(_, _, block)| head.awaits(block.header()));
+        self.head = Some(head);
+        self.roll()?;
+        self.write(true)
+    }
+
+    /// Ends a batch. A segment can end only at a sync, so one that has gone far too long gets one unasked.
+    pub fn write(&mut self, sync: bool) -> Result<()> {
+        let sync = sync || self.frames.unsynced() > self.volume.options.segment_bytes;
+        if sync && !self.is_synced() {
+            self.frames.sync(&*self.segment.file)?;
+        } else {
+            self.frames.write(&*self.segment.file)?;
+        }
+        let mut catalog = self.volume.catalog.lock();
+        catalog.written = self.head.as_ref().map_or(Position(0), Head::position);
+        if sync {
+            catalog.synced = catalog.written;
+            self.previous.take().into_iter().for_each(|previous| catalog.insert(previous));
+        }
+        catalog.insert(Segment::growing(self.segment.name, &self.index));
+        Ok(())
+    }
+
+    /// What can wait until the batch has been reported.
+    pub fn tidy(&mut self) -> Result<()> {
+        if self.frames.unsynced() > 0 {
+            return Ok(());
+        }
+        self.frames.push(&LogRecord::Witness);
+        self.frames.write(&*self.segment.file)?;
+        let leaves = self.index.read().leaves();
+        let suspect = !leaves.is_empty() && self.volume.catalog.lock().suspects.contains(&leaves.start);
+        if suspect || self.frames.end() - self.begun >= self.volume.options.segment_bytes {
+            self.roll()?;
+        }
+        Ok(())
+    }
+
+    /// All must have been synced. The new preamble goes out with the next batch.
+    fn roll(&mut self) -> Result<()> {
+        let spare = self.volume.spare.lock().take();
+        let segment = match spare {
+            Some(spare) if spare.name > self.segment.name => spare,
+            // An overtaken spare is empty, and the next start removes it.
+            _ => self.volume.create_segment(Kind::Log)?,
+        };
+        let previous = Segment::finished(self.segment.name, self.index.clone());
+        let blocks = self.blocks.drain(..).map(|(id, _, block)| (id, block));
+        *self = Self::begin(self.volume.clone(), segment, self.head.take(), blocks);
+        self.previous = Some(previous);
+        Ok(())
+    }
+
+    fn push(&mut self, record: &LogRecord) -> u64 {
+        let offset = self.frames.push(record);
+        self.wanted = self.frames.end();
+        offset
+    }
+
+    /// A witness alone is not worth a sync.
+    fn is_synced(&self) -> bool {
+        self.wanted + self.frames.unsynced() <= self.frames.end()
+    }
+}

@@ -1,0 +1,141 @@
+//! Start-up: finds the end of the log, and brings the state file up to it.
+//!
+//! It reads the segments that have no index, which is normally the last alone, and the effects that the
+//! state file may lack. A crash at any point leaves what the next start can recover in the same way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_ledger::{Ledger, PAGE_BYTES, PageIndex, page_hashes};
+use epochal_protocol::{Block, Position};
+
+use crate::catalog::{Segment, Stage};
+use crate::error::Result;
+use crate::index::INDEX;
+use crate::names::{Kind, SegmentName, UNFINISHED};
+use crate::record::{Head, LogRecord};
+use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
+use crate::volume::Volume;
+use crate::{frame, upkeep};
+
+/// How many changed words are gathered before their pages are visited.
+const MAX_REDO_WORDS: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct LogEnd {
+    pub head: Option<Head>,
+    pub blocks: Vec<Block>,
+    /// The log segments, oldest first, each with a position beyond which it holds no effects.
+    pub segments: Vec<(SegmentName, Position)>,
+}
+
+/// Fills the catalog.
+pub fn read_log(volume: &Volume, names: &[String]) -> Result<LogEnd> {
+    let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
+    let mut sealed = BTreeMap::new();
+    for name in names {
+        match SegmentName::parse_beside(name, INDEX) {
+            Some((segment, leaves)) if segments.contains(&segment) && !sealed.contains_key(&segment) => {
+                sealed.insert(segment, leaves);
+            }
+            Some(_) => volume.disk.remove(name)?,
+            None if name.ends_with(UNFINISHED) => volume.disk.remove(name)?,
+            None => {}
+        }
+    }
+    let (mut end, mut found_head) = (LogEnd::default(), false);
+    for &name in segments.iter().rev() {
+        let may_hold_head = name.kind == Kind::Log && !found_head;
+        let mut until = Position(0);
+        match sealed.remove(&name) {
+            Some(leaves) if !may_hold_head => {
+                until = Position(leaves.end);
+                volume.catalog.lock().insert(Segment { name, leaves, stage: Stage::Sealed });
+            }
+            stale_index => {
+                stale_index.map_or(Ok(()), |leaves| volume.disk.remove(&name.beside(&leaves, INDEX)))?;
+                let survey = upkeep::adopt(volume, &volume.open_segment(name)?)?;
+                survey.checkpoints.iter().for_each(|checkpoint| _ = volume.checkpoints.add(checkpoint));
+                until = survey.head.as_ref().map_or(until, Head::position);
+                if may_hold_head && survey.begun {
+                    (end.head, end.blocks, found_head) = (survey.head, survey.blocks, true);
+                }
+            }
+        }
+        end.segments.extend((name.kind == Kind::Log).then_some((name, until)));
+    }
+    end.segments.reverse();
+    end.blocks.retain(|block| end.head.as_ref().is_none_or(|head| head.awaits(block.header())));
+    Ok(end)
+}
+
+/// The ledger at the log's head. Nothing if the state must be copied from peers.
+pub fn read_state(volume: &Volume, state: &mut StateFile, log: &LogEnd) -> Result<Option<Ledger>> {
+    let Some(from) = state.redo_from() else { return Ok(None) };
+    let mut ledger = None;
+    if let Some(head) = &log.head
+        && redo(volume, &state.pages, log, from, head.position())?
+    {
+        ledger = open_ledger(volume, &state.pages, head)?;
+        if ledger.is_none() {
+            tracing::warn!("the saved page hashes do not give the logged state root; hashing the pages");
+            state.pages.rehash()?;
+            ledger = open_ledger(volume, &state.pages, head)?;
+        }
+    }
+    if ledger.is_none() {
+        tracing::warn!("the state does not match the log, and must be copied from peers");
+    }
+    state.set_redo_from(ledger.as_ref().map(|ledger| ledger.tip().statement.position))?;
+    Ok(ledger)
+}
+
+fn open_ledger(volume: &Volume, pages: &Arc<Pages>, head: &Head) -> Result<Option<Ledger>> {
+    let mut failure = Ok(());
+    let ledger = Ledger::open(pages.clone(), pages.hashes(&mut failure), head.tip.clone(), volume.options.cache_bytes);
+    failure.map(|()| ledger.ok())
+}
+
+/// Applies the effects between two positions, and says whether the log held them all.
+fn redo(volume: &Volume, pages: &Pages, log: &LogEnd, mut done: Position, until: Position) -> Result<bool> {
+    let mut words = Vec::new();
+    for &(name, end) in &log.segments {
+        if end <= done || done >= until {
+            continue;
+        }
+        frame::scan(&*volume.open_segment(name)?.file, name.marker, |frame| {
+            if !LogRecord::is_block(&frame)
+                && let Some(LogRecord::Commit(_, steps)) = frame.decode()
+            {
+                for step in steps {
+                    if step.after <= done && done < step.until && step.until <= until {
+                        words.extend(step.effects.words());
+                        done = step.until;
+                    }
+                }
+            }
+            if words.len() >= MAX_REDO_WORDS { apply(pages, &mut words) } else { Ok(()) }
+        })?;
+    }
+    apply(pages, &mut words)?;
+    Ok(done == until)
+}
+
+/// Visits each page once, in the order of the file.
+fn apply(pages: &Pages, words: &mut Vec<(PageIndex, usize, [u8; 8])>) -> Result<()> {
+    // The sort is stable, so later values are still applied later.
+    words.sort_by_key(|&(page, ..)| page);
+    let by_page: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).collect();
+    for batch in by_page.chunks(PAGES_AT_ONCE) {
+        let indexes: Vec<_> = batch.iter().map(|words| words[0].0).collect();
+        let mut contents = vec![[0; PAGE_BYTES]; batch.len()];
+        for ((&index, page), words) in indexes.iter().zip(&mut contents).zip(batch) {
+            pages.read_run(index, std::slice::from_mut(page))?;
+            words.iter().for_each(|(_, offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
+        }
+        let hashed = indexes.iter().zip(&contents).zip(page_hashes(&contents));
+        pages.write(hashed.map(|((&index, page), hash)| (index, page, hash)))?;
+    }
+    words.clear();
+    Ok(())
+}

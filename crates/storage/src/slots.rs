@@ -1,0 +1,84 @@
+//! A value that is replaced in place with one sync, and survives both a torn write and a corrupt copy.
+//!
+//! There are two pairs of slots. Each version goes to both slots of the pair that the last did not use. A torn
+//! write leaves the other pair whole, and a corrupt slot leaves its twin.
+
+use std::sync::Arc;
+
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::error::Result;
+use crate::frame::{Frame, Frames};
+use crate::{Disk, DiskFile, StoreError};
+
+/// Slots are this far apart, in a sparse file. A keyring with the largest committee's checkpoint fits.
+const SLOT_BYTES: u64 = 1 << 20;
+
+pub struct Slots {
+    file: Arc<dyn DiskFile>,
+    version: u64,
+}
+
+impl Slots {
+    /// Opens or makes the file, and returns its newest value. That may not yet have been synced, or may
+    /// have only one good copy, so save it again before relying on it.
+    pub fn open(disk: &dyn Disk, name: &str) -> Result<(Self, Option<Zeroizing<Vec<u8>>>)> {
+        let file = match disk.open(name)? {
+            Some(file) => file,
+            None => disk.create(name)?,
+        };
+        disk.sync_dir()?;
+        // Otherwise the next version could tear while the one before was still unsynced.
+        file.sync()?;
+        let (version, value) = Self::newest(&*file)?.unzip();
+        Ok((Self { file, version: version.unwrap_or(0) }, value))
+    }
+
+    pub fn newest(file: &dyn DiskFile) -> Result<Option<(u64, Zeroizing<Vec<u8>>)>> {
+        let mut copies = Vec::new();
+        for slot in 0..4 {
+            let Some(mut frame) = Frame::read(file, slot * SLOT_BYTES)? else { continue };
+            if let Some((version, [_, _, _, _, value @ ..])) = frame.body().split_first_chunk() {
+                copies.push((u64::from_le_bytes(*version), Zeroizing::new(value.to_vec())));
+            }
+            frame.bytes.zeroize();
+        }
+        Ok(copies.into_iter().max_by_key(|(version, _)| *version))
+    }
+
+    pub fn save(&mut self, value: &[u8]) -> Result<()> {
+        self.version += 1;
+        for offset in pair(self.version) {
+            let frame = Frames::secret(offset, &(self.version, value));
+            if frame.len() as u64 > SLOT_BYTES {
+                return Err(StoreError::Misuse("save more than a slot holds"));
+            }
+            self.file.write_at(offset, &frame)?;
+        }
+        Ok(self.file.sync()?)
+    }
+
+    /// Overwrites the pair that the next version will use, and so every earlier version.
+    pub fn erase_earlier(&self) -> Result<()> {
+        let size = self.file.size()?;
+        for offset in pair(self.version + 1) {
+            let mut bytes = Zeroizing::new(vec![0; size.saturating_sub(offset).min(SLOT_BYTES) as usize]);
+            self.file.read_at(offset, &mut bytes)?;
+            if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
+                self.file.write_at(offset, &vec![0; last + 1])?;
+            }
+        }
+        Ok(self.file.sync()?)
+    }
+
+    /// Overwrites every version, the newest last, so that a crash cannot bring back an older one.
+    pub fn erase(&mut self) -> Result<()> {
+        self.erase_earlier()?;
+        self.version += 1;
+        self.erase_earlier()
+    }
+}
+
+fn pair(version: u64) -> [u64; 2] {
+    [0, 2].map(|slot| (slot + version % 2) * SLOT_BYTES)
+}

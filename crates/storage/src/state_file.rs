@@ -1,0 +1,165 @@
+//! The state's pages, their hashes, and how much of the log they are known to reflect.
+//!
+//! Each of the two regions of the address space has a sparse file of pages and one of hashes. Pages are
+//! written in place, so after a crash they are of mixed ages. Redoing the log's effects makes them whole.
+
+use std::sync::Arc;
+
+use epochal_ledger::{Damage, Flush, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
+use epochal_protocol::{Hash, Position, codec};
+
+use crate::error::Result;
+use crate::slots::Slots;
+use crate::{Disk, DiskFile};
+
+pub const REDO_FILE: &str = "state.redo";
+pub const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
+const HASH_BYTES: usize = size_of::<Hash>();
+const HASHES_AT_ONCE: usize = 8192;
+/// Pages that are read or written together.
+pub const PAGES_AT_ONCE: usize = 512;
+/// One large sync would hold up the log's, which shares the disk.
+const MAX_UNSYNCED_PAGES: usize = 2048;
+
+/// Can be read while it is being written, though not at the same page.
+pub struct Pages([Region; 2]);
+
+struct Region {
+    first: PageIndex,
+    pages: Arc<dyn DiskFile>,
+    hashes: Arc<dyn DiskFile>,
+}
+
+impl Pages {
+    /// From whatever gives the file of a name.
+    pub fn open(mut file: impl FnMut(&str) -> Result<Arc<dyn DiskFile>>) -> Result<Self> {
+        let [ledger, accounts] = REGIONS.map(|(name, first)| -> Result<_> {
+            Ok(Region { first, pages: file(&format!("{name}.pages"))?, hashes: file(&format!("{name}.hashes"))? })
+        });
+        Ok(Self([ledger?, accounts?]))
+    }
+
+    fn locate(&self, page: PageIndex) -> (&Region, u64) {
+        let region = &self.0[usize::from(page >= PageIndex::FIRST_ACCOUNT)];
+        (region, page.0 - region.first.0)
+    }
+
+    /// Reads consecutive pages of one region.
+    pub fn read_run(&self, first: PageIndex, into: &mut [Page]) -> Result<()> {
+        let (region, nth) = self.locate(first);
+        Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
+    }
+
+    /// The pages must ascend. Neighbours share a write.
+    pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
+        let pages: Vec<_> = pages.into_iter().collect();
+        let mut bytes = Vec::new();
+        for run in pages.chunk_by(|a, b| a.0.0 + 1 == b.0.0 && b.0 != PageIndex::FIRST_ACCOUNT) {
+            let (region, nth) = self.locate(run[0].0);
+            bytes.clear();
+            run.iter().for_each(|(_, page, _)| bytes.extend_from_slice(*page));
+            region.pages.write_at(nth * PAGE_BYTES as u64, &bytes)?;
+            let hashes: Vec<_> = run.iter().map(|(.., hash)| hash.0).collect();
+            region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?;
+        }
+        Ok(())
+    }
+
+    /// The saved hashes, ascending. It ends early if a read fails, and then sets `failure`.
+    pub fn hashes<'a>(&'a self, failure: &'a mut Result<()>) -> impl Iterator<Item = (PageIndex, Hash)> + 'a {
+        let read = |region: &'a Region| {
+            let runs = region.hashes.size().map(|size| (0..size.div_ceil(HASH_BYTES as u64)).step_by(HASHES_AT_ONCE));
+            let (runs, failed) = runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
+            failed.into_iter().chain(runs.into_iter().flatten().map(|nth| {
+                let mut hashes = vec![[0; HASH_BYTES]; HASHES_AT_ONCE];
+                region.hashes.read_at(nth * HASH_BYTES as u64, hashes.as_flattened_mut())?;
+                Ok((region.first.0 + nth..).map(PageIndex).zip(hashes.into_iter().map(Hash)))
+            }))
+        };
+        let runs = self.0.iter().flat_map(read).map_while(|run| run.map_err(|error| *failure = Err(error.into())).ok());
+        runs.flatten().filter(|(_, hash)| *hash != Hash::ZERO)
+    }
+
+    /// Reads and hashes every page, a run at a time.
+    pub fn scan(&self, mut visit: impl FnMut(PageIndex, &[Page], &[Hash]) -> Result<()>) -> Result<()> {
+        let mut buffer = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE];
+        for region in &self.0 {
+            let count = region.pages.size()?.div_ceil(PAGE_BYTES as u64);
+            for nth in (0..count).step_by(PAGES_AT_ONCE) {
+                let (first, run) = (PageIndex(region.first.0 + nth), (count - nth).min(PAGES_AT_ONCE as u64));
+                let pages = &mut buffer[..run as usize];
+                self.read_run(first, pages)?;
+                visit(first, pages, &page_hashes(&*pages))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the saved hashes with those of the pages as they are.
+    pub fn rehash(&self) -> Result<()> {
+        self.0.iter().try_for_each(|region| region.hashes.set_size(0))?;
+        let zero = zero_page_hash();
+        self.scan(|first, _, hashes| {
+            let (region, nth) = self.locate(first);
+            let hashes: Vec<_> = hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
+            Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
+        })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.0.iter().try_for_each(|region| region.pages.sync().and_then(|()| region.hashes.sync()))?)
+    }
+}
+
+impl PageSource for Pages {
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
+        self.read_run(page, std::slice::from_mut(into)).map_err(|error| Damage(error.to_string()))
+    }
+}
+
+pub struct StateFile {
+    pub pages: Arc<Pages>,
+    redo: Slots,
+    /// The pages hold all effects up to here. Nothing if they are not a state at all.
+    redo_from: Option<Position>,
+    unsynced_pages: usize,
+}
+
+impl StateFile {
+    pub fn open(disk: &dyn Disk) -> Result<Self> {
+        let pages = Pages::open(|name| Ok(disk.open(name)?.map_or_else(|| disk.create(name), Ok)?))?;
+        let (redo, redo_from) = Slots::open(disk, REDO_FILE)?;
+        let redo_from = redo_from.and_then(|bytes| codec::decode(&bytes).ok()?);
+        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0 })
+    }
+
+    pub fn redo_from(&self) -> Option<Position> {
+        self.redo_from
+    }
+
+    /// Syncs the pages, and then says how much of the log they reflect.
+    pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
+        self.pages.sync()?;
+        self.unsynced_pages = 0;
+        self.redo.save(&codec::encode(&position))?;
+        self.redo_from = position;
+        Ok(())
+    }
+
+    pub fn write(&mut self, flush: &Flush) -> Result<()> {
+        self.unsynced_pages += flush.pages.len();
+        self.pages.write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))
+    }
+
+    /// Follows a write, once the ledger has been told of it.
+    pub fn settle(&mut self, redo_from: Option<Position>) -> Result<()> {
+        if redo_from.is_some() {
+            return self.set_redo_from(redo_from);
+        }
+        if self.unsynced_pages >= MAX_UNSYNCED_PAGES {
+            self.unsynced_pages = 0;
+            self.pages.0.iter().try_for_each(|region| region.pages.sync())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! Serves a replica's tasks, in three lanes that share nothing for longer than a lookup.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_consensus::{Keyring, Pledge, Record};
+use epochal_ledger::{Genesis, Tip};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{Account, CertifiedCheckpoint, Checkpoint, Position, QuorumSignature, Seal};
+use epochal_replica::{Lane, Recovered, RecoveredState, Stored, Task};
+use parking_lot::Mutex;
+
+use crate::backfill::Backfill;
+use crate::error::Result;
+use crate::history::Reader;
+use crate::log::Log;
+use crate::names::{Kind, SegmentName};
+use crate::record::Head;
+use crate::signing::SigningFolder;
+use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
+use crate::volume::Volume;
+use crate::{Disk, Options, StoreError, recovery, upkeep};
+
+const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
+
+pub struct Store {
+    volume: Arc<Volume>,
+    log: Mutex<(Log, SigningFolder)>,
+    background: Mutex<(StateFile, Backfill)>,
+}
+
+impl Store {
+    /// Writes the state of a genesis, as a stream. Until it returns, the folder holds no log.
+    pub fn found(
+        data: Arc<dyn Disk>,
+        genesis: &Genesis,
+        imported: impl Iterator<Item = Result<Account, StoreError>>,
+    ) -> Result<Checkpoint, StoreError> {
+        if data.list()?.iter().any(|name| SegmentName::parse(name).is_some()) {
+            return Err(StoreError::NotEmpty);
+        }
+        let pages = Pages::open(|name| Ok(data.create(name)?))?;
+        let mut batch = Vec::with_capacity(PAGES_AT_ONCE);
+        let write = |batch: &[(_, _, _)]| pages.write(batch.iter().map(|(index, page, hash)| (*index, page, *hash)));
+        let checkpoint = genesis.build(imported, |index, page, hash| -> Result<()> {
+            batch.push((index, *page, hash));
+            if batch.len() == PAGES_AT_ONCE {
+                write(&batch)?;
+                batch.clear();
+            }
+            Ok(())
+        })?;
+        write(&batch)?;
+        StateFile::open(&*data)?.set_redo_from(Some(Position(0)))?;
+
+        let volume = Arc::new(Volume::new(data, Options::default(), &[]));
+        let certified = CertifiedCheckpoint { checkpoint: checkpoint.clone(), quorum: QuorumSignature::NONE };
+        volume.checkpoints.add(&Arc::new(certified));
+        volume.checkpoints.file()?;
+        let tip = Tip { statement: checkpoint.statement, frontier: Frontier::default() };
+        let head = Head::new(tip, Some(Seal::Checkpoint(Arc::new(checkpoint.statement))), None);
+        Log::begin(volume.clone(), volume.create_segment(Kind::Log)?, Some(head), []).write(true)?;
+        Ok(checkpoint)
+    }
+
+    /// Writes a founder's first key. It refuses to replace a record, which would let a key sign twice.
+    pub fn found_keys(keys: Arc<dyn Disk>, keyring: &Keyring, record: &Record) -> Result<(), StoreError> {
+        match SigningFolder::open(&*keys)? {
+            (mut folder, None) => folder.save(Some(keyring), record),
+            (_, Some(_)) => Err(StoreError::NotEmpty),
+        }
+    }
+
+    /// Recovers from whatever happened last. Either folder may be empty.
+    pub fn open(
+        data: Arc<dyn Disk>,
+        keys: Arc<dyn Disk>,
+        options: Options,
+    ) -> Result<(Self, Recovered), StoreError> {
+        let (signing_folder, signing) = SigningFolder::open(&*keys)?;
+        let mut state_file = StateFile::open(&*data)?;
+        let names = data.list()?;
+        let volume = Arc::new(Volume::new(data, options, &names));
+        let end = recovery::read_log(&volume, &names)?;
+        let ledger = recovery::read_state(&volume, &mut state_file, &end)?;
+        volume.checkpoints.file()?;
+
+        // A segment has one writer in its life, so nothing is ever appended to a torn tail.
+        let blocks = end.blocks.iter().map(|block| (block.header().id(), block.clone()));
+        let mut log = Log::begin(volume.clone(), volume.create_segment(Kind::Log)?, end.head.clone(), blocks);
+        log.write(true)?;
+        log.tidy()?;
+
+        let seal = end.head.and_then(|head| head.seal);
+        let state = ledger.map(|ledger| RecoveredState { ledger, seal, blocks: end.blocks });
+        let checkpoints = volume.checkpoints.latest_run()?;
+        let store = Self {
+            volume,
+            log: Mutex::new((log, signing_folder)),
+            background: Mutex::new((state_file, Backfill::default())),
+        };
+        store.run_background(Vec::new(), |_| ())?;
+        let recovered = Recovered { signing, state, checkpoints, gap: store.gap() };
+        Ok((store, recovered))
+    }
+
+    /// Runs one batch of one lane. After an error the store must not be used again.
+    ///
+    /// The background lane also does the upkeep, so run it every second or so even if it has no tasks.
+    pub fn run(&self, lane: Lane, tasks: Vec<Task>, report: impl FnMut(Stored)) -> Result<(), StoreError> {
+        match lane {
+            Lane::Log => self.run_log(tasks, report),
+            Lane::Read => self.run_reads(tasks, report),
+            Lane::Background => self.run_background(tasks, report),
+        }
+    }
+
+    /// Goes on from a state that was copied: the pages and their hashes must be those of `tip`.
+    /// The entries in between become a gap. All of it has been synced when this returns.
+    pub fn rebase(&self, tip: Tip, seal: Seal) -> Result<(), StoreError> {
+        let (state_file, _) = &mut *self.background.lock();
+        let position = tip.statement.position;
+        state_file.set_redo_from(None)?;
+        self.log.lock().0.rebase(tip, seal)?;
+        state_file.set_redo_from(Some(position))
+    }
+
+    /// The lowest gap in the history.
+    pub fn gap(&self) -> Option<Range<Position>> {
+        self.volume.catalog.lock().gap()
+    }
+
+    fn run_log(&self, tasks: Vec<Task>, mut report: impl FnMut(Stored)) -> Result<()> {
+        let (log, signing_folder) = &mut *self.log.lock();
+        let before = self.logged();
+        let (mut pledges, mut sync) = (Vec::new(), false);
+        for task in tasks {
+            match task {
+                Task::Append(id, block) => log.append(id, block),
+                Task::Commit(committed) => log.commit(committed)?,
+                Task::Keep(checkpoint) => log.keep(checkpoint)?,
+                Task::Pledge(pledge) => pledges.push(pledge),
+                Task::Sync => sync = true,
+                _ => return Err(WRONG_LANE),
+            }
+        }
+        log.write(sync || !pledges.is_empty())?;
+        let (written, synced) = self.logged();
+        if sync || (written, synced) != before {
+            report(Stored::Logged { written, synced });
+        }
+        if !pledges.is_empty() {
+            report(Stored::Signed(Pledge::redeem(pledges, |keyring, record| signing_folder.save(keyring, record))?));
+        }
+        log.tidy()
+    }
+
+    fn run_reads(&self, tasks: Vec<Task>, mut report: impl FnMut(Stored)) -> Result<()> {
+        let mut reader = Reader::new(&self.volume);
+        for task in tasks {
+            report(match task {
+                Task::FindReceipt { ticket, id, seal } => {
+                    Stored::Receipt { ticket, receipt: reader.receipt(id, seal)? }
+                }
+                Task::ReadEntries { asker, from, under, limit, max_bytes } => {
+                    Stored::Entries { asker, from, under, excerpt: reader.excerpt(from, under, limit, max_bytes)? }
+                }
+                Task::ReadCheckpoints { asker, from, limit } => {
+                    Stored::Checkpoints { asker, from, checkpoints: self.volume.checkpoints.read_from(from, limit)? }
+                }
+                _ => return Err(WRONG_LANE),
+            });
+        }
+        Ok(())
+    }
+
+    fn run_background(&self, tasks: Vec<Task>, mut report: impl FnMut(Stored)) -> Result<()> {
+        let (state_file, backfill) = &mut *self.background.lock();
+        for task in tasks {
+            match task {
+                Task::Flush(flush) => {
+                    if flush.as_of > self.logged().1 {
+                        return Err(StoreError::Misuse("write pages whose effects were not synced"));
+                    }
+                    state_file.write(&flush)?;
+                    let redo_from = flush.redo_from;
+                    report(Stored::Flushed(flush.done()));
+                    state_file.settle(redo_from)?;
+                }
+                Task::Backfill(excerpt) => {
+                    backfill.keep(&self.volume, excerpt)?;
+                    report(Stored::Gap(self.gap()));
+                }
+                _ => return Err(WRONG_LANE),
+            }
+        }
+        if upkeep::repair(&self.volume, backfill)? {
+            report(Stored::Gap(self.gap()));
+        }
+        upkeep::prepare_spare(&self.volume)?;
+        self.volume.checkpoints.file()?;
+        upkeep::seal(&self.volume)?;
+        upkeep::sweep(&self.volume, state_file.redo_from().unwrap_or(Position(u64::MAX)))
+    }
+
+    /// How far the log has been written, and how far synced.
+    fn logged(&self) -> (Position, Position) {
+        let catalog = self.volume.catalog.lock();
+        (catalog.written, catalog.synced)
+    }
+}

@@ -1,0 +1,66 @@
+//! Reads a whole segment, to rebuild what was in memory or to find what is still good in it.
+
+use std::sync::Arc;
+
+use epochal_protocol::log_tree::{Frontier, Growth};
+use epochal_protocol::{Block, CertifiedCheckpoint, Entry};
+
+use crate::error::Result;
+use crate::frame;
+use crate::record::{self, Head, LogRecord};
+use crate::volume::SegmentFile;
+
+#[derive(Default)]
+pub struct Survey {
+    /// Whether anything that had been synced is lost.
+    pub damaged: bool,
+    /// Whether a log segment got as far as the end of its preamble.
+    pub begun: bool,
+    pub head: Option<Head>,
+    /// Those that the head awaits.
+    pub blocks: Vec<Block>,
+    pub checkpoints: Vec<Arc<CertifiedCheckpoint>>,
+}
+
+pub fn grow(before: Frontier, entries: &[Entry]) -> Growth {
+    let mut growth = Growth::new(before);
+    entries.iter().for_each(|entry| growth.push(entry.hash()));
+    growth
+}
+
+/// Tells `found` of the offset and the entries of each record whose place in the log tree is known.
+pub fn survey(
+    SegmentFile { name, file }: &SegmentFile,
+    mut found: impl FnMut(u64, Vec<Entry>, &Growth) -> Result<()>,
+) -> Result<Survey> {
+    let mut survey = Survey::default();
+    let lost_frames = frame::scan(&**file, name.marker, |frame| {
+        match frame.decode() {
+            Some(LogRecord::Block(block)) => survey.blocks.push(*block),
+            Some(LogRecord::Checkpoint(checkpoint)) => survey.checkpoints.push(checkpoint),
+            Some(LogRecord::Begin(head)) => (survey.begun, survey.head) = (true, head.map(|head| *head)),
+            Some(LogRecord::Commit(head, steps)) => {
+                if !steps.is_empty() {
+                    let grown = survey.head.take().zip(record::entries_of(&steps, &**file)?);
+                    match grown.map(|(before, entries)| (grow(before.tip.frontier, &entries), entries)) {
+                        Some((growth, entries)) if *growth.after() == head.tip.frontier => {
+                            found(frame.offset, entries, &growth)?;
+                        }
+                        _ => survey.damaged = true,
+                    }
+                }
+                survey.blocks.retain(|block| head.awaits(block.header()));
+                (survey.begun, survey.head) = (true, Some(*head));
+            }
+            Some(LogRecord::Fill(before, entries)) if before.peaks().count() == before.leaves().count_ones() as usize => {
+                let growth = grow(before, &entries);
+                found(frame.offset, entries, &growth)?;
+            }
+            Some(LogRecord::Witness) => {}
+            Some(LogRecord::Fill(..)) | None => survey.damaged = true,
+        }
+        Ok(())
+    })?;
+    survey.damaged |= lost_frames;
+    Ok(survey)
+}

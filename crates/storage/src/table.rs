@@ -1,0 +1,68 @@
+//! Sorted rows in a file that never changes, of which a lookup reads one frame.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::Result;
+use crate::frame::{self, Frames};
+use crate::{Disk, DiskFile, StoreError, disk};
+
+const ROWS_PER_FRAME: usize = 512;
+/// A file of tables begins with a frame that holds the offset of its head.
+const FIRST_TABLE: u64 = (frame::HEADER_BYTES + size_of::<u64>()) as u64;
+
+/// The first key of each frame, and the frame's offset.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Table<K>(Vec<(K, u64)>);
+
+impl<K: Copy + Ord + BorshSerialize + BorshDeserialize> Table<K> {
+    /// The last row whose key is no greater than `key`.
+    pub fn floor<V: BorshDeserialize>(&self, file: &dyn DiskFile, key: K) -> Result<Option<(K, V)>> {
+        let Some(&(_, offset)) = floor(&self.0, key) else { return Ok(None) };
+        Ok(load::<Vec<(K, V)>>(file, offset)?.into_iter().take_while(|row| row.0 <= key).last())
+    }
+
+    pub fn get<V: BorshDeserialize>(&self, file: &dyn DiskFile, key: K) -> Result<Option<V>> {
+        Ok(self.floor(file, key)?.filter(|row| row.0 == key).map(|row| row.1))
+    }
+}
+
+/// The last of some sorted rows whose key is no greater than `key`.
+pub fn floor<K: Ord, V>(rows: &[(K, V)], key: K) -> Option<&(K, V)> {
+    rows[..rows.partition_point(|row| row.0 <= key)].last()
+}
+
+/// Tables, and then a head that names them.
+pub struct TableWriter(Frames);
+
+impl TableWriter {
+    pub fn new() -> Self {
+        Self(Frames::at(FIRST_TABLE))
+    }
+
+    /// The keys must ascend.
+    pub fn table<K, V>(&mut self, mut rows: impl Iterator<Item = (K, V)>) -> Table<K>
+    where
+        K: Copy + BorshSerialize,
+        V: BorshSerialize,
+    {
+        let frames = std::iter::from_fn(|| {
+            let rows: Vec<_> = rows.by_ref().take(ROWS_PER_FRAME).collect();
+            Some((rows.first()?.0, self.0.push(&rows)))
+        });
+        Table(frames.collect())
+    }
+
+    pub fn finish(mut self, head: &impl BorshSerialize, disk: &dyn Disk, name: &str) -> Result<()> {
+        let mut pointer = Frames::at(0);
+        pointer.push(&self.0.push(head));
+        disk::write_whole(disk, name, |file| pointer.write(file).and_then(|()| self.0.write(file)))
+    }
+}
+
+pub fn read_head<T: BorshDeserialize>(file: &dyn DiskFile) -> Result<T> {
+    load(file, load(file, 0)?)
+}
+
+fn load<T: BorshDeserialize>(file: &dyn DiskFile, offset: u64) -> Result<T> {
+    frame::load(file, offset)?.ok_or_else(|| StoreError::Damaged("an index".into()))
+}

@@ -1,0 +1,77 @@
+//! The data folder, as all the lanes share it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::catalog::Catalog;
+use crate::checkpoints::Checkpoints;
+use crate::error::Result;
+use crate::names::{Kind, SegmentName};
+use crate::{Disk, DiskFile, StoreError};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// For the ledger's pages.
+    pub cache_bytes: usize,
+    /// A segment ends at the first sync after it reaches this size. Start-up reads about one, and
+    /// its index is in memory until then.
+    pub segment_bytes: u64,
+    /// Should be random and secret, so that no client can make a request look like a record of the log.
+    pub salt: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { cache_bytes: 64 << 20, segment_bytes: 64 << 20, salt: 0 }
+    }
+}
+
+pub struct Volume {
+    pub disk: Arc<dyn Disk>,
+    pub options: Options,
+    pub catalog: Mutex<Catalog>,
+    pub checkpoints: Checkpoints,
+    /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
+    pub spare: Mutex<Option<SegmentFile>>,
+    next_number: AtomicU64,
+}
+
+pub struct SegmentFile {
+    pub name: SegmentName,
+    pub file: Arc<dyn DiskFile>,
+}
+
+impl Volume {
+    /// `names` are those of the files on the disk.
+    pub fn new(disk: Arc<dyn Disk>, options: Options, names: &[String]) -> Self {
+        let segments = names.iter().filter_map(|name| SegmentName::parse(name.split('.').next()?));
+        Self {
+            checkpoints: Checkpoints::new(disk.clone(), names),
+            disk,
+            options,
+            catalog: Mutex::default(),
+            spare: Mutex::default(),
+            next_number: segments.map(|name| name.number + 1).max().unwrap_or(0).into(),
+        }
+    }
+
+    /// An empty segment whose name has been synced.
+    pub fn create_segment(&self, kind: Kind) -> Result<SegmentFile> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let name = SegmentName { number, kind, marker: xxh3_64_with_seed(&number.to_le_bytes(), self.options.salt) };
+        let file = self.disk.create(&name.to_string())?;
+        self.disk.sync_dir()?;
+        Ok(SegmentFile { name, file })
+    }
+
+    pub fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
+        self.disk.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()))
+    }
+
+    pub fn open_segment(&self, name: SegmentName) -> Result<SegmentFile> {
+        Ok(SegmentFile { name, file: self.open(&name.to_string())? })
+    }
+}
