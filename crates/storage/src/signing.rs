@@ -61,3 +61,100 @@ fn decode(mut keyring: &[u8], record: &[u8]) -> Option<(u64, Keyring, Record)> {
     let matched = generation.checked_sub(recorded)? <= 1;
     matched.then_some((generation, Keyring::decode(keyring).ok()?, record))
 }
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{Checkpoint, Epoch, Hash, NetworkId, Position, Statement, Time, VotingSecret};
+
+    use super::*;
+    use crate::FaultyDisk;
+
+    /// The `n`-th keyring holds a key whose seed is all `n`, and the `n`-th record is in epoch `n`.
+    fn signing(n: u8) -> (Keyring, Record) {
+        let (log_root, state_root, effects_hash, previous) = (Hash::ZERO, Hash::ZERO, Hash::ZERO, Hash::ZERO);
+        let statement =
+            Statement { epoch: Epoch(0), position: Position(0), time: Time(0), log_root, state_root, effects_hash };
+        let (network, next) = (NetworkId::ZERO, Vec::new());
+        let genesis = Checkpoint { network, statement, next, next_version: 1, trusting_seconds: 1, previous };
+        let (keyring, record) = Keyring::founding(genesis, VotingSecret::from_seed(&[n; 64]));
+        let mut record = codec::encode(&record);
+        record[0] = n;
+        (keyring, codec::decode(&record).unwrap())
+    }
+
+    /// Which keyring and which record a start finds.
+    fn found(disk: &FaultyDisk) -> Option<(u8, u8)> {
+        let (keyring, record) = SigningFolder::open(disk).unwrap().1?;
+        Some((*keyring.encode().last().unwrap(), codec::encode(&record)[0]))
+    }
+
+    fn saved(seed: u64, last: u8) -> (FaultyDisk, SigningFolder) {
+        let disk = FaultyDisk::new(seed);
+        let mut folder = SigningFolder::open(&disk).unwrap().0;
+        (1..=last).map(signing).for_each(|(keyring, record)| folder.save(Some(&keyring), &record).unwrap());
+        (disk, folder)
+    }
+
+    #[test]
+    fn a_vote_takes_one_sync_and_a_torn_one_leaves_the_record_before() {
+        for (writes, seed) in (0..=3).flat_map(|writes| (0..20).map(move |seed| (writes, seed))) {
+            let (disk, mut folder) = saved(seed, 1);
+            let syncs = disk.syncs();
+            disk.fail_after(writes);
+            let saved = folder.save(None, &signing(2).1).is_ok();
+            assert_eq!((saved, disk.syncs() - syncs), (writes == 3, u64::from(saved)));
+            disk.lose_power();
+            let found = found(&disk);
+            assert!(found == Some((1, 2)) || (!saved && found == Some((1, 1))), "{found:?}");
+        }
+    }
+
+    #[test]
+    fn a_power_loss_while_keys_change_leaves_one_keyring_and_no_trace_of_the_other() {
+        for (writes, seed) in (0..=9).flat_map(|writes| (0..20).map(move |seed| (writes, seed))) {
+            let (disk, mut folder) = saved(seed, 7);
+            let (keyring, record) = signing(8);
+            disk.fail_after(writes);
+            let saved = folder.save(Some(&keyring), &record).is_ok();
+            assert_eq!(saved, writes == 9);
+            assert!(!saved || !disk.holds(&[7; 16]));
+            disk.lose_power();
+            disk.fail_after(seed);
+            let _ = SigningFolder::open(&disk);
+            disk.lose_power();
+
+            let (keyring, record) = found(&disk).unwrap();
+            assert!(matches!((keyring, record, saved), (8, 8, _) | (7 | 8, 7, false)));
+            assert!((1..=8).all(|n| disk.holds(&[n; 16]) == (n == keyring)));
+        }
+    }
+
+    #[test]
+    fn one_corrupt_copy_rolls_nothing_back_and_is_mended() {
+        let (start, _) = saved(0, 3);
+        for seed in 0..40 {
+            let disk = start.copy(seed);
+            for _ in 0..2 {
+                disk.corrupt_any().unwrap();
+                assert_eq!(found(&disk), Some((3, 3)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_that_lost_its_record_is_erased_and_stays_lost() {
+        let (disk, _) = saved(0, 2);
+        disk.rename("record", "aside").unwrap();
+        assert_eq!(found(&disk), None);
+        assert!(!disk.holds(&[2; 16]));
+        disk.rename("aside", "record").unwrap();
+        assert_eq!(found(&disk), None);
+    }
+
+    #[test]
+    fn a_lost_keyring_does_not_bring_back_the_one_before() {
+        let (disk, _) = saved(0, 2);
+        (0..4).for_each(|slot| _ = disk.corrupt("keyring", (slot << 20) + 60));
+        assert_eq!(found(&disk), None);
+    }
+}

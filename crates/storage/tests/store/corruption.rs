@@ -1,0 +1,120 @@
+//! Damage is never served, never stops a start, and mends once peers supply what was lost.
+
+use epochal_protocol::state_tree::FIRST_ACCOUNT;
+use epochal_replica::{Lane, Task};
+use epochal_storage::{Disk, FaultyDisk};
+
+use crate::chain::{BLOCKS, CHAIN};
+use crate::node::{Node, finished, founded};
+
+/// Reads, lets the store repair what that showed up, and fills the gaps, until all is served.
+fn mend(node: &mut Node, height: usize) {
+    for _ in 0..3 {
+        while node.backfill().unwrap() {}
+        if node.serves_all(height) {
+            return;
+        }
+        node.run(Lane::Background, Vec::new()).unwrap();
+    }
+    panic!("the history did not mend");
+}
+
+fn spread_over(disk: &FaultyDisk, step: usize, chosen: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
+    let names = disk.list().unwrap().into_iter().filter(|name| chosen(name));
+    let offsets = |name: &str| (0..disk.open(name).unwrap().unwrap().size().unwrap()).step_by(step);
+    names.flat_map(|name| offsets(&name).map(move |offset| (name.clone(), offset))).collect()
+}
+
+#[test]
+fn a_bad_byte_anywhere_in_the_history_becomes_a_small_gap_that_peers_can_fill() {
+    // A start brings the state file up to date, so no effects are needed any more.
+    let start = finished();
+    Node::open(&start).unwrap();
+    Node::open(&start).unwrap();
+    let last = start.list().unwrap().into_iter().rfind(|name| name.ends_with(".index")).unwrap();
+    let mut gaps = 0;
+    for (name, offset) in spread_over(&start, 131, |name| name.starts_with("log-") && *name <= *last) {
+        let disk = start.copy(offset);
+        disk.corrupt(&name, offset);
+        let mut node = Node::open(&disk).unwrap();
+        assert_eq!((node.committed, &node.gap), (BLOCKS, &None), "a start read {name}");
+        node.serves_all(BLOCKS);
+        node.run(Lane::Background, Vec::new()).unwrap();
+        if let Some(gap) = &node.gap {
+            assert!(!name.ends_with(".index"), "an index can be rebuilt");
+            assert!(gap.end.0 - gap.start.0 <= 48, "more than two commits were lost: {gap:?}");
+            gaps += 1;
+        }
+        mend(&mut node, BLOCKS);
+        disk.lose_power();
+        assert!(Node::open(&disk).unwrap().serves_all(BLOCKS), "{name} at {offset}");
+    }
+    assert!(gaps > 100);
+}
+
+#[test]
+fn a_bad_byte_in_any_file_never_stops_a_start_or_gives_a_wrong_answer() {
+    let start = finished();
+    let (mut with_state, mut without) = (0, 0);
+    for seed in 0..600 {
+        let disk = start.copy(seed);
+        disk.corrupt_any();
+        let mut node = Node::open(&disk).unwrap();
+        node.serves_all(BLOCKS);
+        if node.ledger.is_some() {
+            let height = node.committed;
+            mend(&mut node, height);
+            with_state += 1;
+        } else {
+            without += 1;
+        }
+    }
+    assert!(without > 0 && with_state > without);
+}
+
+#[test]
+fn damage_in_the_last_synced_batch_is_not_taken_for_a_torn_tail() {
+    let disk = founded(0);
+    let mut node = Node::open(&disk).unwrap();
+    let mut tasks = node.next_tasks();
+    tasks.push(Task::Sync);
+    node.run(Lane::Log, tasks).unwrap();
+    let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
+    let log = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
+    disk.corrupt(&log, 1500);
+
+    // The first block is lost, and so are its entries, but not their effects or the later blocks.
+    let node = Node::open(&disk).unwrap();
+    assert_eq!((node.committed, node.appended), (1, 3));
+    assert_eq!(node.gap.map(|gap| gap.end), Some(CHAIN.statement(1).position.next()));
+}
+
+#[test]
+fn damage_met_in_the_growing_segment_is_repaired_without_a_restart() {
+    let disk = founded(0);
+    let options = epochal_storage::Options { segment_bytes: 1 << 20, ..crate::node::options() };
+    let mut node = Node::open_with(&disk, options).unwrap();
+    node.run_to(10).unwrap();
+    let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
+    let log = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
+    disk.corrupt(&log, 1500);
+    assert!(!node.serves_all(10));
+
+    node.run_to(BLOCKS).unwrap();
+    assert!(node.gap.is_some());
+    mend(&mut node, BLOCKS);
+    disk.lose_power();
+    assert_eq!(Node::open(&disk).unwrap().committed, BLOCKS);
+}
+
+#[test]
+fn bad_page_hashes_are_rebuilt_and_a_bad_page_is_never_read() {
+    let disk = finished();
+    Node::open(&disk).unwrap();
+    disk.corrupt("accounts.hashes", 40);
+    assert_eq!(Node::open(&disk).unwrap().committed, BLOCKS);
+
+    disk.corrupt("accounts.pages", 8);
+    let mut ledger = Node::open(&disk).unwrap().ledger.unwrap();
+    assert!(ledger.state().committed(FIRST_ACCOUNT).is_err());
+}

@@ -1,0 +1,166 @@
+//! Drives a store as a replica would, and remembers what the store has promised.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_ledger::Ledger;
+use epochal_protocol::{Epoch, Excerpt, Position, Receipt, RequestId, Seal, Time};
+use epochal_replica::{Asker, Committed, Lane, Stored, Task, Ticket};
+use epochal_storage::{FaultyDisk, Options, Store, StoreError};
+
+use crate::chain::{BLOCKS, CHAIN};
+
+/// How many blocks are appended ahead of the one that commits.
+const WINDOW: usize = 2;
+
+pub struct Node {
+    pub store: Store,
+    pub ledger: Option<Ledger>,
+    pub gap: Option<Range<Position>>,
+    pub committed: usize,
+    pub appended: usize,
+    pub checkpoints: Option<(Epoch, Epoch)>,
+    /// The heights committed and appended, and the epoch kept, at the last sync that was reported.
+    pub promised: (usize, usize, u64),
+}
+
+pub fn founded(seed: u64) -> FaultyDisk {
+    let disk = FaultyDisk::new(seed);
+    Store::found(Arc::new(disk.clone()), &CHAIN.genesis, std::iter::empty()).unwrap();
+    disk
+}
+
+/// A disk that holds the whole chain.
+pub fn finished() -> FaultyDisk {
+    let disk = founded(0);
+    Node::open(&disk).unwrap().run_to(BLOCKS).unwrap();
+    disk
+}
+
+pub fn options() -> Options {
+    Options { segment_bytes: 8000, cache_bytes: 1 << 20, ..Options::default() }
+}
+
+impl Node {
+    pub fn open(disk: &FaultyDisk) -> Result<Self, StoreError> {
+        Self::open_with(disk, options())
+    }
+
+    pub fn open_with(disk: &FaultyDisk, options: Options) -> Result<Self, StoreError> {
+        let (store, recovered) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
+        let (mut committed, mut appended) = (0, 0);
+        if let Some(state) = &recovered.state {
+            if let Some(Seal::Commit(qc)) = &state.seal {
+                committed = qc.ballot.commits.unwrap().block.height.0 as usize;
+            }
+            assert_eq!(state.ledger.tip().statement, CHAIN.statement(committed));
+            assert!(state.blocks.iter().all(|block| CHAIN.blocks[committed..].contains(block)));
+            let in_order = state.blocks.iter().zip(&CHAIN.blocks[committed..]).take_while(|(a, b)| a == b);
+            appended = committed + in_order.count();
+        }
+        Ok(Self {
+            store,
+            ledger: recovered.state.map(|state| state.ledger),
+            gap: recovered.gap,
+            committed,
+            appended,
+            checkpoints: recovered.checkpoints.map(|(a, b)| (a.checkpoint.epoch(), b.checkpoint.epoch())),
+            promised: (committed, appended, 0),
+        })
+    }
+
+    pub fn run(&mut self, lane: Lane, tasks: Vec<Task>) -> Result<Vec<Stored>, StoreError> {
+        let mut reports = Vec::new();
+        self.store.run(lane, tasks, |stored| match stored {
+            Stored::Gap(gap) => self.gap = gap,
+            Stored::Flushed(done) => self.ledger.as_mut().unwrap().state().flushed(done),
+            other => reports.push(other),
+        })?;
+        Ok(reports)
+    }
+
+    /// The tasks that commit one more block. Every fourth is as if replayed from entries.
+    pub fn next_tasks(&mut self) -> Vec<Task> {
+        self.committed += 1;
+        let (height, appended) = (self.committed, BLOCKS.min(self.committed + WINDOW));
+        let blocks = CHAIN.blocks[self.appended..appended].iter();
+        let mut tasks: Vec<_> = blocks.map(|block| Task::Append(block.header().id(), block.clone())).collect();
+        self.appended = appended;
+
+        let (block, ledger) = (&CHAIN.blocks[height - 1], self.ledger.as_mut().unwrap());
+        let execution = ledger.execute(Epoch(1), block.header().time, block.payload.requests()).unwrap();
+        ledger.commit().unwrap();
+        let source = (height % 4 != 0).then(|| block.header().id());
+        let executions = Vec::from_iter((!execution.entries.is_empty()).then_some((source, execution)));
+        tasks.push(Task::Commit(Committed { executions, seal: Some(CHAIN.seal(height)) }));
+        tasks
+    }
+
+    /// Commits up to a height, syncing, flushing and keeping checkpoints now and then.
+    pub fn run_to(&mut self, height: usize) -> Result<(), StoreError> {
+        while self.committed < height {
+            let mut tasks = self.next_tasks();
+            let epoch = self.committed as u64 / 5;
+            tasks.extend((1..=epoch).map(|epoch| Task::Keep(CHAIN.checkpoint(epoch))));
+            let sync = self.committed % 3 != 1 || self.committed == height;
+            tasks.extend(sync.then_some(Task::Sync));
+            self.store.run(Lane::Log, tasks, |stored| {
+                if sync && matches!(stored, Stored::Logged { .. }) {
+                    self.promised = (self.committed, self.appended, epoch);
+                }
+            })?;
+            if sync && self.committed % 2 == 0 {
+                let now = Time(self.committed as u64 * 20_000_000);
+                let flush = self.ledger.as_mut().unwrap().state().flush(now);
+                self.run(Lane::Background, Vec::from_iter(flush.map(Task::Flush)))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn read(&mut self, from: u64, under: Position, limit: usize) -> Option<Excerpt> {
+        let asker = Asker::Client { ticket: Ticket(0), seal: None };
+        let task = Task::ReadEntries { asker, from: Position(from), under, limit, max_bytes: usize::MAX };
+        match self.run(Lane::Read, vec![task]).unwrap().pop() {
+            Some(Stored::Entries { excerpt, .. }) => excerpt,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn receipt(&mut self, id: RequestId, height: usize) -> Option<Receipt> {
+        let task = Task::FindReceipt { ticket: Ticket(0), id, seal: CHAIN.seal(height) };
+        match self.run(Lane::Read, vec![task]).unwrap().pop() {
+            Some(Stored::Receipt { receipt, .. }) => receipt,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Reads all through the log at a height. Whatever comes must be right; says whether everything came.
+    pub fn serves_all(&mut self, height: usize) -> bool {
+        let statement = CHAIN.statement(height);
+        let mut whole = true;
+        for from in (1..=statement.position.0).step_by(20) {
+            let excerpt = self.read(from, statement.position, 20);
+            excerpt.iter().for_each(|excerpt| excerpt.verify(&statement).unwrap());
+            let count = excerpt.map_or(0, |excerpt| excerpt.entries.len() as u64);
+            whole &= count == 20.min(statement.position.0 + 1 - from);
+
+            if let Some((request, _)) = CHAIN.entries[from as usize - 1].request() {
+                let receipt = self.receipt(request.id(), height);
+                receipt.iter().for_each(|receipt| receipt.verify(&statement).unwrap());
+                whole &= receipt.is_some_and(|receipt| receipt.entry.position.0 == from);
+            }
+        }
+        whole
+    }
+
+    /// Fetches the next few entries of the lowest gap. False if there is none.
+    pub fn backfill(&mut self) -> Result<bool, StoreError> {
+        let Some(gap) = self.gap.clone() else { return Ok(false) };
+        let until = gap.end.min(Position(gap.start.0 + 17));
+        let excerpt = CHAIN.excerpt(gap.start, until, CHAIN.entries.len() as u64);
+        self.run(Lane::Background, vec![Task::Backfill(excerpt)])?;
+        assert_ne!(self.gap, Some(gap));
+        Ok(true)
+    }
+}
