@@ -38,7 +38,8 @@ impl Backfill {
             Frontier::new(gap.start, proof.before).ok_or(StoreError::Misuse("keep unproved entries"))?;
         let bridge = cover(gap.start + entries.len() as u64..u64::MAX).zip(proof.after);
         // What the proof holds beyond the gap depends on the length that it was made under.
-        let bridge = bridge.take_while(|(subtree, _)| (subtree.index + 1) << subtree.level <= gap.end).collect();
+        let bridge =
+            bridge.take_while(|(subtree, _)| (subtree.index + 1) << subtree.level <= gap.end).collect();
         entries.truncate(usize::try_from(gap.end - gap.start).unwrap_or(usize::MAX));
         let growth = survey::grow(before, &entries);
         self.add(volume, entries, &growth)?;

@@ -74,7 +74,8 @@ impl Catalog {
         if start == end || self.at_or_before(start).is_some_and(covers) {
             return self.discard(segment);
         }
-        let covered: Vec<_> = self.segments.extract_if(start..end, |_, other| other.leaves.end <= end).collect();
+        let covered: Vec<_> =
+            self.segments.extract_if(start..end, |_, other| other.leaves.end <= end).collect();
         for (_, other) in covered.into_iter().filter(|(_, other)| other.name != segment.name) {
             self.discard(other);
         }

@@ -62,7 +62,9 @@ impl Checkpoints {
         for checkpoint in &unfiled {
             let mut frames = Frames::at(0);
             frames.push(checkpoint);
-            disk::write_whole(&*self.disk, &file_name(checkpoint.checkpoint.epoch()), |file| frames.write(file))?;
+            disk::write_whole(&*self.disk, &file_name(checkpoint.checkpoint.epoch()), |file| {
+                frames.write(file)
+            })?;
         }
         self.disk.sync_dir()?;
         let mut held = self.held.lock();
@@ -100,7 +102,8 @@ impl Checkpoints {
         loop {
             let held = self.held.lock();
             let Some(&latest) = held.filed.last() else { return Ok(None) };
-            let run = held.filed.iter().rev().zip((0..=latest.0).rev()).take_while(|(held, next)| held.0 == *next);
+            let run =
+                held.filed.iter().rev().zip((0..=latest.0).rev()).take_while(|(held, next)| held.0 == *next);
             let earliest = run.last().map_or(latest, |(epoch, _)| *epoch);
             drop(held);
             if let Some(run) = self.read(latest)?.zip(self.read(earliest)?) {

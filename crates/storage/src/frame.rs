@@ -105,7 +105,8 @@ impl Frame {
     pub fn read(file: &dyn DiskFile, offset: u64) -> Result<Option<Self>> {
         let mut header = [0; HEADER_BYTES];
         file.read_at(offset, &mut header)?;
-        let (marker, expected, synced, length, format): (u64, u64, u64, u32, u32) = borsh::from_slice(&header)?;
+        let (marker, expected, synced, length, format): (u64, u64, u64, u32, u32) =
+            borsh::from_slice(&header)?;
         if length > PLAUSIBLE_BYTES && offset + u64::from(length) > file.size()? {
             return Ok(None);
         }

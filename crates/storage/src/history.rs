@@ -84,7 +84,9 @@ impl<'a> Reader<'a> {
         while let Some(last) = below.checked_sub(1) {
             let Some(segment) = self.volume.catalog.lock().at_or_before(last).cloned() else { break };
             below = segment.leaves.start;
-            let found = self.open(segment).and_then(|opened| self.check(&opened.segment, opened.index.find(id).map(Some)));
+            let found = self
+                .open(segment)
+                .and_then(|opened| self.check(&opened.segment, opened.index.find(id).map(Some)));
             if let Some(Some(leaf)) = or_none(found)? {
                 return Ok(Some(leaf));
             }
@@ -102,19 +104,23 @@ impl<'a> Reader<'a> {
             let last = self.open(self.holding(len - 1).ok_or(Unreadable::Missing)?)?;
             let peaks = cover(0..len).map(|peak| self.node(peak, &last)).collect::<Result<_, _>>()?;
             let root = Frontier::new(len, peaks).ok_or(Unreadable::Missing)?.root();
-            proof.verify(leaves.start, entries.iter().map(Entry::hash), len, &root).or(Err(Unreadable::Missing))?;
+            proof
+                .verify(leaves.start, entries.iter().map(Entry::hash), len, &root)
+                .or(Err(Unreadable::Missing))?;
         }
         Ok(proof)
     }
 
     /// Whatever lies to the left of an entry is in its segment, `near`, or is a peak of the tree before it.
     fn node(&mut self, subtree: Subtree, near: &Rc<Opened>) -> Result<Hash, Unreadable> {
-        let peak_before = |opened: &Opened| opened.start.peaks().find(|peak| peak.0 == subtree).map(|peak| peak.1);
+        let peak_before =
+            |opened: &Opened| opened.start.peaks().find(|peak| peak.0 == subtree).map(|peak| peak.1);
         if let Some(hash) = peak_before(near) {
             return Ok(hash);
         }
         let last = leaves_of(subtree).end - 1;
-        let held = if near.segment.leaves.contains(&last) { Some(near.segment.clone()) } else { self.holding(last) };
+        let held =
+            if near.segment.leaves.contains(&last) { Some(near.segment.clone()) } else { self.holding(last) };
         let near = match held {
             Some(_) if subtree.level == 0 => return Ok(self.entry(last)?.hash()),
             Some(segment) => {
@@ -126,7 +132,9 @@ impl<'a> Reader<'a> {
             }
             None => {
                 let next = self.volume.catalog.lock().at_or_after(last).cloned();
-                if let Some(hash) = next.map(|next| self.open(next)).transpose()?.and_then(|next| peak_before(&next)) {
+                if let Some(hash) =
+                    next.map(|next| self.open(next)).transpose()?.and_then(|next| peak_before(&next))
+                {
                     return Ok(hash);
                 }
                 if let Some(&hash) = self.volume.catalog.lock().bridge.get(&subtree) {
@@ -142,14 +150,16 @@ impl<'a> Reader<'a> {
     }
 
     fn entry(&mut self, leaf: u64) -> Result<Entry, Unreadable> {
-        let within = |(first, entries): &(u64, Rc<[Entry]>)| entries.get(leaf.checked_sub(*first)? as usize).cloned();
+        let within =
+            |(first, entries): &(u64, Rc<[Entry]>)| entries.get(leaf.checked_sub(*first)? as usize).cloned();
         if let Some(entry) = self.records.iter().rev().find_map(within) {
             return Ok(entry);
         }
         let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
         let segment = &opened.segment;
         let (first, offset) = self.check(segment, opened.index.record(leaf))?;
-        let read = self.volume.open(&segment.name.to_string()).and_then(|file| record::read_entries(&*file, offset));
+        let read =
+            self.volume.open(&segment.name.to_string()).and_then(|file| record::read_entries(&*file, offset));
         let record = (first, self.check(segment, read)?.into());
         let entry = self.check(segment, Ok(within(&record).filter(|entry| entry.position.0 == leaf + 1)))?;
         if self.records.len() == MAX_RECORDS {
@@ -171,7 +181,10 @@ impl<'a> Reader<'a> {
             Stage::Growing(index) | Stage::Finished(index) => Index::Open(index.clone()),
             Stage::Sealed => {
                 let file = self.volume.open(&segment.index_name());
-                self.check(&segment, file.and_then(|file| Ok(Some(Index::Sealed(file.clone(), table::read_head(&*file)?)))))?
+                self.check(
+                    &segment,
+                    file.and_then(|file| Ok(Some(Index::Sealed(file.clone(), table::read_head(&*file)?)))),
+                )?
             }
         };
         if self.indexes.len() == MAX_INDEXES {

@@ -53,7 +53,10 @@ impl OpenIndex {
         for entry in entries {
             if let Some((request, _)) = entry.request() {
                 let RequestId { sender, sequence } = request.id();
-                self.requests.entry(sender).or_default().push((sequence, (self.end - self.start.leaves()) as u32));
+                self.requests
+                    .entry(sender)
+                    .or_default()
+                    .push((sequence, (self.end - self.start.leaves()) as u32));
             }
             self.end += 1;
             for level in LOWEST_KEPT_LEVEL..=self.end.trailing_zeros() {

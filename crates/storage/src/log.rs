@@ -18,6 +18,8 @@ use crate::volume::{SegmentFile, Volume};
 
 /// Beyond this many, the log lane files the checkpoints itself.
 const MAX_UNFILED_CHECKPOINTS: usize = 32;
+/// Beyond this, the log is synced unasked, since a segment can end only at a sync.
+const MAX_UNSYNCED_BYTES: u64 = 64 << 20;
 
 pub struct Log {
     volume: Arc<Volume>,
@@ -116,9 +118,9 @@ impl Log {
         self.write(true)
     }
 
-    /// Ends a batch. A segment can end only at a sync, so one that has gone far too long gets one unasked.
+    /// Ends a batch.
     pub fn write(&mut self, sync: bool) -> Result<()> {
-        let sync = sync || self.frames.unsynced() > self.volume.options.segment_bytes;
+        let sync = sync || self.frames.unsynced() > MAX_UNSYNCED_BYTES;
         if sync && !self.is_synced() {
             self.frames.sync(&*self.segment.file)?;
         } else {

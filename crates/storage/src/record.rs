@@ -136,10 +136,13 @@ impl Step {
         for line in &self.lines {
             match line {
                 Line::Done(count) => {
-                    contents.extend(requests.by_ref().take(*count as usize).map(|r| entered(r, Outcome::Done)));
+                    contents
+                        .extend(requests.by_ref().take(*count as usize).map(|r| entered(r, Outcome::Done)));
                 }
                 Line::Skipped(count) => requests.by_ref().take(*count as usize).for_each(drop),
-                Line::Outcome(outcome) => contents.extend(requests.next().map(|r| entered(r, outcome.clone()))),
+                Line::Outcome(outcome) => {
+                    contents.extend(requests.next().map(|r| entered(r, outcome.clone())))
+                }
                 Line::Whole(content) => contents.push(content.clone()),
             }
         }

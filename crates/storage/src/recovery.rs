@@ -92,7 +92,8 @@ pub fn read_state(volume: &Volume, state: &mut StateFile, log: &LogEnd) -> Resul
 
 fn open_ledger(volume: &Volume, pages: &Arc<Pages>, head: &Head) -> Result<Option<Ledger>> {
     let mut failure = Ok(());
-    let ledger = Ledger::open(pages.clone(), pages.hashes(&mut failure), head.tip.clone(), volume.options.cache_bytes);
+    let ledger =
+        Ledger::open(pages.clone(), pages.hashes(&mut failure), head.tip.clone(), volume.options.cache_bytes);
     failure.map(|()| ledger.ok())
 }
 

@@ -49,7 +49,8 @@ impl SigningFolder {
     }
 
     fn save_keyring(&mut self, keyring: &Keyring) -> Result<()> {
-        self.keyring.save(&Zeroizing::new([&self.generation.to_le_bytes()[..], &keyring.encode()].concat()))?;
+        self.keyring
+            .save(&Zeroizing::new([&self.generation.to_le_bytes()[..], &keyring.encode()].concat()))?;
         self.keyring.erase_earlier()
     }
 }
@@ -72,8 +73,14 @@ mod tests {
     /// The `n`-th keyring holds a key whose seed is all `n`, and the `n`-th record is in epoch `n`.
     fn signing(n: u8) -> (Keyring, Record) {
         let (log_root, state_root, effects_hash, previous) = (Hash::ZERO, Hash::ZERO, Hash::ZERO, Hash::ZERO);
-        let statement =
-            Statement { epoch: Epoch(0), position: Position(0), time: Time(0), log_root, state_root, effects_hash };
+        let statement = Statement {
+            epoch: Epoch(0),
+            position: Position(0),
+            time: Time(0),
+            log_root,
+            state_root,
+            effects_hash,
+        };
         let (network, next) = (NetworkId::ZERO, Vec::new());
         let genesis = Checkpoint { network, statement, next, next_version: 1, trusting_seconds: 1, previous };
         let (keyring, record) = Keyring::founding(genesis, VotingSecret::from_seed(&[n; 64]));

@@ -13,7 +13,8 @@ use crate::slots::Slots;
 use crate::{Disk, DiskFile};
 
 pub const REDO_FILE: &str = "state.redo";
-pub const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
+pub const REGIONS: [(&str, PageIndex); 2] =
+    [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
 const HASH_BYTES: usize = size_of::<Hash>();
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
@@ -34,7 +35,11 @@ impl Pages {
     /// From whatever gives the file of a name.
     pub fn open(mut file: impl FnMut(&str) -> Result<Arc<dyn DiskFile>>) -> Result<Self> {
         let [ledger, accounts] = REGIONS.map(|(name, first)| -> Result<_> {
-            Ok(Region { first, pages: file(&format!("{name}.pages"))?, hashes: file(&format!("{name}.hashes"))? })
+            Ok(Region {
+                first,
+                pages: file(&format!("{name}.pages"))?,
+                hashes: file(&format!("{name}.hashes"))?,
+            })
         });
         Ok(Self([ledger?, accounts?]))
     }
@@ -68,15 +73,23 @@ impl Pages {
     /// The saved hashes, ascending. It ends early if a read fails, and then sets `failure`.
     pub fn hashes<'a>(&'a self, failure: &'a mut Result<()>) -> impl Iterator<Item = (PageIndex, Hash)> + 'a {
         let read = |region: &'a Region| {
-            let runs = region.hashes.size().map(|size| (0..size.div_ceil(HASH_BYTES as u64)).step_by(HASHES_AT_ONCE));
-            let (runs, failed) = runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
+            let runs = region
+                .hashes
+                .size()
+                .map(|size| (0..size.div_ceil(HASH_BYTES as u64)).step_by(HASHES_AT_ONCE));
+            let (runs, failed) =
+                runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
             failed.into_iter().chain(runs.into_iter().flatten().map(|nth| {
                 let mut hashes = vec![[0; HASH_BYTES]; HASHES_AT_ONCE];
                 region.hashes.read_at(nth * HASH_BYTES as u64, hashes.as_flattened_mut())?;
                 Ok((region.first.0 + nth..).map(PageIndex).zip(hashes.into_iter().map(Hash)))
             }))
         };
-        let runs = self.0.iter().flat_map(read).map_while(|run| run.map_err(|error| *failure = Err(error.into())).ok());
+        let runs = self
+            .0
+            .iter()
+            .flat_map(read)
+            .map_while(|run| run.map_err(|error| *failure = Err(error.into())).ok());
         runs.flatten().filter(|(_, hash)| *hash != Hash::ZERO)
     }
 
@@ -101,7 +114,8 @@ impl Pages {
         let zero = zero_page_hash();
         self.scan(|first, _, hashes| {
             let (region, nth) = self.locate(first);
-            let hashes: Vec<_> = hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
+            let hashes: Vec<_> =
+                hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
             Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
         })
     }

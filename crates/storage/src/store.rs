@@ -41,7 +41,8 @@ impl Store {
         }
         let pages = Pages::open(|name| Ok(data.create(name)?))?;
         let mut batch = Vec::with_capacity(PAGES_AT_ONCE);
-        let write = |batch: &[(_, _, _)]| pages.write(batch.iter().map(|(index, page, hash)| (*index, page, *hash)));
+        let write =
+            |batch: &[(_, _, _)]| pages.write(batch.iter().map(|(index, page, hash)| (*index, page, *hash)));
         let checkpoint = genesis.build(imported, |index, page, hash| -> Result<()> {
             batch.push((index, *page, hash));
             if batch.len() == PAGES_AT_ONCE {
@@ -150,7 +151,9 @@ impl Store {
             report(Stored::Logged { written, synced });
         }
         if !pledges.is_empty() {
-            report(Stored::Signed(Pledge::redeem(pledges, |keyring, record| signing_folder.save(keyring, record))?));
+            report(Stored::Signed(Pledge::redeem(pledges, |keyring, record| {
+                signing_folder.save(keyring, record)
+            })?));
         }
         log.tidy()
     }
@@ -162,12 +165,17 @@ impl Store {
                 Task::FindReceipt { ticket, id, seal } => {
                     Stored::Receipt { ticket, receipt: reader.receipt(id, seal)? }
                 }
-                Task::ReadEntries { asker, from, under, limit, max_bytes } => {
-                    Stored::Entries { asker, from, under, excerpt: reader.excerpt(from, under, limit, max_bytes)? }
-                }
-                Task::ReadCheckpoints { asker, from, limit } => {
-                    Stored::Checkpoints { asker, from, checkpoints: self.volume.checkpoints.read_from(from, limit)? }
-                }
+                Task::ReadEntries { asker, from, under, limit, max_bytes } => Stored::Entries {
+                    asker,
+                    from,
+                    under,
+                    excerpt: reader.excerpt(from, under, limit, max_bytes)?,
+                },
+                Task::ReadCheckpoints { asker, from, limit } => Stored::Checkpoints {
+                    asker,
+                    from,
+                    checkpoints: self.volume.checkpoints.read_from(from, limit)?,
+                },
                 _ => return Err(WRONG_LANE),
             });
         }

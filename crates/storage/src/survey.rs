@@ -52,7 +52,9 @@ pub fn survey(
                 survey.blocks.retain(|block| head.awaits(block.header()));
                 (survey.begun, survey.head) = (true, Some(*head));
             }
-            Some(LogRecord::Fill(before, entries)) if before.peaks().count() == before.leaves().count_ones() as usize => {
+            Some(LogRecord::Fill(before, entries))
+                if before.peaks().count() == before.leaves().count_ones() as usize =>
+            {
                 let growth = grow(before, &entries);
                 found(frame.offset, entries, &growth)?;
             }

@@ -52,15 +52,21 @@ pub fn adopt(volume: &Volume, segment: &SegmentFile) -> Result<Survey> {
     })?;
     found.damaged |= !unbroken;
     match index.filter(|_| !found.damaged) {
-        Some(index) => volume.catalog.lock().insert(Segment::finished(segment.name, Arc::new(RwLock::new(index)))),
+        Some(index) => {
+            volume.catalog.lock().insert(Segment::finished(segment.name, Arc::new(RwLock::new(index))))
+        }
         None => {
             if found.damaged {
-                tracing::warn!("{} is damaged; keeping what is good, and asking peers for the rest", segment.name);
+                tracing::warn!(
+                    "{} is damaged; keeping what is good, and asking peers for the rest",
+                    segment.name
+                );
                 let mut salvage = Backfill::default();
                 survey(segment, |_, entries, growth| salvage.add(volume, entries, growth))?;
                 salvage.finish(volume)?;
             }
-            let effects_until = found.head.as_ref().filter(|_| found.damaged).map_or(0, |head| head.position().0);
+            let effects_until =
+                found.head.as_ref().filter(|_| found.damaged).map_or(0, |head| head.position().0);
             discard(volume, segment.name, effects_until);
         }
     }
@@ -88,6 +94,7 @@ pub fn repair(volume: &Volume, backfill: &mut Backfill) -> Result<bool> {
         catalog.remove(start);
         drop(catalog);
         volume.disk.remove(&segment.index_name())?;
+        volume.disk.sync_dir()?;
         if let Some(file) = volume.disk.open(&segment.name.to_string())? {
             adopt(volume, &SegmentFile { name: segment.name, file })?;
         }

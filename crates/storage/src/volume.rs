@@ -61,7 +61,8 @@ impl Volume {
     /// An empty segment whose name has been synced.
     pub fn create_segment(&self, kind: Kind) -> Result<SegmentFile> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let name = SegmentName { number, kind, marker: xxh3_64_with_seed(&number.to_le_bytes(), self.options.salt) };
+        let name =
+            SegmentName { number, kind, marker: xxh3_64_with_seed(&number.to_le_bytes(), self.options.salt) };
         let file = self.disk.create(&name.to_string())?;
         self.disk.sync_dir()?;
         Ok(SegmentFile { name, file })

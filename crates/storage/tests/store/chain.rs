@@ -56,7 +56,13 @@ fn genesis() -> Genesis {
             stake: Stake(1000),
         }],
         clients: (0..CLIENTS).map(|n| GenesisClient { member: MemberId(0), key: key(n).public() }).collect(),
-        accounts: vec![AccountRun { count: ACCOUNTS, balance: 100, currency, first_owner: ClientId(0), owners: CLIENTS }],
+        accounts: vec![AccountRun {
+            count: ACCOUNTS,
+            balance: 100,
+            currency,
+            first_owner: ClientId(0),
+            owners: CLIENTS,
+        }],
     }
 }
 
@@ -67,12 +73,16 @@ fn transfer(network: NetworkId, n: u64) -> Request {
     let id = RequestId { sender: Sender::Client(ClientId(client)), sequence: Sequence((n / 3) ^ 1) };
     let (from, to) = (AccountId(from), AccountId(n * 101 % ACCOUNTS));
     let transfers = vec![Transfer { from, to, amount: 1 + n * 13 % 120, reference: Reference::ZERO }];
-    Request::sign(network, &key(client), id, &Operation::Transfers { all_or_nothing: false, transfers }).unwrap()
+    Request::sign(network, &key(client), id, &Operation::Transfers { all_or_nothing: false, transfers })
+        .unwrap()
 }
 
 fn qc(commits: Option<Commit>) -> Qc {
     let block = BlockRef { height: Height(0), id: BlockId::ZERO };
-    Qc { ballot: Ballot { epoch: Epoch(1), view: View(1), block, last: false, commits }, quorum: QuorumSignature::NONE }
+    Qc {
+        ballot: Ballot { epoch: Epoch(1), view: View(1), block, last: false, commits },
+        quorum: QuorumSignature::NONE,
+    }
 }
 
 impl Chain {
@@ -84,7 +94,8 @@ impl Chain {
         for height in 1..=BLOCKS as u64 {
             // Some blocks are empty, some repeat a request, and one is late enough to open the roll call.
             let fresh = height * 7 % 5 * 6;
-            let numbers = (sent..sent + fresh).flat_map(|n| [Some(n), (n % 11 == 3).then_some(n / 2)]).flatten();
+            let numbers =
+                (sent..sent + fresh).flat_map(|n| [Some(n), (n % 11 == 3).then_some(n / 2)]).flatten();
             let requests: Vec<_> = numbers.map(|n| transfer(checkpoint.network, n)).collect();
             sent += fresh;
             let payload = Payload::new(&requests);
@@ -130,6 +141,9 @@ impl Chain {
     pub fn excerpt(&self, from: Position, until: Position, under: u64) -> Excerpt {
         let leaves = from.0 - 1..until.0 - 1;
         let proof = RangeProof::build(leaves.clone(), under, |subtree| self.tree.get(subtree).ok_or(()));
-        Excerpt { entries: self.entries[leaves.start as usize..leaves.end as usize].to_vec(), proof: proof.unwrap() }
+        Excerpt {
+            entries: self.entries[leaves.start as usize..leaves.end as usize].to_vec(),
+            proof: proof.unwrap(),
+        }
     }
 }

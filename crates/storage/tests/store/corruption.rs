@@ -80,7 +80,8 @@ fn damage_in_the_last_synced_batch_is_not_taken_for_a_torn_tail() {
     tasks.push(Task::Sync);
     node.run(Lane::Log, tasks).unwrap();
     let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
-    let log = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
+    let log =
+        disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
     disk.corrupt(&log, 1500);
 
     // The first block is lost, and so are its entries, but not their effects or the later blocks.
@@ -96,7 +97,8 @@ fn damage_met_in_the_growing_segment_is_repaired_without_a_restart() {
     let mut node = Node::open_with(&disk, options).unwrap();
     node.run_to(10).unwrap();
     let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
-    let log = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
+    let log =
+        disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max_by_key(size).unwrap();
     disk.corrupt(&log, 1500);
     assert!(!node.serves_all(10));
 
@@ -114,7 +116,15 @@ fn bad_page_hashes_are_rebuilt_and_a_bad_page_is_never_read() {
     disk.corrupt("accounts.hashes", 40);
     assert_eq!(Node::open(&disk).unwrap().committed, BLOCKS);
 
-    disk.corrupt("accounts.pages", 8);
-    let mut ledger = Node::open(&disk).unwrap().ledger.unwrap();
-    assert!(ledger.state().committed(FIRST_ACCOUNT).is_err());
+    // A start reads a few pages itself. If it meets the bad one, there is no state.
+    let mut started = 0;
+    for page in 0..8 {
+        let disk = disk.copy(page);
+        assert!(disk.corrupt("accounts.pages", page * 4096 + 8));
+        if let Some(mut ledger) = Node::open(&disk).unwrap().ledger {
+            assert!(ledger.state().committed(FIRST_ACCOUNT + page * 128).is_err());
+            started += 1;
+        }
+    }
+    assert!(started > 0);
 }

@@ -21,7 +21,8 @@ fn rebased(from: usize, to: usize) -> FaultyDisk {
         let mut bytes = vec![0; source.size().unwrap() as usize];
         source.read_at(0, &mut bytes).unwrap();
         target.set_size(0).unwrap();
-        let pages = (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| page.iter().any(|&b| b != 0));
+        let pages =
+            (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| page.iter().any(|&b| b != 0));
         pages.for_each(|(offset, page)| target.write_at(offset, page).unwrap());
     }
     node.store.rebase(CHAIN.tips[to].clone(), CHAIN.seal(to)).unwrap();
@@ -83,7 +84,8 @@ fn a_read_outside_the_log_finds_nothing_and_one_inside_finds_at_least_an_entry()
 fn after_a_copy_new_entries_are_proved_at_once_and_old_ones_as_the_gap_fills() {
     let disk = rebased(4, 16);
     let mut node = Node::open(&disk).unwrap();
-    let (old, copied, end) = (CHAIN.statement(4).position, CHAIN.statement(16).position, CHAIN.statement(BLOCKS));
+    let (old, copied, end) =
+        (CHAIN.statement(4).position, CHAIN.statement(16).position, CHAIN.statement(BLOCKS));
     assert_eq!((node.committed, node.gap.clone()), (16, Some(old.next()..copied.next())));
     node.run_to(BLOCKS).unwrap();
     for from in copied.0 + 1..=end.position.0 {
@@ -152,8 +154,13 @@ fn checkpoints_are_kept_in_any_order_and_served_in_runs() {
     let mut node = Node::open(&disk).unwrap();
     assert_eq!(node.checkpoints, Some((Epoch(7), Epoch(5))));
     for (from, limit, expected) in [(0, 9, 0..2), (2, 9, 0..0), (5, 2, 5..7), (u64::MAX, 9, 0..0)] {
-        let task = Task::ReadCheckpoints { asker: Asker::Client { ticket: Ticket(0), seal: None }, from: Epoch(from), limit };
-        let Some(Stored::Checkpoints { checkpoints, .. }) = node.run(Lane::Read, vec![task]).unwrap().pop() else {
+        let task = Task::ReadCheckpoints {
+            asker: Asker::Client { ticket: Ticket(0), seal: None },
+            from: Epoch(from),
+            limit,
+        };
+        let Some(Stored::Checkpoints { checkpoints, .. }) = node.run(Lane::Read, vec![task]).unwrap().pop()
+        else {
             panic!("no answer");
         };
         assert_eq!(checkpoints, expected.map(|epoch| CHAIN.checkpoint(epoch)).collect::<Vec<_>>());

@@ -84,7 +84,8 @@ impl Node {
         self.committed += 1;
         let (height, appended) = (self.committed, BLOCKS.min(self.committed + WINDOW));
         let blocks = CHAIN.blocks[self.appended..appended].iter();
-        let mut tasks: Vec<_> = blocks.map(|block| Task::Append(block.header().id(), block.clone())).collect();
+        let mut tasks: Vec<_> =
+            blocks.map(|block| Task::Append(block.header().id(), block.clone())).collect();
         self.appended = appended;
 
         let (block, ledger) = (&CHAIN.blocks[height - 1], self.ledger.as_mut().unwrap());
@@ -109,7 +110,7 @@ impl Node {
                     self.promised = (self.committed, self.appended, epoch);
                 }
             })?;
-            if sync && self.committed % 2 == 0 {
+            if sync && self.committed.is_multiple_of(2) {
                 let now = Time(self.committed as u64 * 20_000_000);
                 let flush = self.ledger.as_mut().unwrap().state().flush(now);
                 self.run(Lane::Background, Vec::from_iter(flush.map(Task::Flush)))?;
