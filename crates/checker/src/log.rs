@@ -1,0 +1,130 @@
+//! Promise 2: one entry at each position, and the same one everywhere.
+//!
+//! One log is copied in full. Of every other, only digests travel, each over a stretch of the entries
+//! that the validator served.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::codec::{self, Malformed};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{Entry, Epoch, Hash, Position};
+
+use crate::History;
+use crate::violation::{Findings, found};
+
+/// Consecutive entries, kept in their encoding, since there are millions.
+#[derive(Clone, Default)]
+pub struct Log {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Log {
+    /// The inverse of [`Self::bytes`].
+    pub fn from_bytes(bytes: Vec<u8>) -> Result<Self, Malformed> {
+        let (mut rest, mut ends) = (&bytes[..], Vec::new());
+        while !rest.is_empty() {
+            Entry::deserialize(&mut rest)?;
+            ends.push(bytes.len() - rest.len());
+        }
+        Ok(Self { bytes, ends })
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn len(&self) -> u64 {
+        self.ends.len() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub fn push(&mut self, entry: &Entry) {
+        entry.serialize(&mut self.bytes).expect("encoding into memory cannot fail");
+        self.ends.push(self.bytes.len());
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let starts = std::iter::once(0).chain(self.ends.iter().copied());
+        starts
+            .zip(&self.ends)
+            .map(|(start, &end)| codec::decode(&self.bytes[start..end]).expect("decoded before"))
+    }
+
+    pub fn last(&self) -> Option<Entry> {
+        let start = self.ends.iter().rev().nth(1).copied().unwrap_or(0);
+        codec::decode(&self.bytes[start..]).ok()
+    }
+
+    /// Sums up these entries, given that the first stands at `first`.
+    pub fn stretch(&self, first: Position) -> Stretch {
+        let last = Position(first.0 + self.len() - 1);
+        Stretch { first, last, digest: Hash(blake3::hash(&self.bytes).into()) }
+    }
+
+    fn digest(&self, first: Position, last: Position) -> Option<Hash> {
+        let end_of = |position: u64| match position {
+            0 => Some(0),
+            _ => self.ends.get(position as usize - 1).copied(),
+        };
+        let bytes = self.bytes.get(end_of(first.0.checked_sub(1)?)?..end_of(last.0)?)?;
+        Some(Hash(blake3::hash(bytes).into()))
+    }
+}
+
+/// The digest of the entries from `first` to `last`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Stretch {
+    pub first: Position,
+    pub last: Position,
+    pub digest: Hash,
+}
+
+/// What one validator served after the run.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Export {
+    pub validator: u32,
+    /// Its epoch, and the digest of the checkpoint that it says began it.
+    pub began: Option<(Epoch, Hash)>,
+    pub stretches: Vec<Stretch>,
+}
+
+impl Export {
+    pub fn entries(&self) -> u64 {
+        self.stretches.iter().map(|stretch| stretch.last.0 + 1 - stretch.first.0).sum()
+    }
+}
+
+pub(crate) fn check(history: &History, findings: &mut Findings) {
+    let mut statements = history.chain().skip(1).map(|checkpoint| checkpoint.statement).peekable();
+    let (mut tree, mut previous) = (Frontier::default(), Position(0));
+    for entry in history.log.entries() {
+        if entry.position != previous.next() {
+            found!(findings, BrokenLog, "position {} follows position {previous}", entry.position);
+        }
+        previous = entry.position;
+        if statements.peek().is_some() {
+            tree.push(entry.hash(), |_, _| ());
+        }
+        if let Some(closed) = statements.next_if(|statement| statement.position.0 == tree.leaves())
+            && closed.log_root != tree.root()
+        {
+            found!(findings, Fork, "the checkpoint of epoch {} certifies another log", closed.epoch);
+        }
+    }
+
+    let mut digests = HashMap::new();
+    for export in &history.exports {
+        let differs = export.stretches.iter().find(|&&Stretch { first, last, digest }| {
+            *digests.entry((first, last)).or_insert_with(|| history.log.digest(first, last)) != Some(digest)
+        });
+        if let Some(Stretch { first, last, .. }) = differs {
+            let validator = export.validator;
+            found!(findings, Fork, "validator {validator} has other entries between {first} and {last}");
+        }
+    }
+}
