@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::asking::Asking;
 use crate::connection::{Connection, Options};
+use crate::endpoint::Endpoint;
 use crate::network::now;
 use crate::routes::Routes;
 use crate::setback::Setback;
@@ -236,10 +237,7 @@ impl Client {
 
     /// What one validator says of itself, with no proof.
     pub async fn status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
-        let attempt = |connection: Arc<Connection>| async move {
-            Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
-        };
-        Ok(Asking::new(&self.0.routes, None).run(deadline, attempt).await?.0)
+        ask_status(&self.0.routes, deadline).await
     }
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
@@ -304,4 +302,22 @@ impl Client {
         self.has_seen(statement.position);
         Ok(receipt)
     }
+}
+
+/// What the first of these nodes to answer says of itself. It is not proved, so it takes no trust.
+pub async fn status(
+    endpoints: Vec<String>,
+    options: Options,
+    deadline: Duration,
+) -> Result<StatusResponse, Error> {
+    let mut routes = Routes::new(Arc::new(options));
+    routes.set_endpoints(endpoints.into_iter().map(|url| Arc::new(Endpoint::new(url))).collect());
+    ask_status(&Mutex::new(routes), deadline).await
+}
+
+async fn ask_status(routes: &Mutex<Routes>, deadline: Duration) -> Result<StatusResponse, Error> {
+    let attempt = |connection: Arc<Connection>| async move {
+        Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
+    };
+    Ok(Asking::new(routes, None).run(deadline, attempt).await?.0)
 }

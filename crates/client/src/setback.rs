@@ -69,6 +69,13 @@ impl std::fmt::Display for Setback {
 
 impl From<tonic::Status> for Setback {
     fn from(status: tonic::Status) -> Self {
+        if status.code() == tonic::Code::Unauthenticated {
+            return Self::Said(Problem {
+                code: Code::Unspecified.into(),
+                message: status.message().into(),
+                retry_after_ms: 0,
+            });
+        }
         let causes = std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
         Self::Broken(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))
     }
