@@ -1,0 +1,228 @@
+// Shows /status once a second. Names and addresses come from other members, so they are only ever text.
+
+import { plot } from "./plot.js";
+
+const PLOTTED_SECONDS = 300, PAST_EPOCHS = 20;
+
+const $ = (id) => document.getElementById(id);
+const whole = (number) => Math.round(number).toLocaleString("en");
+const percent = (share) => `${(100 * share).toFixed(1)}%`;
+const weigh = (seats) => seats.reduce((sum, seat) => sum + seat.stake, 0);
+const words = (name) => name.replaceAll("_", " ");
+const utc = (micros) => `${new Date(Number(micros) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+function make(name, className, ...children) {
+  const node = Object.assign(document.createElement(name), { className });
+  node.append(...children);
+  return node;
+}
+
+const tag = (tone, text) => make("span", `tag ${tone}`, text);
+const cell = (...children) => make("td", "", ...children);
+const figure = (text) => make("td", "number", text);
+const note = (text) => make("p", "faint", text);
+
+async function get(path, revive) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(8000) });
+  const text = await response.text();
+  if (!response.ok) throw new Error(text || "There is no such thing.");
+  return JSON.parse(text, revive);
+}
+
+// Every whole second up to now. The node leaves out those in which nothing committed.
+function secondsOf({ pulse, now }) {
+  const beats = new Map(pulse.map((beat) => [beat.at, beat])), seconds = [];
+  let last = pulse[0];
+  if (!last) return [];
+  last = pulse.findLast((beat) => beat.at < now - PLOTTED_SECONDS) ?? last;
+  for (let at = Math.max(last.at + 1, now - PLOTTED_SECONDS); at < now; at++) {
+    const beat = beats.get(at) ?? { epoch: last.epoch, position: last.position };
+    seconds.push({ ...beat, rate: beat.position - last.position });
+    last = beat;
+  }
+  return seconds;
+}
+
+function showFlow(overview) {
+  const seconds = secondsOf(overview), recent = seconds.slice(-5);
+  const slowest = Math.max(0, ...seconds.slice(-10).map((second) => second.p99_ms ?? 0));
+  $("rate").textContent = whole(recent.reduce((sum, second) => sum + second.rate / recent.length, 0));
+  $("wait").textContent = slowest ? `${whole(slowest)} ms` : "–";
+  plot($("position-plot"), seconds, { first: "position" }, { fromZero: false });
+  plot($("rate-plot"), seconds, { first: "rate" });
+  plot($("wait-plot"), seconds, { first: "p50_ms", second: "p99_ms" });
+}
+
+function showNode({ status }, nameOf) {
+  $("node").textContent = status.member === null ? `node ${status.node_key.slice(0, 8)}` : nameOf(status.member);
+  Object.assign($("trouble"), { textContent: status.trouble, hidden: !status.trouble });
+  $("health").textContent = `${status.role}, ${status.ready ? "ready" : "not ready"}`;
+  $("health").className = `tag ${status.ready ? "good" : "warn"}`;
+  $("network").textContent = `network ${status.network.slice(0, 12)} · version ${status.software}`;
+  $("position").textContent = whole(status.position);
+  $("history").textContent = status.history_gap
+    ? `filling in history from ${whole(status.history_gap.start)}`
+    : `${whole(status.held_requests)} requests waiting here`;
+  $("epoch").textContent = whole(status.epoch);
+  $("leader").textContent = `view ${whole(status.view)}, led by ${nameOf(status.leader)}`;
+}
+
+function showMargin({ status, margin }) {
+  const spare = margin.up - margin.quorum;
+  const stakes = status.committee.filter((seat) => seat.connected).map((seat) => seat.stake);
+  let left = spare;
+  const losses = stakes.sort((a, b) => b - a).filter((stake) => (left -= stake) >= 0).length;
+  $("margin").textContent = spare < 0 ? "No quorum" : percent(spare / margin.total);
+  $("margin").className = spare < 0 ? "bad" : losses ? "good" : "warn";
+  $("margin-note").textContent =
+    spare < 0 ? `${percent(-spare / margin.total)} of the stake short`
+    : losses ? `of the stake; any ${losses} more can fail`
+    : "of the stake; one more failure may stop it";
+}
+
+function notesOn(id, member, status) {
+  const [change, stake] = typeof member?.asked === "string" ? [member.asked] : Object.entries(member?.asked ?? {}).flat();
+  return [
+    id === status.leader && tag("", "leader"),
+    change && tag("warn", change === "leave" ? "leaving" : `asks for ${whole(stake)}`),
+    status.roll_call?.answered.includes(id) && tag("good", "answered"),
+    member?.absences > 0 && tag("warn", `missed ${member.absences} roll call${member.absences > 1 ? "s" : ""}`),
+    member?.being_removed && tag("bad", "being removed"),
+    member?.evicted && tag("bad", "evicted"),
+  ].filter(Boolean);
+}
+
+function showCommittee({ status, margin }, members, nameOf) {
+  const seats = status.committee.toSorted((a, b) => b.stake - a.stake), isUp = (seat) => seat.connected;
+  $("committee-note").textContent =
+    `${seats.filter(isUp).length} of ${seats.length} up, with ${percent(margin.up / margin.total)} of the stake`;
+  const slices = seats.toSorted((a, b) => isUp(b) - isUp(a)).map((seat) => {
+    const slice = Object.assign(make("i", isUp(seat) ? "good" : "bad"), { title: nameOf(seat.member) });
+    slice.style.flexGrow = seat.stake;
+    return slice;
+  });
+  $("stake").replaceChildren(...slices, make("span", "", "quorum"));
+  $("committee").replaceChildren(...seats.map((seat) => make("tr", "",
+    cell(nameOf(seat.member)),
+    make("td", "faint", seat.address),
+    figure(whole(seat.stake)),
+    figure(percent(seat.stake / margin.total)),
+    cell(isUp(seat) ? tag("good", "up") : tag("bad", "down")),
+    cell(...notesOn(seat.member, members.get(seat.member), status)),
+  )));
+}
+
+function progress(label, value, max) {
+  return [make("div", "", label), Object.assign(make("progress", ""), { value, max })];
+}
+
+function showRollCall({ status, margin }, nameOf) {
+  const call = status.roll_call;
+  if (!call) return $("roll-call").replaceChildren(note("None is open. One opens when the epoch's time is up."));
+  const closing = weigh(status.committee.filter((seat) => call.said_close.includes(seat.member)));
+  const awaited = call.called.filter((id) => !call.answered.includes(id)).map(nameOf);
+  const more = awaited.length > 8 ? ` and ${awaited.length - 8} more` : "";
+  $("roll-call").replaceChildren(
+    ...progress(`${call.answered.length} of ${call.called.length} have answered`, call.answered.length, call.called.length),
+    ...progress(`${percent(closing / margin.total)} of the stake has said close`, closing, margin.quorum),
+    note(awaited.length ? `Waiting for ${awaited.slice(0, 8).join(", ")}${more}.` : "All have answered."),
+  );
+}
+
+function showNewcomers({ status, links }) {
+  const steps = status.members.filter((member) => member.asked?.join).flatMap((member) => {
+    const [step, text] =
+      status.roll_call?.answered.includes(member.id) ? [3, "answered; takes its seat at the close"]
+      : member.id === status.member ? [2, `this node, ${status.role}`]
+      : links.includes(member.node_key) ? [2, "connected; answers once it holds the state"]
+      : [1, "asked for a seat; not connected"];
+    return progress(`${member.name}: ${text}`, step, 4);
+  });
+  $("newcomers").replaceChildren(...(steps.length ? steps : [note("Nobody has asked for a seat.")]));
+}
+
+const checkpoints = new Map();
+
+async function showEpochs({ status }, nameOf) {
+  // Newest first, and one more than is shown, to tell what changed.
+  const epochs = Array.from({ length: Math.min(status.epoch, PAST_EPOCHS + 1) }, (_, i) => status.epoch - 1 - i);
+  for (const epoch of epochs.toReversed()) {
+    if (checkpoints.has(epoch)) continue;
+    const page = await get(`checkpoints/${epoch}`).catch(() => []);
+    for (const checkpoint of page) checkpoints.set(checkpoint.statement.epoch, checkpoint);
+  }
+  const rows = epochs.slice(0, PAST_EPOCHS).filter((epoch) => checkpoints.has(epoch)).map((epoch) => {
+    const { statement, next, digest } = checkpoints.get(epoch), before = checkpoints.get(epoch - 1)?.next ?? next;
+    const change = (tone, verb, ids) =>
+      ids.length ? [tag(tone, `${ids.length > 2 ? ids.length : ids.map(nameOf).join(", ")} ${verb}`)] : [];
+    return make("tr", "",
+      cell(epoch ? whole(epoch) : "genesis"),
+      make("td", "faint", utc(statement.time)),
+      figure(whole(statement.position)),
+      figure(whole(next.length)),
+      cell(
+        ...change("good", "joined", next.filter((id) => !before.includes(id))),
+        ...change("warn", "left", before.filter((id) => !next.includes(id))),
+      ),
+      cell(Object.assign(make("code", "", digest.slice(0, 16)), { title: digest })),
+    );
+  });
+  $("epochs").replaceChildren(...rows);
+}
+
+// A nested answer as rows of name and value.
+function facts(value, name = "") {
+  if (value === null || typeof value !== "object") {
+    const text = name === "time" ? utc(value) : String(value);
+    return [make("dt", "", words(name)), Object.assign(make("dd", "", text), { title: text })];
+  }
+  const within = (key) => (Array.isArray(value) || name === "outcome" || name === "sender" ? `${name} ${key}` : key);
+  return Object.entries(value).flatMap(([key, inner]) => facts(inner, within(key)));
+}
+
+// A look-up lives in the address, such as #receipts/client:0/5, so that it can be passed on.
+const form = $("lookup");
+
+async function lookUp() {
+  const [kind, ...parts] = location.hash.slice(1).split("/");
+  if (![...form.kind.options].some((option) => option.value === kind)) return;
+  [form.kind.value, form.what.value] = [kind, parts.join(" ")];
+  // Amounts have 64 bits, which a JavaScript number would round.
+  const exactly = (_, value, context) => (typeof value === "number" ? context?.source ?? value : value);
+  try {
+    $("found").replaceChildren(...facts(await get([kind, ...parts.map(encodeURIComponent)].join("/"), exactly)));
+  } catch (error) {
+    $("found").replaceChildren(make("p", "bad", error.message));
+  }
+}
+
+form.kind.onchange = () => (form.what.placeholder = form.kind.selectedOptions[0].dataset.hint);
+form.onsubmit = (event) => {
+  event.preventDefault();
+  history.replaceState(null, "", `#${[form.kind.value, ...form.what.value.trim().split(/[\s#/]+/)].join("/")}`);
+  lookUp();
+};
+onhashchange = lookUp;
+lookUp();
+
+async function refresh() {
+  const overview = await get("status").catch(() => null);
+  document.body.classList.toggle("stale", !overview);
+  if (!overview) return Object.assign($("health"), { textContent: "no answer from the node", className: "tag bad" });
+  const { committee, quorum } = overview.status;
+  overview.margin = { quorum, total: weigh(committee), up: weigh(committee.filter((seat) => seat.connected)) };
+  const members = new Map(overview.status.members.map((member) => [member.id, member]));
+  const nameOf = (id) => members.get(id)?.name ?? `member ${id}`;
+  showNode(overview, nameOf);
+  showFlow(overview);
+  showMargin(overview);
+  showCommittee(overview, members, nameOf);
+  showRollCall(overview, nameOf);
+  showNewcomers(overview);
+  await showEpochs(overview, nameOf);
+}
+
+for (;;) {
+  await refresh();
+  await new Promise((resume) => setTimeout(resume, 1000));
+}

@@ -1,0 +1,73 @@
+//! The console's questions about the past. The answers are this node's word, and carry no proofs.
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use epochal_protocol::{AccountId, Checkpoint, Epoch, Position, RequestId, Sequence};
+use epochal_replica::{Answer, Call, Problem};
+use serde_json::{Value, json};
+
+use super::Failure;
+use crate::api::account_in;
+use crate::desk::Caller;
+
+type Found = Result<Json<Value>, Failure>;
+
+pub fn routes() -> Router<Caller> {
+    Router::new()
+        .route("/accounts/{number}", get(account))
+        .route("/entries/{position}", get(entry))
+        .route("/receipts/{sender}/{sequence}", get(receipt))
+        .route("/checkpoints/{from}", get(checkpoints))
+}
+
+async fn account(State(caller): State<Caller>, Path(account): Path<AccountId>) -> Found {
+    let reply = caller.ask(Call::Balance { account, min_position: Position(0) }).await;
+    let Ok(Answer::Balance(balance)) = &reply.answer else { return Err(missing(reply.answer)) };
+    let found = account_in(&balance.proof, account);
+    let found = found.ok_or((StatusCode::NOT_FOUND, "there is no such account".into()))?;
+    let position = balance.seal.statement().map(|statement| statement.position);
+    Ok(Json(json!({ "account": found, "as_of_position": position })))
+}
+
+async fn entry(State(caller): State<Caller>, Path(from): Path<Position>) -> Found {
+    match caller.ask(Call::Log { from, limit: 1 }).await.answer {
+        Ok(Answer::Log(page)) => Ok(Json(json!(page.excerpt.entries.first()))),
+        other => Err(missing(other)),
+    }
+}
+
+async fn receipt(State(caller): State<Caller>, Path((sender, sequence)): Path<(String, Sequence)>) -> Found {
+    let sender = sender.parse().map_err(|flaw| (StatusCode::BAD_REQUEST, flaw))?;
+    match caller.ask(Call::Receipt(RequestId { sender, sequence })).await.answer {
+        Ok(Answer::Receipt(receipt)) => {
+            let position = receipt.seal.statement().map(|statement| statement.position);
+            Ok(Json(json!({ "entry": receipt.entry, "sealed_at_position": position })))
+        }
+        other => Err(missing(other)),
+    }
+}
+
+async fn checkpoints(State(caller): State<Caller>, Path(from): Path<Epoch>) -> Found {
+    match caller.ask(Call::Checkpoints { from }).await.answer {
+        Ok(Answer::Checkpoints(page)) => {
+            Ok(Json(page.iter().map(|certified| outline(&certified.checkpoint)).collect()))
+        }
+        other => Err(missing(other)),
+    }
+}
+
+fn outline(checkpoint: &Checkpoint) -> Value {
+    json!({
+        "digest": checkpoint.digest(),
+        "statement": checkpoint.statement,
+        "next": checkpoint.next.iter().map(|seat| seat.member).collect::<Vec<_>>(),
+    })
+}
+
+fn missing(answer: Result<Answer, Problem>) -> Failure {
+    let problem = answer.expect_err("an answer is of its call's kind");
+    let passes = problem.retry_after().is_some();
+    (if passes { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::NOT_FOUND }, problem.to_string())
+}

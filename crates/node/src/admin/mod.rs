@@ -1,0 +1,99 @@
+//! The admin port: health, metrics and the console. It can look, but can change nothing.
+
+mod lookup;
+mod metrics;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use epochal_protocol::PublicKey;
+use epochal_replica::Status;
+use serde::Serialize;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tower::ServiceExt;
+
+use crate::desk::{Caller, Desk, Detail};
+use crate::pulse::Beat;
+use crate::{http, limits, listen};
+
+/// Says why, to a person.
+type Failure = (StatusCode, String);
+
+pub async fn serve(listener: TcpListener, desk: Arc<Desk>) {
+    let routes = Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("../../console/index.html")))
+        .route("/console.css", file("text/css", include_str!("../../console/console.css")))
+        .route("/console.js", file("text/javascript", include_str!("../../console/console.js")))
+        .route("/plot.js", file("text/javascript", include_str!("../../console/plot.js")))
+        .route("/live", get(live))
+        .route("/ready", get(ready))
+        .route("/metrics", get(metrics))
+        .route("/status", get(overview))
+        .merge(lookup::routes());
+    let places = Arc::new(Semaphore::new(limits::ADMIN_CONNECTIONS));
+    loop {
+        let (socket, _) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
+        let Ok(place) = places.clone().try_acquire_owned() else { continue };
+        let routes: Router = routes.clone().with_state(desk.caller());
+        tokio::spawn(async move {
+            http::serve(socket, move |request| routes.clone().oneshot(request)).await;
+            drop(place);
+        });
+    }
+}
+
+fn file(kind: &'static str, content: &'static str) -> MethodRouter<Caller> {
+    let policy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+    get(async move || ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, policy)], content))
+}
+
+async fn status(caller: &Caller) -> Result<Box<Status>, Failure> {
+    let status = tokio::time::timeout(limits::ADMIN_PATIENCE, caller.status()).await;
+    status.ok().flatten().ok_or((StatusCode::SERVICE_UNAVAILABLE, "the replica does not answer\n".into()))
+}
+
+/// The replica's thread turns. A restart would not help a node that is live but not ready.
+async fn live(State(caller): State<Caller>) -> Result<&'static str, Failure> {
+    status(&caller).await.map(|_| "live\n")
+}
+
+async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
+    let status = status(&caller).await?;
+    let why = match &status.trouble {
+        _ if caller.desk.is_ready(&status) => return Ok("ready\n"),
+        _ if status.ready => "it is stopping",
+        Some(trouble) => trouble,
+        None => "it has no recent certificate",
+    };
+    Err((StatusCode::SERVICE_UNAVAILABLE, format!("not ready ({}): {why}\n", status.role)))
+}
+
+async fn metrics(State(caller): State<Caller>) -> Result<Response, Failure> {
+    let text = metrics::render(&caller.desk, &*status(&caller).await?);
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
+}
+
+/// All that the console shows, bar past epochs.
+#[derive(Serialize)]
+struct Overview<'a> {
+    /// Seconds since 1970.
+    now: u64,
+    status: Detail<'a>,
+    links: Vec<PublicKey>,
+    pulse: Vec<Beat>,
+}
+
+async fn overview(State(caller): State<Caller>) -> Result<Response, Failure> {
+    let (desk, status) = (&caller.desk, status(&caller).await?);
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let pulse = desk.vitals.pulse.lock().beats();
+    Ok(Json(Overview { now, status: desk.detail(&status), links: desk.peers.connected(), pulse })
+        .into_response())
+}

@@ -1,0 +1,93 @@
+//! The methods as gRPC. A problem is a field of the response; an error status means a broken call.
+
+use std::time::Duration;
+
+use axum::Router;
+use epochal_api::ledger_server::{Ledger, LedgerServer, SERVICE_NAME};
+use epochal_api::problem::Code;
+use epochal_api::*;
+use futures_util::stream::{self, BoxStream};
+use tonic::{Request, Status, Streaming};
+
+use super::methods;
+use super::submit_stream::SubmitStream;
+use crate::desk::Caller;
+use crate::limits;
+
+type Answer<T> = Result<tonic::Response<T>, Status>;
+
+struct Grpc;
+
+pub fn routes() -> Router {
+    let service = LedgerServer::new(Grpc).max_decoding_message_size(limits::CALL_BYTES);
+    Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service)
+}
+
+async fn call<Q, A>(request: Request<Q>, method: impl AsyncFnOnce(Caller, Q) -> A) -> Answer<A> {
+    let (_, mut extensions, body) = request.into_parts();
+    let caller = extensions.remove().expect("each request is given its connection's caller");
+    Ok(method(caller, body).await.into())
+}
+
+#[tonic::async_trait]
+impl Ledger for Grpc {
+    type SubmitStreamStream = SubmitStream;
+    type FollowLogStream = BoxStream<'static, Result<LogResponse, Status>>;
+
+    async fn submit(&self, request: Request<SubmitRequest>) -> Answer<ReceiptResponse> {
+        call(request, methods::submit).await
+    }
+
+    async fn submit_stream(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitStream> {
+        call(request, async |caller, requests| SubmitStream::new(caller, requests)).await
+    }
+
+    async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Answer<ReceiptResponse> {
+        call(request, methods::get_receipt).await
+    }
+
+    async fn get_balance(&self, request: Request<GetBalanceRequest>) -> Answer<BalanceResponse> {
+        call(request, methods::get_balance).await
+    }
+
+    async fn get_log(&self, request: Request<GetLogRequest>) -> Answer<LogResponse> {
+        call(request, methods::get_log).await
+    }
+
+    async fn follow_log(&self, request: Request<GetLogRequest>) -> Answer<Self::FollowLogStream> {
+        call(request, async |caller, first| follow(caller, first)).await
+    }
+
+    async fn get_checkpoints(&self, request: Request<GetCheckpointsRequest>) -> Answer<CheckpointsResponse> {
+        call(request, methods::get_checkpoints).await
+    }
+
+    async fn get_sequence(&self, request: Request<GetSequenceRequest>) -> Answer<SequenceResponse> {
+        call(request, methods::get_sequence).await
+    }
+
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Answer<StatusResponse> {
+        let status = call(request, async |caller, _| methods::get_status(caller).await).await?;
+        status.into_inner().map(Into::into).ok_or_else(|| Status::unavailable("too many calls at once"))
+    }
+}
+
+/// Waits at the head of the log, and ends after any other problem.
+fn follow(caller: Caller, first: GetLogRequest) -> BoxStream<'static, Result<LogResponse, Status>> {
+    Box::pin(stream::unfold(Some((caller, first)), |state| async {
+        let (caller, call) = state?;
+        loop {
+            let page = methods::get_log(caller.clone(), call).await;
+            match &page.problem {
+                Some(problem) if problem.code() == Code::NotYet => {
+                    tokio::time::sleep(Duration::from_millis(problem.retry_after_ms.into())).await;
+                }
+                Some(_) => return Some((Ok(page), None)),
+                None => {
+                    let next = GetLogRequest { from: page.next, ..call };
+                    return Some((Ok(page), Some((caller, next))));
+                }
+            }
+        }
+    }))
+}

@@ -1,0 +1,79 @@
+//! The API's methods, whichever way they are called.
+
+use bytes::Bytes;
+use epochal_api::problem::Code;
+use epochal_api::*;
+use epochal_protocol::{AccountId, Epoch, Position, Request, RequestId, Sequence, state_tree};
+use epochal_replica::Call;
+
+use super::responses::{self, Response};
+use crate::desk::Caller;
+
+pub async fn submit(caller: Caller, call: SubmitRequest) -> ReceiptResponse {
+    let response = match submission(&call) {
+        Ok(submission) => responses::receipt(caller.ask(submission).await),
+        Err(flaw) => malformed(&caller, flaw),
+    };
+    ReceiptResponse { tag: call.tag, ..response }
+}
+
+pub fn submission(call: &SubmitRequest) -> Result<Call, String> {
+    // Copied, or a request would pin its connection's whole buffer for as long as it waits.
+    Request::parse(Bytes::copy_from_slice(&call.request)).map(Call::Submit).map_err(|malformed| malformed.0)
+}
+
+pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResponse {
+    match call.sender.parse().map(|sender| RequestId { sender, sequence: Sequence(call.sequence) }) {
+        Ok(id) => responses::receipt(caller.ask(Call::Receipt(id)).await),
+        Err(flaw) => malformed(&caller, flaw),
+    }
+}
+
+pub async fn get_balance(caller: Caller, call: GetBalanceRequest) -> BalanceResponse {
+    let (account, min_position) = (AccountId(call.account), Position(call.min_position));
+    if state_tree::address_of(account).is_none() {
+        return malformed(&caller, format!("account numbers are below {}", state_tree::FIRST_ACCOUNT));
+    }
+    responses::balance(account, caller.ask(Call::Balance { account, min_position }).await)
+}
+
+pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {
+    if call.from == 0 {
+        return malformed(&caller, "the first position is 1".into());
+    }
+    let limit = if call.limit == 0 { u32::MAX } else { call.limit } as usize;
+    responses::log(caller.ask(Call::Log { from: Position(call.from), limit }).await)
+}
+
+pub async fn get_checkpoints(caller: Caller, call: GetCheckpointsRequest) -> CheckpointsResponse {
+    responses::checkpoints(caller.ask(Call::Checkpoints { from: Epoch(call.from_epoch) }).await)
+}
+
+pub async fn get_sequence(caller: Caller, call: GetSequenceRequest) -> SequenceResponse {
+    match call.sender.parse() {
+        Ok(sender) => responses::sequence(caller.ask(Call::Sequences(sender)).await),
+        Err(flaw) => malformed(&caller, flaw),
+    }
+}
+
+/// Nothing if the connection has too much in flight.
+pub async fn get_status(caller: Caller) -> Option<StatusResponse> {
+    let status = caller.status().await?;
+    Some(StatusResponse {
+        epoch: status.epoch.0,
+        position: status.position.0,
+        network: status.network.to_string(),
+        checkpoint: status.checkpoint.to_string(),
+        view: status.view.0,
+        leader: status.leader.0,
+        role: status.role.to_string(),
+        ready: caller.desk.is_ready(&status),
+        detail: serde_json::to_string(&caller.desk.detail(&status)).ok()?,
+    })
+}
+
+pub fn malformed<R: Response>(caller: &Caller, message: String) -> R {
+    caller.desk.vitals.refused(epochal_replica::Problem::Malformed(""));
+    let (epoch, position) = caller.desk.vitals.standing();
+    R::failed(epoch, position, Problem { code: Code::Malformed.into(), message, retry_after_ms: 0 })
+}

@@ -1,0 +1,104 @@
+//! The replica's replies, in the API's terms.
+
+use epochal_api::{
+    self as api, BalanceResponse, CheckpointsResponse, LogResponse, ReceiptResponse, SequenceResponse,
+};
+use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
+use epochal_protocol::{Account, AccountId, Epoch, Outcome, Position, Seal, codec};
+use epochal_replica::{Answer, Reply};
+
+use crate::codes::code_of;
+
+/// What every response has.
+pub trait Response: Default + serde::Serialize {
+    fn failed(epoch: Epoch, position: Position, problem: api::Problem) -> Self;
+    fn problem(&self) -> Option<&api::Problem>;
+}
+
+macro_rules! responses {
+    ($($name:ident),*) => {$(
+        impl Response for $name {
+            fn failed(epoch: Epoch, position: Position, problem: api::Problem) -> Self {
+                Self { epoch: epoch.0, position: position.0, problem: Some(problem), ..Self::default() }
+            }
+
+            fn problem(&self) -> Option<&api::Problem> {
+                self.problem.as_ref()
+            }
+        }
+    )*};
+}
+
+responses!(ReceiptResponse, BalanceResponse, LogResponse, CheckpointsResponse, SequenceResponse);
+
+pub fn receipt(reply: Reply) -> ReceiptResponse {
+    let Ok(Answer::Receipt(receipt)) = &reply.answer else { return unanswered(reply) };
+    ReceiptResponse {
+        epoch: receipt.entry.epoch.0,
+        position: receipt.entry.position.0,
+        receipt: codec::encode(receipt).into(),
+        outcome: receipt.entry.request().map(|(_, outcome)| name_of(outcome)).unwrap_or_default(),
+        ..Default::default()
+    }
+}
+
+pub fn balance(id: AccountId, reply: Reply) -> BalanceResponse {
+    let Ok(Answer::Balance(balance)) = &reply.answer else { return unanswered(reply) };
+    let ((epoch, position), account) = (sealed_at(&balance.seal), account_in(&balance.proof, id));
+    BalanceResponse {
+        epoch,
+        position,
+        problem: None,
+        proof: codec::encode(balance).into(),
+        exists: account.is_some(),
+        balance: account.map_or(0, |account| account.balance),
+        currency: account.map(|account| account.currency.to_string()).unwrap_or_default(),
+        owner: account.map_or(0, |account| account.owner.0),
+    }
+}
+
+pub fn log(reply: Reply) -> LogResponse {
+    let Ok(Answer::Log(page)) = &reply.answer else { return unanswered(reply) };
+    let (epoch, position) = sealed_at(&page.seal);
+    let next = page.excerpt.entries.last().map_or(0, |last| last.position.next().0);
+    LogResponse { epoch, position, problem: None, page: codec::encode(page).into(), next }
+}
+
+pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
+    let Ok(Answer::Checkpoints(page)) = &reply.answer else { return unanswered(reply) };
+    let checkpoints = page.iter().map(|checkpoint| codec::encode(checkpoint).into()).collect();
+    CheckpointsResponse { epoch: reply.epoch.0, position: reply.position.0, problem: None, checkpoints }
+}
+
+pub fn sequence(reply: Reply) -> SequenceResponse {
+    let Ok(Answer::Sequences(used)) = reply.answer else { return unanswered(reply) };
+    let (epoch, position) = (reply.epoch.0, reply.position.0);
+    SequenceResponse { epoch, position, problem: None, floor: used.floor.0, next: used.next.0 }
+}
+
+/// Reads the account out of its leaf, proving nothing.
+pub fn account_in(proof: &LeafProof, id: AccountId) -> Option<Account> {
+    Account::from_record(&proof.leaf.as_chunks().0[(id.0 % RECORDS_PER_LEAF) as usize])
+}
+
+fn unanswered<R: Response>(reply: Reply) -> R {
+    let problem = reply.answer.expect_err("an answer is of its call's kind");
+    let retry_after_ms = problem.retry_after().map_or(0, |delay| delay.as_millis() as u32);
+    let told = api::Problem { code: code_of(problem).into(), message: problem.to_string(), retry_after_ms };
+    R::failed(reply.epoch, reply.position, told)
+}
+
+fn sealed_at(seal: &Seal) -> (u64, u64) {
+    seal.statement().map_or((0, 0), |statement| (statement.epoch.0, statement.position.0))
+}
+
+fn name_of(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Done => "done".into(),
+        Outcome::Created(_) => "created".into(),
+        Outcome::Approvals(_) => "approvals".into(),
+        Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),
+        Outcome::BatchRefused(..) => "batch_refused".into(),
+        Outcome::PartlyRefused(_) => "partly_refused".into(),
+    }
+}

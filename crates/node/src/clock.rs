@@ -1,0 +1,68 @@
+//! The replica's time: near the wall clock's, but never going back.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use epochal_protocol::Time;
+
+/// While it differs from the wall clock, this one runs fast or slow by one part in so many.
+const SLEW: u32 = 16;
+/// Any further behind, and it leaps. A few early timeouts are better than refusing every block as too new.
+const LEAP: Duration = Duration::from_secs(2);
+
+pub struct Clock {
+    read_at: Instant,
+    /// Since 1970.
+    reading: Duration,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { read_at: Instant::now(), reading: wall() }
+    }
+
+    pub fn now(&mut self) -> Time {
+        let now = Instant::now();
+        self.reading = follow(self.reading, now - self.read_at, wall());
+        self.read_at = now;
+        Time(0) + self.reading
+    }
+
+    /// When the clock will show `time`; nothing if never.
+    pub fn instant_of(&self, time: Time) -> Option<Instant> {
+        self.read_at.checked_add(time - (Time(0) + self.reading)).filter(|_| time != Time::NEVER)
+    }
+}
+
+fn wall() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn follow(reading: Duration, elapsed: Duration, wall: Duration) -> Duration {
+    let (steady, slack) = (reading + elapsed, elapsed / SLEW);
+    if wall > steady + LEAP { wall } else { wall.clamp(steady - slack, steady + slack) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn it_slows_down_to_meet_a_wall_clock_that_was_set_back() {
+        let (mut reading, mut wall) = (100 * SECOND, 95 * SECOND);
+        for _ in 0..5 * SLEW {
+            wall += SECOND;
+            let next = follow(reading, SECOND, wall);
+            assert!(next > reading);
+            reading = next;
+        }
+        assert_eq!(reading, wall);
+    }
+
+    #[test]
+    fn it_hurries_after_a_small_step_forward_and_leaps_after_a_large_one() {
+        assert_eq!(follow(100 * SECOND, SECOND, 102 * SECOND), 101 * SECOND + SECOND / SLEW);
+        assert_eq!(follow(100 * SECOND, SECOND, 200 * SECOND), 200 * SECOND);
+    }
+}

@@ -1,0 +1,165 @@
+//! `config.toml`. `deploy/config.toml` is the same with every setting explained.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use epochal_protocol::{Hash, PublicKey, is_address};
+use epochal_replica::Tuning;
+use serde::{Deserialize, Serialize};
+
+use crate::limits;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub peer_listen: SocketAddr,
+    pub api_listen: SocketAddr,
+    /// Metrics, health and the console. It asks for no credential, so keep it off public networks.
+    pub admin_listen: Option<SocketAddr>,
+    /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
+    #[serde(default)]
+    pub localnet: bool,
+    pub api_tls: Option<ApiTls>,
+    /// Who may call the client API: a name, and the [`Credential::digest`](crate::Credential::digest).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub credentials: BTreeMap<String, Hash>,
+    #[serde(default = "default_max_clients")]
+    pub max_clients: usize,
+    /// Nodes to talk to besides those that the ledger names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<Seed>,
+    /// The local address from which peers are dialled.
+    pub dial_from: Option<IpAddr>,
+    /// To reach the peer whose address is the key, dial the value.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub routes: BTreeMap<String, String>,
+    /// Memory for pages of the state.
+    #[serde(default = "default_cache_mib")]
+    pub cache_mib: usize,
+    /// How many cores the node may count on.
+    pub threads: Option<usize>,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seed {
+    pub key: PublicKey,
+    pub address: String,
+}
+
+/// PEM files. Relative paths start from the home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+fn default_max_clients() -> usize {
+    8192
+}
+
+fn default_cache_mib() -> usize {
+    256
+}
+
+impl Config {
+    /// The safe defaults. To run, it needs either `api_tls` or `localnet`.
+    pub fn new(peer_listen: SocketAddr, api_listen: SocketAddr) -> Self {
+        Self {
+            peer_listen,
+            api_listen,
+            admin_listen: None,
+            localnet: false,
+            api_tls: None,
+            credentials: BTreeMap::new(),
+            max_clients: default_max_clients(),
+            seeds: Vec::new(),
+            dial_from: None,
+            routes: BTreeMap::new(),
+            cache_mib: default_cache_mib(),
+            threads: None,
+            log_format: LogFormat::default(),
+            tuning: Tuning::default(),
+        }
+    }
+
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let mut addresses = config.seeds.iter().map(|seed| &seed.address).chain(config.routes.values());
+        if let Some(address) = addresses.find(|address| !is_address(address)) {
+            return Err(format!("`{address}` is not an address; write host:port"));
+        }
+        let numbers = [
+            ("threads", config.threads.unwrap_or(1), 1024),
+            ("cache_mib", config.cache_mib, 1 << 24),
+            ("max_clients", config.max_clients, 1 << 20),
+        ];
+        if let Some((name, _, most)) = numbers.iter().find(|(_, value, most)| !(1..=*most).contains(value)) {
+            return Err(format!("`{name}` must be from 1 to {most}"));
+        }
+        let listeners = [Some(config.peer_listen), Some(config.api_listen), config.admin_listen];
+        if (1..listeners.len()).any(|i| listeners[..i].contains(&listeners[i])) {
+            return Err("`peer_listen`, `api_listen` and `admin_listen` must differ".into());
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn cores(&self) -> usize {
+        let available = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or_else(|| available().min(limits::DEFAULT_THREADS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEAST: &str = "peer_listen = '0.0.0.0:7100'\napi_listen = '0.0.0.0:7200'\n";
+
+    #[test]
+    fn a_written_config_reads_back_and_is_not_a_localnet_by_default() {
+        let mut config = Config::parse(LEAST).unwrap();
+        assert!(!config.localnet);
+        config.seeds.push(Seed { key: PublicKey([1; 32]), address: "bank.example:7100".into() });
+        config.routes.insert("bank.example:7100".into(), "10.0.0.1:7100".into());
+        let again = Config::parse(&toml::to_string(&config).unwrap()).unwrap();
+        assert_eq!((again.seeds, again.routes), (config.seeds, config.routes));
+    }
+
+    #[test]
+    fn the_commented_config_shows_the_true_defaults() {
+        let text = include_str!("../../../deploy/config.toml");
+        let (given, shown) =
+            (Config::parse(text).unwrap(), Config::parse(&text.replace("\n#= ", "\n")).unwrap());
+        assert!(!given.localnet && given.admin_listen.unwrap().ip().is_loopback());
+        assert_eq!(toml::to_string(&shown), toml::to_string(&given));
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        for (line, expected) in [
+            ("cache_mb = 1", "unknown field `cache_mb`"),
+            ("threads = 0", "`threads` must be from 1"),
+            ("admin_listen = '0.0.0.0:7200'", "must differ"),
+            ("routes = { 'a:1' = 'b' }", "`b` is not an address"),
+            ("credentials = { payroll = 'secret' }", "64 hexadecimal digits"),
+        ] {
+            let flaw = Config::parse(&format!("{LEAST}{line}")).unwrap_err();
+            assert!(flaw.contains(expected), "{flaw}");
+        }
+    }
+}

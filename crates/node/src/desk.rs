@@ -1,0 +1,114 @@
+//! Where calls are handed in for the replica.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use epochal_replica::{Answer, Call, Problem, Reply, Status};
+use serde::Serialize;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::inbox::{Inbox, Input, ReplyTo, Waiter};
+use crate::limits;
+use crate::peers::{Peers, Traffic};
+use crate::slots::{Allowance, Pool};
+use crate::vitals::Vitals;
+
+pub struct Desk {
+    /// Bounded by the slots that each call holds.
+    calls: mpsc::UnboundedSender<Input>,
+    pool: Pool,
+    pub peers: Arc<Peers>,
+    pub vitals: Arc<Vitals>,
+}
+
+/// One connection's place at the desk.
+#[derive(Clone)]
+pub struct Caller {
+    pub desk: Arc<Desk>,
+    allowance: Arc<Allowance>,
+}
+
+/// All that the node knows of the committee, the members and itself.
+#[derive(Serialize)]
+pub struct Detail<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    traffic: &'a Traffic,
+    software: &'static str,
+}
+
+impl Desk {
+    /// Must be called within a runtime.
+    pub fn open(inbox: Inbox, peers: Arc<Peers>, vitals: Arc<Vitals>) -> Arc<Self> {
+        let (calls, handed_in) = mpsc::unbounded_channel();
+        tokio::spawn(carry(handed_in, inbox));
+        Arc::new(Self { calls, pool: Pool::default(), peers, vitals })
+    }
+
+    pub fn caller(self: &Arc<Self>) -> Caller {
+        Caller { desk: self.clone(), allowance: Arc::new(self.pool.allowance()) }
+    }
+
+    pub fn detail<'a>(&'a self, status: &'a Status) -> Detail<'a> {
+        Detail { status, traffic: &self.peers.traffic, software: env!("CARGO_PKG_VERSION") }
+    }
+
+    /// A node that is stopping sends its callers elsewhere.
+    pub fn is_ready(&self, status: &Status) -> bool {
+        status.ready && !self.vitals.stopping.load(Relaxed)
+    }
+
+    /// A reply that the replica had no part in.
+    fn refuse(&self, problem: Problem) -> Reply {
+        self.vitals.refused(problem);
+        let (epoch, position) = self.vitals.standing();
+        Reply { epoch, position, answer: Err(problem) }
+    }
+}
+
+/// Passes calls on in batches. A lone call goes at once; a steady flow wakes the replica once a millisecond.
+async fn carry(mut handed_in: mpsc::UnboundedReceiver<Input>, inbox: Inbox) {
+    let mut not_before = Instant::now();
+    while let Some(first) = handed_in.recv().await {
+        if Instant::now() < not_before {
+            tokio::time::sleep_until(not_before.into()).await;
+        }
+        let mut batch = vec![first];
+        batch.extend((0..handed_in.len()).map_while(|_| handed_in.try_recv().ok()));
+        inbox.extend(batch);
+        not_before = Instant::now() + limits::CALL_SPACING;
+    }
+}
+
+impl Caller {
+    /// Says `Busy` at once if the connection has too much in flight.
+    pub fn hand_in(&self, call: Call, reply_to: ReplyTo) -> Option<Reply> {
+        let bytes = match &call {
+            Call::Submit(request) => request.bytes().len(),
+            Call::Log { .. } => limits::PAGE_BYTES,
+            // These must fit in a connection's own slots, or a flood would keep clients from the next epoch.
+            Call::Checkpoints { .. } | Call::Status => limits::OWN_SLOTS / 4 * limits::SLOT_BYTES,
+            Call::Receipt(_) | Call::Balance { .. } | Call::Sequences(_) => 0,
+        };
+        let taken = self.allowance.take(bytes).is_some_and(|slots| {
+            self.desk.calls.send(Input::Call(call, Waiter { since: Instant::now(), slots, reply_to })).is_ok()
+        });
+        (!taken).then(|| self.desk.refuse(Problem::Busy))
+    }
+
+    pub async fn ask(&self, call: Call) -> Reply {
+        let (reply_to, reply) = oneshot::channel();
+        match self.hand_in(call, ReplyTo::Call(reply_to)) {
+            Some(busy) => busy,
+            None => reply.await.unwrap_or_else(|_| self.desk.refuse(Problem::Busy)),
+        }
+    }
+
+    pub async fn status(&self) -> Option<Box<Status>> {
+        match self.ask(Call::Status).await.answer {
+            Ok(Answer::Status(status)) => Some(status),
+            _ => None,
+        }
+    }
+}

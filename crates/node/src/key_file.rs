@@ -1,0 +1,65 @@
+//! A secret key in a file: 64 hexadecimal digits that only their owner can read.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use epochal_protocol::SecretKey;
+use zeroize::Zeroizing;
+
+use crate::{Error, Result};
+
+/// Refuses a file that other users can read.
+pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey> {
+    let path = path.as_ref();
+    let (text, mut seed) = (read_secret(path)?, Zeroizing::new([0; 32]));
+    hex::decode_to_slice(text.trim_ascii(), &mut *seed)
+        .map_err(|_| Error::bad_file(path, "a key file holds 64 hexadecimal digits"))?;
+    Ok(SecretKey::from_seed(&seed))
+}
+
+/// Never overwrites a file, which might be the only copy of another key.
+pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> Result<()> {
+    let path = path.as_ref();
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", *Zeroizing::new(hex::encode(key.seed())))?;
+        file.sync_all()?;
+        sync_folder_of(path)
+    };
+    write().map_err(Error::file("write", path))
+}
+
+pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+    let failed = Error::file("read", path);
+    let mut file = File::open(path).map_err(&failed)?;
+    if file.metadata().map_err(&failed)?.permissions().mode() & 0o077 != 0 {
+        return Err(Error::bad_file(path, "other users can read this key; run `chmod 600` on it"));
+    }
+    let mut secret = Zeroizing::new(Vec::new());
+    file.read_to_end(&mut secret).map_err(&failed)?;
+    Ok(secret)
+}
+
+/// Makes a file's name last through a power loss.
+pub(crate) fn sync_folder_of(path: &Path) -> std::io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_is_private_and_never_overwritten() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, key) = (folder.path().join("node.key"), SecretKey::from_seed(&[1; 32]));
+        write_key(&path, &key).unwrap();
+        assert!(write_key(&path, &SecretKey::from_seed(&[2; 32])).is_err());
+        assert_eq!(read_key(&path).unwrap().public(), key.public());
+
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        assert!(read_key(&path).unwrap_err().to_string().contains("chmod 600"));
+    }
+}

@@ -1,0 +1,51 @@
+//! The shell round a replica: all the sockets, threads, clocks and files that it does not have.
+//!
+//! ```text
+//!  clients ─ api ───┐                    ┌─ workers      signatures and coding, on any core
+//!                   ├─ inbox ─ driver ───┼─ lanes        one thread for each lane of the store
+//!  nodes ─── peers ─┘    ▲   (replica)   └─ peers, api   messages and replies
+//!                        └── what the workers and lanes report
+//! ```
+//!
+//! Peers and clients are served by different threads, so that no number of clients delays a vote.
+//! [`run`] wires it all together, and is the place to start reading.
+
+mod admin;
+mod api;
+mod clock;
+mod codes;
+mod config;
+mod credential;
+mod desk;
+mod driver;
+mod error;
+mod home;
+mod http;
+mod import;
+mod inbox;
+mod key_file;
+mod limits;
+mod listen;
+mod lobby;
+mod peers;
+mod pulse;
+mod queue;
+mod run;
+mod slots;
+mod threads;
+mod vitals;
+
+pub use config::{ApiTls, Config, LogFormat, Seed};
+pub use credential::Credential;
+pub use driver::Machine;
+pub use error::{Error, Result};
+pub use home::Home;
+pub use key_file::{read_key, write_key};
+pub use run::{run, run_with};
+
+/// Randomness from the operating system.
+fn entropy() -> epochal_protocol::Entropy {
+    let mut seed = zeroize::Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *seed).expect("the operating system has randomness");
+    rand::SeedableRng::from_seed(*seed)
+}

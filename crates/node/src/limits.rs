@@ -1,0 +1,57 @@
+//! Every bound and delay of the shell. None of them decides what is valid.
+
+use std::time::Duration;
+
+// Strangers, on any port.
+/// Connections that have not yet shown who they are.
+pub const LOBBY: usize = 1024;
+/// How long they have to do so.
+pub const HANDSHAKE: Duration = Duration::from_secs(10);
+pub const LISTEN_BACKLOG: u32 = 4096;
+/// The rest after `accept` fails, as it does when file descriptors run out.
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+// Peers.
+/// Bytes that may wait to be written to one link. Messages beyond that are dropped.
+pub const LINK_OUTBOX_BYTES: usize = 8 << 20;
+/// Bytes from one link that may wait for the replica. Beyond that the link is not read.
+pub const LINK_INBOX_BYTES: usize = 1 << 20;
+/// What a message counts for beside its length, so that a flood of tiny ones is bounded too.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
+/// The most that is read from a link, or gathered for it, in one go.
+pub const LINK_BUFFER_BYTES: usize = 32 << 10;
+pub const CONNECT: Duration = Duration::from_secs(2);
+pub const NAME_LOOKUPS: usize = 16;
+pub const FIRST_REDIAL: Duration = Duration::from_millis(50);
+pub const LONGEST_REDIAL: Duration = Duration::from_secs(1);
+/// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
+pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
+
+// Clients. A call takes one slot, and one more for each `SLOT_BYTES` of its request or likely answer.
+pub const SLOT_BYTES: usize = 1024;
+/// Slots that a connection always has, whatever the others do.
+pub const OWN_SLOTS: usize = 64;
+/// Slots that it may have at most: 100,000 transfers a second, each waiting for over half a second.
+pub const CONNECTION_SLOTS: usize = 1 << 16;
+/// Slots that all connections share, beyond their own.
+pub const SHARED_SLOTS: usize = 1 << 18;
+/// What a page of the log is taken to weigh.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// A call's body. The largest request fits, in Base64.
+pub const CALL_BYTES: usize = 96 << 10;
+pub const HEADER_BYTES: usize = 16 << 10;
+pub const STREAMS_PER_CONNECTION: u32 = 256;
+/// Calls wake the replica at most this often.
+pub const CALL_SPACING: Duration = Duration::from_millis(1);
+pub const CLIENT_KEEPALIVE: Duration = Duration::from_secs(30);
+pub const ADMIN_CONNECTIONS: usize = 64;
+/// How long the admin port waits for the replica before calling it stuck.
+pub const ADMIN_PATIENCE: Duration = Duration::from_secs(5);
+/// How far back the console's plots go.
+pub const PULSE_SECONDS: u64 = 300;
+
+// The process.
+/// Time for a leader to end its term after SIGTERM: a few round trips between continents.
+pub const RESIGNATION: Duration = Duration::from_millis(500);
+/// The most cores that a node counts on unless it is told to.
+pub const DEFAULT_THREADS: usize = 8;

@@ -1,0 +1,66 @@
+//! Open ports, and the options of the sockets that they accept.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::{Error, Result, limits};
+
+/// A port that is ours but not yet open. A clash shows before a long recovery, and during it
+/// callers are refused at once and go elsewhere.
+pub struct Port {
+    setting: &'static str,
+    address: SocketAddr,
+    socket: TcpSocket,
+}
+
+impl Port {
+    pub fn claim(setting: &'static str, address: SocketAddr) -> Result<Self> {
+        let socket = socket_for(address).and_then(|socket| socket.bind(address).map(|()| socket));
+        Ok(Self { setting, address, socket: socket.map_err(|cause| refused(setting, address, cause))? })
+    }
+
+    /// The listener belongs to the current runtime.
+    pub fn open(self) -> Result<TcpListener> {
+        self.socket.listen(limits::LISTEN_BACKLOG).map_err(|cause| refused(self.setting, self.address, cause))
+    }
+}
+
+fn refused(setting: &'static str, address: SocketAddr, cause: io::Error) -> Error {
+    match cause.kind() {
+        io::ErrorKind::AddrInUse => Error::PortInUse { setting, address },
+        _ => Error::Listen { setting, address, cause },
+    }
+}
+
+/// A socket that a restarted node's listener can bind over.
+pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+pub async fn accept(listener: &TcpListener, keepalive: Duration) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, from)) if tune(&stream, keepalive).is_ok() => return (stream, from),
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(limits::ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+/// Sends without delay, and has the kernel watch for a dead link, which costs us no wake-ups.
+pub fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(2 * keepalive))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive / 2))
+}

@@ -1,0 +1,138 @@
+//! From a socket to a link: TLS 1.3 in which both ends prove their node keys, then a hello each way.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{NetworkId, PublicKey, SecretKey, codec};
+use rand::Rng;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::{Channel, raw_keys};
+use crate::limits;
+
+/// Changes when the framing or any message does. It is the first field of every hello, for ever.
+const WIRE_VERSION: u16 = 1;
+const HELLO_BYTES: usize = 51;
+
+/// Buffered beneath TLS, which would otherwise read the socket 4 KiB at a time.
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    version: u16,
+    network: NetworkId,
+    channel: Channel,
+    stamp: Stamp,
+}
+
+/// Orders the connections of one process.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    process: u64,
+    serial: u64,
+}
+
+impl Stamp {
+    /// A restarted process supersedes whatever its predecessor left open.
+    pub fn supersedes(self, other: Self) -> bool {
+        self.process != other.process || self.serial > other.serial
+    }
+}
+
+pub struct Connection {
+    pub peer: PublicKey,
+    pub channel: Channel,
+    /// That of the end with the lower key. If a pair has two connections, both ends thus keep the same one.
+    pub stamp: Stamp,
+    pub stream: Stream,
+}
+
+pub struct Greeter {
+    pub key: PublicKey,
+    network: NetworkId,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    process: u64,
+    serial: AtomicU64,
+}
+
+impl Greeter {
+    pub fn new(key: &SecretKey, network: NetworkId) -> Self {
+        let (client, server) = raw_keys::configs(key).expect("every seed is a key, and TLS 1.3 is built in");
+        Self {
+            key: key.public(),
+            network,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            process: crate::entropy().next_u64(),
+            serial: AtomicU64::new(0),
+        }
+    }
+
+    pub async fn call(&self, socket: TcpStream, peer: PublicKey, channel: Channel) -> io::Result<Connection> {
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let mut stream = Stream::from(self.connector.connect(name, buffered(socket)).await?);
+        let found = proven_key(&stream)?;
+        if found != peer {
+            return Err(io::Error::other(format!("another node, {found}, answers at that address")));
+        }
+        let ours = self.say_hello(&mut stream, channel).await?;
+        let theirs = self.hear_hello(&mut stream).await.map_err(|error| match error.kind() {
+            io::ErrorKind::Other => error,
+            _ => io::Error::other("it hung up; it may not know this node, its network or its wire version"),
+        })?;
+        Ok(Connection { peer, channel, stamp: if self.key < peer { ours } else { theirs.stamp }, stream })
+    }
+
+    pub async fn answer(
+        &self,
+        socket: TcpStream,
+        admits: impl Fn(&PublicKey) -> bool,
+    ) -> io::Result<Connection> {
+        let mut stream = Stream::from(self.acceptor.accept(buffered(socket)).await?);
+        let peer = proven_key(&stream)?;
+        if !admits(&peer) {
+            return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
+        }
+        let Hello { channel, stamp: theirs, .. } = self.hear_hello(&mut stream).await?;
+        let ours = self.say_hello(&mut stream, channel).await?;
+        Ok(Connection { peer, channel, stamp: if self.key < peer { ours } else { theirs }, stream })
+    }
+
+    async fn say_hello(&self, stream: &mut Stream, channel: Channel) -> io::Result<Stamp> {
+        let stamp = Stamp { process: self.process, serial: self.serial.fetch_add(1, Relaxed) };
+        let hello = Hello { version: WIRE_VERSION, network: self.network, channel, stamp };
+        stream.write_all(&codec::encode(&hello)).await?;
+        stream.flush().await?;
+        Ok(stamp)
+    }
+
+    async fn hear_hello(&self, stream: &mut Stream) -> io::Result<Hello> {
+        let mut bytes = [0; HELLO_BYTES];
+        stream.read_exact(&mut bytes[..2]).await?;
+        let version = u16::from_le_bytes([bytes[0], bytes[1]]);
+        if version != WIRE_VERSION {
+            return Err(io::Error::other(format!("it speaks wire version {version}, not {WIRE_VERSION}")));
+        }
+        stream.read_exact(&mut bytes[2..]).await?;
+        let hello: Hello = codec::decode(&bytes).map_err(io::Error::other)?;
+        if hello.network != self.network {
+            return Err(io::Error::other(format!("it belongs to another network, {}", hello.network)));
+        }
+        Ok(hello)
+    }
+}
+
+fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(limits::LINK_BUFFER_BYTES, socket)
+}
+
+fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
+    let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    shown.and_then(raw_keys::key_in).ok_or_else(|| io::Error::other("it showed no node key"))
+}

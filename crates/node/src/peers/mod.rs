@@ -1,0 +1,319 @@
+//! The links to other nodes: who is let in, who is dialled, and which connection of a pair is kept.
+//!
+//! A pair keeps one consensus link open, whichever of them can dial the other. A bulk link is opened by
+//! the first to need it, so that a vote never queues behind a chunk of state.
+
+mod handshake;
+mod link;
+mod raw_keys;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::codec::Malformed;
+use epochal_protocol::{NetworkId, PublicKey, SecretKey};
+use epochal_replica::Peer;
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::handshake::{Connection, Greeter, Stamp};
+pub use self::link::{Credit, Frame};
+use self::link::{Outbox, Unsent};
+pub use self::traffic::Traffic;
+use crate::lobby::Lobby;
+use crate::{Config, Seed, limits, listen};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Channel {
+    Consensus,
+    Bulk,
+}
+
+/// For each peer, `Connected` and `Disconnected` alternate, and tell of its consensus link.
+pub enum Arrival<'a> {
+    Connected,
+    Disconnected,
+    Message(&'a [u8], Credit),
+}
+
+/// Hears what arrives. A malformed message costs its sender the link.
+pub type Deliver = Box<dyn Fn(PublicKey, Arrival) -> Result<(), Malformed> + Send + Sync>;
+
+pub struct Peers {
+    greeter: Greeter,
+    seeds: Vec<Seed>,
+    dial_from: Option<IpAddr>,
+    routes: BTreeMap<String, String>,
+    /// Where the links of each channel run.
+    runtimes: [Handle; 2],
+    deliver: Deliver,
+    known: Mutex<BTreeMap<PublicKey, Known>>,
+    pub traffic: Traffic,
+}
+
+/// A node that is let in.
+struct Known {
+    address: Option<String>,
+    dialler: Option<Task>,
+    /// Tells the dialler that the consensus link has ended.
+    lost: Arc<Notify>,
+    /// By channel. The places in the queue outlast a link, so reconnecting gains a flood nothing.
+    inbound: [Arc<Semaphore>; 2],
+    links: [Option<Link>; 2],
+}
+
+struct Link {
+    outbox: Outbox,
+    /// Nothing while a bulk link is being dialled.
+    stamp: Option<Stamp>,
+    task: Task,
+}
+
+/// Ends when dropped.
+struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Known {
+    fn new() -> Self {
+        let inbound = [(); 2].map(|()| Arc::new(Semaphore::new(limits::LINK_INBOX_BYTES)));
+        Self { address: None, dialler: None, lost: Arc::default(), inbound, links: [None, None] }
+    }
+
+    fn link(&mut self, channel: Channel) -> &mut Option<Link> {
+        &mut self.links[channel as usize]
+    }
+
+    fn is_connected(&self) -> bool {
+        self.links[Channel::Consensus as usize].is_some()
+    }
+}
+
+impl Peers {
+    pub fn new(
+        config: &Config,
+        key: &SecretKey,
+        network: NetworkId,
+        runtimes: [Handle; 2],
+        deliver: Deliver,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            greeter: Greeter::new(key, network),
+            seeds: config.seeds.clone(),
+            dial_from: config.dial_from,
+            routes: config.routes.clone(),
+            runtimes,
+            deliver,
+            known: Mutex::default(),
+            traffic: Traffic::default(),
+        })
+    }
+
+    /// Replaces the set of nodes that may be connected. Seeds always may.
+    pub fn admit(self: &Arc<Self>, peers: Vec<Peer>) {
+        let mut wanted: BTreeMap<_, _> = peers.into_iter().map(|peer| (peer.key, peer.address)).collect();
+        // The operator's word on an address outranks a checkpoint that may be old.
+        wanted.extend(self.seeds.iter().map(|seed| (seed.key, Some(seed.address.clone()))));
+        wanted.remove(&self.greeter.key);
+
+        let mut known = self.known.lock();
+        for (key, unwanted) in known.extract_if(.., |key, _| !wanted.contains_key(key)) {
+            if unwanted.is_connected() {
+                self.announce(key, Arrival::Disconnected);
+            }
+        }
+        for (key, address) in wanted {
+            let peer = known.entry(key).or_insert_with(Known::new);
+            if peer.address != address {
+                let dialler = |address| self.clone().stay_connected(key, address, peer.lost.clone());
+                peer.dialler =
+                    address.clone().map(|address| self.spawn(Channel::Consensus, dialler(address)));
+                peer.address = address;
+            }
+        }
+    }
+
+    /// Never waits. The frame is lost to a peer that is not connected, or is far behind in reading.
+    pub fn send(self: &Arc<Self>, to: &[PublicKey], channel: Channel, frame: &Frame) {
+        let mut known = self.known.lock();
+        for key in to {
+            let Some(peer) = known.get_mut(key).filter(|peer| peer.is_connected()) else { continue };
+            if peer.link(channel).is_none()
+                && let Some(address) = peer.address.clone()
+            {
+                let (outbox, unsent) = link::outbox();
+                let task = self.spawn(channel, self.clone().open_bulk(*key, address, unsent));
+                *peer.link(channel) = Some(Link { outbox, stamp: None, task });
+            }
+            // A peer that cannot be dialled gets its bulk messages over the one link that there is.
+            let link =
+                peer.links[channel as usize].as_ref().or(peer.links[Channel::Consensus as usize].as_ref());
+            if !link.is_some_and(|link| link.outbox.offer(frame)) {
+                self.traffic.on(channel).dropped.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    pub fn connected(&self) -> Vec<PublicKey> {
+        self.known.lock().iter().filter(|(_, peer)| peer.is_connected()).map(|(key, _)| *key).collect()
+    }
+
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let mut lobby = Lobby::default();
+        loop {
+            let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
+            let peers = self.clone();
+            lobby.host(from.ip(), |_| async move {
+                match peers.greeter.answer(socket, |key| peers.known.lock().contains_key(key)).await {
+                    Ok(connection) => peers.install(connection, None),
+                    Err(error) => {
+                        peers.traffic.refused.fetch_add(1, Relaxed);
+                        tracing::debug!(%from, %error, "refused a connection");
+                    }
+                }
+            });
+        }
+    }
+
+    async fn stay_connected(self: Arc<Self>, key: PublicKey, address: String, lost: Arc<Notify>) {
+        let is_connected = || self.known.lock().get(&key).is_some_and(Known::is_connected);
+        let (mut pause, mut complaint) = (limits::FIRST_REDIAL, String::new());
+        loop {
+            if !is_connected() {
+                match self.dial(key, &address, Channel::Consensus).await {
+                    Ok(connection) => self.install(connection, None),
+                    Err(error) if error.to_string() != complaint => {
+                        complaint = error.to_string();
+                        tracing::info!(peer = ?key, %address, %error, "cannot reach a peer; will keep trying");
+                    }
+                    Err(_) => {}
+                }
+            }
+            let since = Instant::now();
+            while is_connected() {
+                lost.notified().await;
+            }
+            if since.elapsed() > limits::LONGEST_REDIAL {
+                (pause, complaint) = (limits::FIRST_REDIAL, String::new());
+            }
+            // The lower key goes first, so that the two seldom dial at once.
+            let share = if self.greeter.key < key { 0.5..0.8 } else { 1.0..1.3 };
+            sleep(pause.mul_f64(crate::entropy().random_range(share))).await;
+            pause = (2 * pause).min(limits::LONGEST_REDIAL);
+        }
+    }
+
+    async fn open_bulk(self: Arc<Self>, key: PublicKey, address: String, unsent: Unsent) {
+        match self.dial(key, &address, Channel::Bulk).await {
+            Ok(connection) => self.install(connection, Some(unsent)),
+            Err(error) => {
+                tracing::debug!(peer = ?key, %address, %error, "cannot open a bulk link");
+                // It can reach us, though we cannot reach it.
+                let mut known = self.known.lock();
+                if let Some(link) =
+                    known.get_mut(&key).and_then(|peer| peer.link(Channel::Consensus).as_ref())
+                {
+                    unsent.pass_to(&link.outbox);
+                }
+                drop(known);
+                self.forget_own_link(key, Channel::Bulk, &error);
+            }
+        }
+    }
+
+    async fn dial(&self, key: PublicKey, address: &str, channel: Channel) -> io::Result<Connection> {
+        let mut socket = Err(io::Error::other("its name has no address"));
+        for target in
+            tokio::net::lookup_host(self.routes.get(address).map_or(address, String::as_str)).await?
+        {
+            socket = self.connect(target).await;
+            if socket.is_ok() {
+                break;
+            }
+        }
+        timeout(limits::HANDSHAKE, Box::pin(self.greeter.call(socket?, key, channel))).await?
+    }
+
+    async fn connect(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = listen::socket_for(target)?;
+        if let Some(local) = self.dial_from {
+            socket.bind((local, 0).into())?;
+        }
+        let socket = timeout(limits::CONNECT, socket.connect(target)).await??;
+        listen::tune(&socket, limits::PEER_KEEPALIVE)?;
+        Ok(socket)
+    }
+
+    /// Makes the connection its pair's link, unless a later one is. `waiting` was queued during the dial.
+    fn install(self: &Arc<Self>, connection: Connection, waiting: Option<Unsent>) {
+        let Connection { peer: key, channel, stamp, stream } = connection;
+        let mut known = self.known.lock();
+        let Some(peer) = known.get_mut(&key) else { return };
+        if peer.link(channel).as_ref().and_then(|link| link.stamp).is_some_and(|held| !stamp.supersedes(held))
+        {
+            return;
+        }
+        if channel == Channel::Consensus {
+            // What was in flight on the old link is lost, and the replica must know to send it again.
+            if peer.is_connected() {
+                *peer.link(Channel::Bulk) = None;
+                self.announce(key, Arrival::Disconnected);
+            }
+            self.announce(key, Arrival::Connected);
+        }
+        let (outbox, unsent) = link::outbox();
+        if let Some(waiting) = waiting {
+            waiting.pass_to(&outbox);
+        }
+        let (peers, inbound) = (self.clone(), peer.inbound[channel as usize].clone());
+        let task = self.spawn(channel, async move {
+            let deliver = |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(message, credit));
+            let error = link::carry(stream, unsent, inbound, peers.traffic.on(channel), deliver).await;
+            peers.forget_own_link(key, channel, &error);
+        });
+        *peer.link(channel) = Some(Link { outbox, stamp: Some(stamp), task });
+    }
+
+    /// Called by a link's task as it ends. The link may have been replaced by then.
+    fn forget_own_link(&self, key: PublicKey, channel: Channel, error: &io::Error) {
+        let mut known = self.known.lock();
+        let Some(peer) = known.get_mut(&key) else { return };
+        let forgotten = peer.link(channel).take_if(|link| link.task.0.id() == tokio::task::id());
+        if forgotten.is_some() && channel == Channel::Consensus {
+            *peer.link(Channel::Bulk) = None;
+            peer.lost.notify_one();
+            self.announce(key, Arrival::Disconnected);
+            let reason = if error.kind() == io::ErrorKind::UnexpectedEof {
+                "it hung up".into()
+            } else {
+                error.to_string()
+            };
+            tracing::info!(peer = ?key, reason, "lost a peer");
+        }
+    }
+
+    /// Called with `known` locked, which keeps the announcements in order.
+    fn announce(&self, key: PublicKey, arrival: Arrival) {
+        _ = (self.deliver)(key, arrival);
+    }
+
+    fn spawn(&self, channel: Channel, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        Task(self.runtimes[channel as usize].spawn(task).abort_handle())
+    }
+}

@@ -1,0 +1,213 @@
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+use super::*;
+
+const NETWORK: NetworkId = NetworkId([7; 32]);
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Connected(u8),
+    Disconnected(u8),
+    Message(u8, Vec<u8>),
+}
+
+struct Node {
+    number: u8,
+    address: String,
+    peers: Arc<Peers>,
+    heard: mpsc::UnboundedReceiver<(Heard, Option<Credit>)>,
+}
+
+fn key(number: u8) -> PublicKey {
+    SecretKey::from_seed(&[number; 32]).public()
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !condition() {
+        assert!(Instant::now() < deadline, "it never happened");
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
+impl Node {
+    async fn start(number: u8) -> Self {
+        Self::start_on(number, NETWORK, |_| {}).await
+    }
+
+    async fn start_on(number: u8, network: NetworkId, adjust: impl FnOnce(&mut Config)) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut config = Config::new(address, address);
+        adjust(&mut config);
+        let (ear, heard) = mpsc::unbounded_channel();
+        let deliver = move |from, arrival: Arrival| {
+            let from = (0..10).find(|&number| key(number) == from).unwrap();
+            _ = ear.send(match arrival {
+                Arrival::Connected => (Heard::Connected(from), None),
+                Arrival::Disconnected => (Heard::Disconnected(from), None),
+                Arrival::Message(bytes, credit) => {
+                    (Heard::Message(from, epochal_protocol::codec::decode(bytes)?), Some(credit))
+                }
+            });
+            Ok(())
+        };
+        let (secret, runtimes) =
+            (SecretKey::from_seed(&[number; 32]), [Handle::current(), Handle::current()]);
+        let peers = Peers::new(&config, &secret, network, runtimes, Box::new(deliver));
+        tokio::spawn(peers.clone().listen(listener));
+        Self { number, address: address.to_string(), peers, heard }
+    }
+
+    fn dialled(&self) -> Peer {
+        Peer { key: key(self.number), address: Some(self.address.clone()) }
+    }
+
+    fn let_in(&self) -> Peer {
+        Peer { key: key(self.number), address: None }
+    }
+
+    fn send(&self, to: &Self, channel: Channel, message: &[u8]) {
+        self.peers.send(&[key(to.number)], channel, &Frame::of(&message));
+    }
+
+    async fn next_held(&mut self) -> (Heard, Option<Credit>) {
+        timeout(Duration::from_secs(30), self.heard.recv()).await.expect("nothing arrived").unwrap()
+    }
+
+    async fn next(&mut self) -> Heard {
+        self.next_held().await.0
+    }
+}
+
+/// Only the first knows the other's address.
+async fn pair(caller: u8, host: u8) -> (Node, Node) {
+    let (mut caller, mut host) = (Node::start(caller).await, Node::start(host).await);
+    host.peers.admit(vec![caller.let_in()]);
+    caller.peers.admit(vec![host.dialled()]);
+    assert_eq!(caller.next().await, Heard::Connected(host.number));
+    assert_eq!(host.next().await, Heard::Connected(caller.number));
+    (caller, host)
+}
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_in_order_whichever_key_dials() {
+    for (first, second) in [(1, 2), (2, 1)] {
+        let (mut caller, host) = pair(first, second).await;
+        let messages = [0, 1, 20_000, 20_000, 3, 2 << 20, 5].map(|length| vec![length as u8; length]);
+        messages.iter().for_each(|message| host.send(&caller, Channel::Consensus, message));
+        for message in messages {
+            assert!(caller.next().await == Heard::Message(second, message));
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_that_dial_each_other_at_once_keep_the_same_link() {
+    for _ in 0..20 {
+        let (one, mut two) = (Node::start(1).await, Node::start(2).await);
+        one.peers.admit(vec![two.let_in()]);
+        two.peers.admit(vec![one.let_in()]);
+        let dial = async |from: &Node, to: &Node| {
+            let connection = from.peers.dial(key(to.number), &to.address, Channel::Consensus).await;
+            from.peers.install(connection.unwrap(), None);
+        };
+        tokio::join!(dial(&one, &two), dial(&two, &one));
+        // Neither has a dialler, so a link that both gave up would stay down.
+        one.send(&two, Channel::Consensus, b"hello");
+        while two.next().await != Heard::Message(1, b"hello".into()) {}
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_peer_replaces_its_stale_link_at_once() {
+    for (first, second) in [(1, 2), (2, 1)] {
+        let (stale, mut host) = pair(first, second).await;
+        stale.peers.admit(vec![host.let_in()]);
+        let mut restarted = Node::start(first).await;
+        restarted.peers.admit(vec![host.dialled()]);
+        assert_eq!(
+            [host.next().await, host.next().await],
+            [Heard::Disconnected(first), Heard::Connected(first)]
+        );
+        host.send(&restarted, Channel::Consensus, b"welcome back");
+        assert_eq!(restarted.next().await, Heard::Connected(second));
+        assert_eq!(restarted.next().await, Heard::Message(second, b"welcome back".into()));
+    }
+}
+
+#[tokio::test]
+async fn strangers_other_networks_and_impostors_get_no_link() {
+    let (mut host, stranger) = (Node::start(1).await, Node::start(2).await);
+    let foreigner = Node::start_on(3, NetworkId::ZERO, |_| {}).await;
+    host.peers.admit(vec![foreigner.let_in()]);
+    for (caller, expected) in [(&stranger, 1), (&foreigner, 1), (&foreigner, 4)] {
+        assert!(caller.peers.dial(key(expected), &host.address, Channel::Consensus).await.is_err());
+    }
+    until(|| host.peers.traffic.refused.load(Relaxed) == 3).await;
+    assert!(host.heard.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_peer_is_cut_off_when_no_longer_admitted_and_redials_until_it_is_again() {
+    let (mut caller, mut host) = pair(1, 2).await;
+    host.peers.admit(vec![]);
+    assert_eq!((host.next().await, caller.next().await), (Heard::Disconnected(1), Heard::Disconnected(2)));
+    until(|| host.peers.traffic.refused.load(Relaxed) >= 2).await;
+    host.peers.admit(vec![caller.let_in()]);
+    assert_eq!(caller.next().await, Heard::Connected(2));
+}
+
+#[tokio::test]
+async fn a_malformed_or_oversized_message_costs_the_link() {
+    for frame in [Frame::of(&1u8), Frame::of(&vec![0u8; epochal_replica::limits::MAX_MESSAGE_BYTES])] {
+        let (caller, mut host) = pair(1, 2).await;
+        caller.peers.send(&[key(2)], Channel::Consensus, &frame);
+        assert_eq!(host.next().await, Heard::Disconnected(1));
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_bulk_fills_only_its_own_queues() {
+    let (mut caller, mut host) = pair(1, 2).await;
+    let chunk = vec![0; limits::LINK_INBOX_BYTES];
+    caller.send(&host, Channel::Bulk, &chunk);
+    let _unhandled = host.next_held().await;
+    until(|| {
+        caller.send(&host, Channel::Bulk, &chunk);
+        caller.peers.traffic.bulk.dropped.load(Relaxed) > 0
+    })
+    .await;
+    caller.send(&host, Channel::Consensus, b"vote");
+    assert!(host.next().await == Heard::Message(1, b"vote".into()));
+
+    host.send(&caller, Channel::Bulk, b"answer");
+    assert_eq!(caller.next().await, Heard::Message(2, b"answer".into()));
+    assert_eq!(caller.peers.traffic.bulk.received.messages.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn bulk_reaches_a_peer_that_cannot_be_dialled() {
+    let (mut caller, host) = pair(1, 2).await;
+    for address in [None, Some("127.0.0.1:1".into())] {
+        host.peers.admit(vec![Peer { key: key(1), address }]);
+        host.send(&caller, Channel::Bulk, b"question");
+        assert_eq!(caller.next().await, Heard::Message(2, b"question".into()));
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_seed_is_dialled_by_its_route_and_from_the_given_address() {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = Node::start_on(1, NETWORK, |config| {
+        config.seeds.push(Seed { key: key(2), address: "bank.invalid:7100".into() });
+        config.routes.insert("bank.invalid:7100".into(), proxy.local_addr().unwrap().to_string());
+        config.dial_from = Some([127, 0, 0, 9].into());
+    })
+    .await;
+    node.peers.admit(vec![]);
+    assert_eq!(proxy.accept().await.unwrap().1.ip(), IpAddr::from([127, 0, 0, 9]));
+}

@@ -1,0 +1,103 @@
+//! The last few minutes, second by second, so that the console has a past when it is opened.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochal_protocol::{Epoch, Position, Time};
+use serde::Serialize;
+
+use crate::limits;
+
+/// Waits are counted in steps of a ninth or so, from 1 ms to a minute.
+const STEPS_PER_DOUBLING: f64 = 6.0;
+const STEPS: usize = 96;
+
+/// Seconds in which nothing committed are left out.
+#[derive(Default)]
+pub struct Pulse {
+    seconds: VecDeque<Second>,
+}
+
+struct Second {
+    at: u64,
+    epoch: Epoch,
+    position: Position,
+    waits: [u32; STEPS],
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Beat {
+    /// Seconds since 1970.
+    at: u64,
+    epoch: Epoch,
+    position: Position,
+    p50_ms: Option<u32>,
+    p99_ms: Option<u32>,
+}
+
+impl Pulse {
+    pub fn committed(&mut self, now: Time, epoch: Epoch, position: Position) {
+        let second = self.second(now);
+        (second.epoch, second.position) = (epoch, position);
+    }
+
+    pub fn waited(&mut self, now: Time, wait: Duration) {
+        let step = ((wait.as_secs_f64() * 1e3).log2() * STEPS_PER_DOUBLING).ceil() as usize;
+        if !self.seconds.is_empty() {
+            self.second(now).waits[step.min(STEPS - 1)] += 1;
+        }
+    }
+
+    pub fn beats(&self) -> Vec<Beat> {
+        let beat = |second: &Second| {
+            let Second { at, epoch, position, .. } = *second;
+            Beat { at, epoch, position, p50_ms: second.wait_ms(50), p99_ms: second.wait_ms(99) }
+        };
+        self.seconds.iter().map(beat).collect()
+    }
+
+    fn second(&mut self, now: Time) -> &mut Second {
+        let at = (now - Time(0)).as_secs();
+        let last = self.seconds.back();
+        if last.is_none_or(|last| last.at < at) {
+            let (epoch, position) = last.map(|last| (last.epoch, last.position)).unwrap_or_default();
+            self.seconds.retain(|second| second.at + limits::PULSE_SECONDS >= at);
+            self.seconds.push_back(Second { at, epoch, position, waits: [0; STEPS] });
+        }
+        self.seconds.back_mut().expect("there is one now")
+    }
+}
+
+impl Second {
+    /// Rounded up to a step.
+    fn wait_ms(&self, percent: u64) -> Option<u32> {
+        let total: u64 = self.waits.iter().copied().map(u64::from).sum();
+        let mut seen = 0;
+        let step = self.waits.iter().position(|&count| {
+            seen += u64::from(count);
+            seen > 0 && 100 * seen >= percent * total
+        })?;
+        Some((step as f64 / STEPS_PER_DOUBLING).exp2().round() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_keeps_percentiles_by_the_second_and_forgets_old_seconds() {
+        let (mut pulse, at) = (Pulse::default(), |second| Time(0) + Duration::from_secs(second));
+        for second in 0..1000 {
+            pulse.committed(at(second), Epoch(1), Position(second));
+        }
+        for millis in [16; 98].into_iter().chain([512; 2]) {
+            pulse.waited(at(1000), Duration::from_millis(millis));
+        }
+        let beats = pulse.beats();
+        assert_eq!((beats[0].at, beats[0].p50_ms), (1000 - limits::PULSE_SECONDS, None));
+        let last =
+            Beat { at: 1000, epoch: Epoch(1), position: Position(999), p50_ms: Some(16), p99_ms: Some(512) };
+        assert_eq!(beats.last(), Some(&last));
+    }
+}

@@ -1,0 +1,61 @@
+//! A queue between threads that never spins, and makes a system call only to wake a sleeper.
+//!
+//! It has no bound of its own: peers and clients pay for their places before they push, and the replica
+//! limits the work that it has outstanding.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+
+pub struct Queue<T> {
+    inner: Mutex<Inner<T>>,
+    stirred: Condvar,
+}
+
+struct Inner<T> {
+    items: VecDeque<T>,
+    closed: bool,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { inner: Mutex::new(Inner { items: VecDeque::new(), closed: false }), stirred: Condvar::new() }
+    }
+}
+
+impl<T> Queue<T> {
+    pub fn push(&self, item: T) {
+        self.extend([item]);
+    }
+
+    /// Adds the items at once, and wakes one sleeper.
+    pub fn extend(&self, items: impl IntoIterator<Item = T>) {
+        self.inner.lock().items.extend(items);
+        self.stirred.notify_one();
+    }
+
+    /// Ends all waiting, once what is queued has been taken.
+    pub fn close(&self) {
+        self.inner.lock().closed = true;
+        self.stirred.notify_all();
+    }
+
+    /// Waits for one item; nothing if the queue is closed.
+    pub fn take(&self) -> Option<T> {
+        let mut inner = self.inner.lock();
+        self.stirred.wait_while(&mut inner, |inner| inner.items.is_empty() && !inner.closed);
+        inner.items.pop_front()
+    }
+
+    /// Waits for any items and takes them all; none if the deadline passes or the queue is closed.
+    pub fn take_all(&self, deadline: Option<Instant>) -> Vec<T> {
+        let mut inner = self.inner.lock();
+        let idle = |inner: &mut Inner<T>| inner.items.is_empty() && !inner.closed;
+        match deadline {
+            Some(deadline) => _ = self.stirred.wait_while_until(&mut inner, idle, deadline),
+            None => self.stirred.wait_while(&mut inner, idle),
+        }
+        std::mem::take(&mut inner.items).into()
+    }
+}

@@ -1,0 +1,146 @@
+//! Starting a node, and stopping it.
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use epochal_protocol::{Invalid, Time, codec};
+use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
+use epochal_storage::{Options, Store};
+use rand::Rng;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::api::Gate;
+use crate::clock::Clock;
+use crate::desk::Desk;
+use crate::driver::{Driver, Machine};
+use crate::inbox::{Inbox, Input};
+use crate::listen::Port;
+use crate::peers::{Arrival, Deliver, Peers};
+use crate::threads::Threads;
+use crate::vitals::Vitals;
+use crate::{Error, Home, LogFormat, Result, admin, api, limits};
+
+/// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on.
+pub fn run(home: &Home) -> Result<()> {
+    run_with(home, Replica::new)
+}
+
+/// The same, for whatever `build` makes in place of a plain [`Replica`].
+pub fn run_with<M: Machine>(
+    home: &Home,
+    build: impl FnOnce(Setup, Recovered, Time) -> Result<M, Invalid>,
+) -> Result<()> {
+    // All that can be wrong with the home comes first, since recovery may take a while.
+    let config = home.config()?;
+    start_logging(config.log_format);
+    let _lock = home.lock()?;
+    let (node_key, trusted, gate) = (home.node_key()?, home.trusted()?, Gate::new(home, &config)?);
+    let peer_port = Port::claim("peer_listen", config.peer_listen)?;
+    let api_port = Port::claim("api_listen", config.api_listen)?;
+    let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+
+    let (peer_runtime, client_runtime) =
+        (runtime("peers", 1)?, runtime("clients", config.cores().div_ceil(4))?);
+    let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
+    let (data, keys) = home.disks()?;
+    let (cache_bytes, salt) = (config.cache_mib << 20, crate::entropy().next_u64());
+    let (store, recovered) = Store::open(data, keys, Options { cache_bytes, salt, ..Options::default() })?;
+    let statement = recovered.state.as_ref().map(|state| state.ledger.tip().statement);
+    let (epoch, position) =
+        statement.map(|statement| (statement.epoch, statement.position)).unwrap_or_default();
+
+    let (inbox, vitals, network) =
+        (Inbox::default(), Arc::new(Vitals::new(epoch, position)), trusted.checkpoint.network);
+    // Bulk links run beside the clients, so that copying a state never delays a vote.
+    let runtimes = [peer_runtime.handle().clone(), client_runtime.handle().clone()];
+    let peers = Peers::new(&config, &node_key, network, runtimes, deliver_to(inbox.clone()));
+    let (key, seeds) = (node_key.public(), config.seeds.iter());
+    let seeds = seeds.map(|seed| Peer { key: seed.key, address: Some(seed.address.clone()) }).collect();
+    let setup = Setup { node_key, trusted, seeds, tuning: config.tuning.clone(), entropy: crate::entropy() };
+    let mut clock = Clock::start();
+    let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
+
+    peer_runtime.spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?));
+    peers.admit(Vec::new());
+    let desk = within(&client_runtime, || Desk::open(inbox.clone(), peers.clone(), vitals.clone()));
+    client_runtime.spawn(api::serve(within(&client_runtime, || api_port.open())?, gate, desk.clone()));
+    if let Some(port) = admin_port {
+        client_runtime.spawn(admin::serve(within(&client_runtime, || port.open())?, desk));
+    }
+    peer_runtime.spawn(resign(signalled, inbox.clone(), vitals.clone()));
+    let threads = Threads::start(config.cores(), store, inbox.clone())?;
+    let (peer, api, admin) =
+        (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
+    tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
+
+    let outcome = Driver::new(clock, inbox, peers, threads, vitals).run(machine);
+    match &outcome {
+        Ok(()) => tracing::info!("stopped"),
+        Err(error) => tracing::error!(%error, "stopped"),
+    }
+    // Without waiting for a name server that may never answer.
+    [peer_runtime, client_runtime].into_iter().for_each(Runtime::shutdown_background);
+    outcome
+}
+
+/// Decodes on the link's thread, not the replica's.
+fn deliver_to(inbox: Inbox) -> Deliver {
+    Box::new(move |from, arrival| {
+        inbox.push(match arrival {
+            Arrival::Connected => Input::Event(Event::Connected(from)),
+            Arrival::Disconnected => Input::Event(Event::Disconnected(from)),
+            Arrival::Message(bytes, credit) => {
+                Input::Message { from, message: codec::decode(bytes)?, credit }
+            }
+        });
+        Ok(())
+    })
+}
+
+/// The signals are caught from now on, and not only once the future is polled.
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+async fn resign(signalled: impl Future<Output = ()>, inbox: Inbox, vitals: Arc<Vitals>) {
+    signalled.await;
+    tracing::info!("stopping; a leader hands over first");
+    vitals.stopping.store(true, Relaxed);
+    inbox.push(Input::Event(Event::Resign));
+    tokio::time::sleep(limits::RESIGNATION).await;
+    inbox.push(Input::Stop(Ok(())));
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(limits::NAME_LOOKUPS).thread_name(name);
+    builder.enable_all().build().map_err(Error::System)
+}
+
+fn within<T>(runtime: &Runtime, make: impl FnOnce() -> T) -> T {
+    let _entered = runtime.enter();
+    make()
+}
+
+/// To standard error, filtered by `RUST_LOG`, unless the program has chosen otherwise.
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
+    _ = match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
+        LogFormat::Json => logs.json().flatten_event(true).try_init(),
+    };
+}

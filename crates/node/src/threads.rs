@@ -1,0 +1,93 @@
+//! The threads that do what would hold the replica up: jobs for the processor, and tasks for the disk.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use epochal_replica::{Event, Job, Lane, Task};
+use epochal_storage::Store;
+
+use crate::inbox::{Inbox, Input};
+use crate::queue::Queue;
+use crate::{Error, Result};
+
+/// Dropping it lets them finish what they were given, and waits for that.
+pub struct Threads {
+    inbox: Inbox,
+    jobs: Arc<Queue<Job>>,
+    lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
+    running: Vec<JoinHandle<()>>,
+}
+
+impl Threads {
+    pub fn start(workers: usize, store: Store, inbox: Inbox) -> Result<Self> {
+        let mut threads = Self { inbox, jobs: Arc::default(), lanes: BTreeMap::new(), running: Vec::new() };
+        for _ in 0..workers {
+            let jobs = threads.jobs.clone();
+            threads.spawn("worker".into(), move |inbox| {
+                while let Some(job) = jobs.take() {
+                    inbox.push(Input::Event(Event::Worked(job.run())));
+                }
+                Ok(())
+            })?;
+        }
+        let store = Arc::new(store);
+        for lane in [Lane::Log, Lane::Read, Lane::Background] {
+            let (store, tasks) = (store.clone(), threads.lanes.entry(lane).or_default().clone());
+            let name = format!("{lane:?}").to_lowercase();
+            threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, inbox))?;
+        }
+        Ok(threads)
+    }
+
+    pub fn work(&self, job: Job) {
+        self.jobs.push(job);
+    }
+
+    /// Hands each lane its tasks together, so that they share one sync.
+    pub fn store(&self, mut tasks: Vec<Task>) {
+        for (lane, queue) in &self.lanes {
+            let batch: Vec<_> = tasks.extract_if(.., |task| task.lane() == *lane).collect();
+            if !batch.is_empty() {
+                queue.extend(batch);
+            }
+        }
+    }
+
+    /// A thread that fails or panics stops the node.
+    fn spawn(
+        &mut self,
+        name: String,
+        body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let inbox = self.inbox.clone();
+        let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
+            let ended = catch_unwind(AssertUnwindSafe(|| body(&inbox)));
+            inbox.push(Input::Stop(
+                ended.unwrap_or(Err(Error::Halted(format!("its {name} thread panicked")))),
+            ));
+        });
+        self.running.push(thread.map_err(Error::System)?);
+        Ok(())
+    }
+}
+
+fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Result<()> {
+    loop {
+        let batch = tasks.take_all(None);
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let report = |stored| inbox.push(Input::Event(Event::Stored(stored)));
+        store.run(lane, batch, report).map_err(Error::DiskFailed)?;
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.jobs.close();
+        self.lanes.values().for_each(|tasks| tasks.close());
+        self.running.drain(..).for_each(|thread| _ = thread.join());
+    }
+}

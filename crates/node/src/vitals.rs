@@ -1,0 +1,123 @@
+//! What the node counts as it runs, for the metrics and the console.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use epochal_protocol::{Epoch, Position, Time};
+use epochal_replica::{Milestone, Problem, Reply};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::codes::code_of;
+use crate::pulse::Pulse;
+
+type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+
+pub struct Vitals {
+    epoch: AtomicU64,
+    position: AtomicU64,
+    /// SIGTERM has come.
+    pub stopping: AtomicBool,
+    pub pulse: Mutex<Pulse>,
+    pub clients: Gauge,
+    pub unauthorized: Counter,
+    waits: Histogram,
+    turns: Histogram,
+    problems: Labelled,
+    milestones: Labelled,
+}
+
+impl Vitals {
+    pub fn new(epoch: Epoch, position: Position) -> Self {
+        let vitals = Self {
+            epoch: epoch.0.into(),
+            position: position.0.into(),
+            stopping: false.into(),
+            pulse: Mutex::default(),
+            clients: Gauge::default(),
+            unauthorized: Counter::default(),
+            waits: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
+            turns: Histogram::new(exponential_buckets(0.000_25, 4.0, 7)),
+            problems: Labelled::default(),
+            milestones: Labelled::default(),
+        };
+        // An alert on an increase would miss the first, unless the series had been there at zero.
+        for milestone in [Milestone::FoundEvidence, Milestone::TimedOut(Default::default())] {
+            drop(vitals.milestones.get_or_create(&[("milestone", milestone_name(milestone))]));
+        }
+        drop(vitals.problems.get_or_create(&[("code", code_name(Problem::Busy))]));
+        vitals
+    }
+
+    /// The latest that the replica has been heard to say of itself.
+    pub fn standing(&self) -> (Epoch, Position) {
+        (Epoch(self.epoch.load(Relaxed)), Position(self.position.load(Relaxed)))
+    }
+
+    pub fn reached(&self, now: Time, milestone: Milestone) {
+        self.milestones.get_or_create(&[("milestone", milestone_name(milestone))]).inc();
+        match milestone {
+            Milestone::EnteredEpoch(epoch) => _ = self.epoch.fetch_max(epoch.0, Relaxed),
+            Milestone::Committed(position) => {
+                self.position.fetch_max(position.0, Relaxed);
+                self.pulse.lock().committed(now, self.standing().0, position);
+            }
+            _ => {}
+        }
+    }
+
+    /// `wait` is given for a submission.
+    pub fn replied(&self, now: Time, reply: &Reply, wait: Option<Duration>) {
+        match (&reply.answer, wait) {
+            (Err(problem), _) => self.refused(*problem),
+            (Ok(_), Some(wait)) => {
+                self.waits.observe(wait.as_secs_f64());
+                self.pulse.lock().waited(now, wait);
+            }
+            (Ok(_), None) => {}
+        }
+    }
+
+    pub fn refused(&self, problem: Problem) {
+        self.problems.get_or_create(&[("code", code_name(problem))]).inc();
+    }
+
+    pub fn turned(&self, busy: Duration) {
+        self.turns.observe(busy.as_secs_f64());
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register("wait_seconds", "From taking a request to its receipt", self.waits.clone());
+        registry.register("turn_seconds", "One turn of the replica's thread", self.turns.clone());
+        registry.register("problems", "Calls that got a problem for an answer", self.problems.clone());
+        registry.register("milestones", "Steps of the protocol", self.milestones.clone());
+        registry.register("clients", "Open connections to the client API", self.clients.clone());
+        registry.register("unauthorized", "Calls without a known credential", self.unauthorized.clone());
+    }
+}
+
+fn code_name(problem: Problem) -> &'static str {
+    code_of(problem).as_str_name()
+}
+
+fn milestone_name(milestone: Milestone) -> &'static str {
+    match milestone {
+        Milestone::Recovered => "recovered",
+        Milestone::EnteredView(_) => "entered_view",
+        Milestone::TimedOut(_) => "timed_out",
+        Milestone::Committed(_) => "committed",
+        Milestone::RolledBack => "rolled_back",
+        Milestone::FetchedBlock => "fetched_block",
+        Milestone::RebuiltFromStripes => "rebuilt_from_stripes",
+        Milestone::ReplayBegan => "replay_began",
+        Milestone::RollCallOpened => "roll_call_opened",
+        Milestone::Answered => "answered",
+        Milestone::EnteredEpoch(_) => "entered_epoch",
+        Milestone::FoundEvidence => "found_evidence",
+        _ => "other",
+    }
+}

@@ -1,0 +1,92 @@
+use std::collections::BTreeMap;
+
+use epochal_api::ledger_client::LedgerClient;
+use epochal_api::problem::Code;
+use epochal_api::{GetLogRequest, SubmitRequest};
+use epochal_protocol::{LogPage, Receipt, codec};
+use serde_json::{Value, json};
+use tonic::transport::Channel;
+
+use crate::solo::{BALANCE, Solo};
+
+async fn grpc(solo: &Solo) -> LedgerClient<Channel> {
+    LedgerClient::connect(format!("http://{}", solo.config.api_listen)).await.unwrap()
+}
+
+#[test]
+fn json_settles_a_transfer_and_reads_it_back() {
+    let solo = Solo::ready();
+    let (status, receipt) = solo.submit(solo.transfer(0, 5).bytes());
+    assert_eq!(
+        (status, json!([receipt["outcome"], receipt["epoch"], receipt["tag"]])),
+        (200, json!(["done", "1", "7"]))
+    );
+    assert_eq!(solo.submit(solo.transfer(1, BALANCE).bytes()).1["outcome"], "insufficient_funds");
+
+    let (_, read) =
+        solo.post("get_balance", &json!({"account": 1, "min_position": receipt["position"]}).to_string());
+    assert_eq!(json!([read["balance"], read["currency"]]), json!([(BALANCE + 5).to_string(), "EUR"]));
+    assert_eq!(solo.post("get_balance", r#"{"account": 2}"#).1["exists"], false);
+    assert_eq!(solo.post("get_sequence", r#"{"sender": "client:0"}"#).1["floor"], "2");
+    assert_eq!(solo.post("get_log", r#"{"from": 1, "limit": 1}"#).1["next"], "2");
+    assert_eq!(solo.post("get_checkpoints", "").1["checkpoints"].as_array().unwrap().len(), 1);
+    let detail: Value =
+        serde_json::from_str(solo.post("get_status", "").1["detail"].as_str().unwrap()).unwrap();
+    assert_eq!(json!([detail["position"], detail["traffic"]["bulk"]["sent"]["bytes"]]), json!([2, 0]));
+}
+
+#[test]
+fn bad_input_gets_a_problem_that_says_what_is_wrong() {
+    let solo = Solo::ready();
+    let mut forged = solo.transfer(0, 5).bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    for ((status, answer), expected_status, code, message) in [
+        (solo.submit(&forged), 400, "BAD_SIGNATURE", "does not verify"),
+        (solo.submit(b"pay"), 400, "MALFORMED", "not 3"),
+        (solo.submit(&[0; 73 << 10]), 400, "MALFORMED", "longer than"),
+        (solo.post("submit", "{"), 400, "MALFORMED", "line 1"),
+        (solo.post("get_balance", r#"{"acount": 1}"#), 400, "MALFORMED", "unknown field `acount`"),
+        (solo.post("get_balance", r#"{"account": 2000000000000}"#), 400, "MALFORMED", "account numbers"),
+        (solo.post("get_balance", r#"{"min_position": 99}"#), 503, "NOT_YET", "ask again"),
+        (solo.post("get_log", "{}"), 400, "MALFORMED", "first position is 1"),
+        (solo.post("get_receipt", r#"{"sender": "bob"}"#), 400, "MALFORMED", "write client:7"),
+        (solo.post("get_receipt", r#"{"sender": "client:0"}"#), 404, "NOT_FOUND", "no entry"),
+    ] {
+        assert_eq!((status, answer["problem"]["code"].as_str()), (expected_status, Some(code)), "{answer}");
+        assert!(answer["problem"]["message"].as_str().unwrap().contains(message), "{answer}");
+    }
+    assert_eq!(solo.submit(solo.transfer(0, 5).bytes()).1["position"], "1");
+}
+
+#[tokio::test]
+async fn a_stream_answers_every_tag_once_and_outlives_a_malformed_request() {
+    let solo = Solo::ready();
+    let call = |tag| {
+        let request = if tag == 100 { "junk".into() } else { solo.transfer(tag, 1).bytes().clone() };
+        SubmitRequest { request, tag }
+    };
+    let calls = futures_util::stream::iter((0..500).map(call).collect::<Vec<_>>());
+    let mut stream = grpc(&solo).await.submit_stream(calls).await.unwrap().into_inner();
+    let mut answers = BTreeMap::new();
+    while let Some(answer) = stream.message().await.unwrap() {
+        assert!(answers.insert(answer.tag, answer).is_none());
+    }
+    assert_eq!(answers.remove(&100).unwrap().problem.unwrap().code(), Code::Malformed);
+    assert_eq!(answers.len(), 499);
+    for (tag, answer) in answers {
+        let receipt: Receipt = codec::decode(&answer.receipt).unwrap();
+        assert_eq!(receipt.entry.request().unwrap().0, &solo.transfer(tag, 1));
+    }
+}
+
+#[tokio::test]
+async fn following_the_log_waits_at_its_head_and_leaves_no_gaps() {
+    let solo = Solo::ready();
+    let mut api = grpc(&solo).await;
+    let mut pages = api.follow_log(GetLogRequest { from: 1, limit: 0 }).await.unwrap().into_inner();
+    for tag in 0..3 {
+        api.submit(SubmitRequest { request: solo.transfer(tag, 1).bytes().clone(), tag }).await.unwrap();
+        let page: LogPage = codec::decode(&pages.message().await.unwrap().unwrap().page).unwrap();
+        assert_eq!(page.excerpt.entries.iter().map(|entry| entry.position.0).collect::<Vec<_>>(), [tag + 1]);
+    }
+}

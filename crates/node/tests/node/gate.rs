@@ -1,0 +1,66 @@
+use std::io::Read;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use epochal_api::GetStatusRequest;
+use epochal_api::ledger_client::LedgerClient;
+use epochal_client::{Client, Network, Options};
+use epochal_node::{ApiTls, Credential};
+use epochal_protocol::{Position, Trust};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+
+use crate::solo::{Solo, http};
+
+#[tokio::test]
+async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
+    let credential = Credential::generate();
+    let mut solo = Solo::founded(|config| {
+        config.localnet = false;
+        config.api_tls = Some(ApiTls { certificate: "api.crt".into(), key: "api.key".into() });
+        config.credentials.insert("payroll".into(), Credential::digest(credential.token()));
+    });
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let (pem, key_file) = (issued.cert.pem(), solo.home.path().join("api.key"));
+    std::fs::write(solo.home.path().join("api.crt"), &pem).unwrap();
+    std::fs::write(&key_file, issued.signing_key.serialize_pem()).unwrap();
+    std::fs::set_permissions(&key_file, PermissionsExt::from_mode(0o600)).unwrap();
+    solo.start();
+    assert_eq!(http(solo.config.api_listen, "GET /v1/get_status", ""), None);
+
+    let url = format!("https://{}", solo.config.api_listen);
+    let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&pem));
+    let channel =
+        Channel::from_shared(url.clone()).unwrap().tls_config(tls).unwrap().connect().await.unwrap();
+    let digest_as_token = format!("Bearer {}", Credential::digest(credential.token()));
+    for offered in ["", "Bearer ", "Bearer guess", credential.token(), &digest_as_token] {
+        let mut request = tonic::Request::new(GetStatusRequest {});
+        request.metadata_mut().insert("authorization", offered.parse().unwrap());
+        let refusal = LedgerClient::new(channel.clone()).get_status(request).await.unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::Unauthenticated);
+    }
+
+    let network = Network::new(Trust::new(solo.home.trusted().unwrap().checkpoint).unwrap());
+    let options = Options { token: Some(credential.token().into()), ca_pem: Some(pem.into()) };
+    let client = Client::new(network, vec![url], options);
+    let saved = client.submit(&solo.transfer(0, 5), Duration::from_secs(60)).await.unwrap();
+    assert_eq!(saved.entry.position, Position(1));
+}
+
+#[test]
+fn a_localnet_that_lists_credentials_asks_for_one() {
+    let mut solo =
+        Solo::founded(|config| _ = config.credentials.insert("payroll".into(), Credential::digest("x")));
+    solo.start();
+    assert_eq!(solo.post("get_status", "").0, 401);
+}
+
+#[test]
+fn a_connection_beyond_the_limit_is_closed() {
+    let mut solo = Solo::founded(|config| config.max_clients = 2);
+    solo.start();
+    let [_first, _second, mut third] = [(); 3].map(|()| TcpStream::connect(solo.config.api_listen).unwrap());
+    third.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(third.read(&mut [0]).unwrap(), 0);
+    assert!(solo.admin("/metrics").1.contains("\nepochal_clients 2\n"));
+}

@@ -1,0 +1,7 @@
+//! A real node, alone in its committee, as its callers and its operator meet it.
+
+mod admin;
+mod api;
+mod gate;
+mod solo;
+mod start;

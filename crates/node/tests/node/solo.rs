@@ -1,0 +1,178 @@
+//! A network of one validator, one client and two accounts, run on a thread of the test.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant, SystemTime};
+
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use epochal_node::{Config, Home, Machine};
+use epochal_protocol::*;
+use epochal_replica::{Action, Event, Replica};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BALANCE: u64 = 1_000_000;
+
+pub struct Solo {
+    pub home: Home,
+    pub config: Config,
+    pub genesis: Genesis,
+    halt: Arc<AtomicBool>,
+    running: Option<JoinHandle<epochal_node::Result<()>>>,
+    _folder: TempDir,
+}
+
+pub fn voting_key() -> VotingSecret {
+    VotingSecret::from_seed(&[1; 64])
+}
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed(&[seed; 32])
+}
+
+impl Solo {
+    /// A home that has not been founded.
+    pub fn new(adjust: impl FnOnce(&mut Config)) -> Self {
+        let held = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [peer, api, admin] = held.map(|listener| listener.local_addr().unwrap());
+        let mut config =
+            Config { admin_listen: Some(admin), localnet: true, threads: Some(1), ..Config::new(peer, api) };
+        adjust(&mut config);
+        let folder = TempDir::new().unwrap();
+        let home = Home::at(folder.path().join("home"));
+        home.create(&config, &key(1)).unwrap();
+        let rules = Rules::default();
+        let founder = Founder {
+            name: "Solo".into(),
+            operator_key: key(2).public(),
+            node_key: key(1).public(),
+            voting_key: voting_key().public(),
+            possession: voting_key().prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+            address: peer.to_string(),
+            stake: rules.min_stake,
+        };
+        let currency = "EUR".parse().unwrap();
+        let genesis = Genesis {
+            name: "solo".into(),
+            time: Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap(),
+            rules,
+            governors: vec![key(3).public()],
+            governor_threshold: 1,
+            founders: vec![founder],
+            clients: vec![GenesisClient { member: MemberId(0), key: key(4).public() }],
+            accounts: vec![AccountRun {
+                count: 2,
+                balance: BALANCE,
+                currency,
+                first_owner: ClientId(0),
+                owners: 1,
+            }],
+        };
+        Self { home, config, genesis, halt: Arc::default(), running: None, _folder: folder }
+    }
+
+    pub fn founded(adjust: impl FnOnce(&mut Config)) -> Self {
+        let solo = Self::new(adjust);
+        solo.home.found(&solo.genesis, None, voting_key()).unwrap();
+        solo
+    }
+
+    pub fn ready() -> Self {
+        let mut solo = Self::founded(|_| {});
+        solo.start();
+        solo
+    }
+
+    /// Returns once it is ready.
+    pub fn start(&mut self) {
+        self.halt = Arc::default();
+        let (home, halt) = (self.home.clone(), self.halt.clone());
+        let running = std::thread::spawn(move || {
+            epochal_node::run_with(&home, |setup, recovered, now| {
+                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt })
+            })
+        });
+        let (admin, deadline) = (self.config.admin_listen.unwrap(), Instant::now() + Duration::from_secs(60));
+        while http(admin, "GET /ready", "").is_none_or(|(status, _)| status != 200) {
+            assert!(!running.is_finished(), "{:?}", running.join());
+            assert!(Instant::now() < deadline, "it never got ready");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.running = Some(running);
+    }
+
+    pub fn halt(&mut self) -> Option<epochal_node::Error> {
+        self.halt.store(true, Relaxed);
+        // Any call wakes it.
+        http(self.config.admin_listen.unwrap(), "GET /live", "");
+        self.running.take()?.join().ok()?.err()
+    }
+
+    /// From account 0 to account 1.
+    pub fn transfer(&self, sequence: u64, amount: u64) -> Request {
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: Reference::ZERO };
+        let operation = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] };
+        let id = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(sequence) };
+        Request::sign(self.home.trusted().unwrap().checkpoint.network, &key(4), id, &operation).unwrap()
+    }
+
+    pub fn post(&self, method: &str, body: &str) -> (u16, Value) {
+        let (status, body) = http(self.config.api_listen, &format!("POST /v1/{method}"), body).unwrap();
+        (status, serde_json::from_str(&body).unwrap())
+    }
+
+    pub fn submit(&self, request: &[u8]) -> (u16, Value) {
+        let call = epochal_api::SubmitRequest { request: request.to_vec().into(), tag: 7 };
+        self.post("submit", &serde_json::to_string(&call).unwrap())
+    }
+
+    pub fn admin(&self, path: &str) -> (u16, String) {
+        http(self.config.admin_listen.unwrap(), &format!("GET {path}"), "").unwrap()
+    }
+}
+
+impl Drop for Solo {
+    fn drop(&mut self) {
+        if self.running.is_some() {
+            self.halt();
+        }
+    }
+}
+
+/// The status and the body; nothing if the other end does not speak plain HTTP.
+pub fn http(address: SocketAddr, line: &str, body: &str) -> Option<(u16, String)> {
+    let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, Vec::new());
+    stream.set_read_timeout(Some(Duration::from_secs(60))).ok()?;
+    let request = format!("{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    // A node that refuses a long body hangs up before it has read it all.
+    _ = stream.write_all(request.as_bytes());
+    _ = stream.read_to_end(&mut answer);
+    let (head, body) = str::from_utf8(&answer).ok()?.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.parse().ok()?, body.into()))
+}
+
+struct Haltable {
+    replica: Replica,
+    halt: Arc<AtomicBool>,
+}
+
+impl Machine for Haltable {
+    fn handle(&mut self, now: Time, event: Event) {
+        self.replica.handle(now, event);
+    }
+
+    fn advance(&mut self, now: Time) -> Vec<Action> {
+        if self.halt.load(Relaxed) {
+            vec![Action::Halt("the test says so".into())]
+        } else {
+            self.replica.advance(now)
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.replica.deadline()
+    }
+}
