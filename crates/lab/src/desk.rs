@@ -1,0 +1,170 @@
+//! Where the hosts of a run meet. One of them keeps the desk, and the others ask it for the few facts
+//! that cannot come from the seed. Every answer is a number, and no host can make another do anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_protocol::{Position, codec};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::plan::Plan;
+use crate::records::HostRecord;
+
+const MAX_NOTE_BYTES: u64 = 8 << 30;
+const RETRY: Duration = Duration::from_millis(200);
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+/// A question is put afresh this often, in case its connection died in silence.
+const ASK_AGAIN: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    /// The wall time at which the clock starts.
+    Zero,
+    /// Who led when the event with this index was due.
+    Leader(usize),
+    /// The member that the governors made of this newcomer.
+    Admitted(u32),
+    /// The position up to which logs are compared.
+    Through,
+    /// Nothing more will be asked of any validator.
+    Finished,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "there is one at a time")]
+pub enum Note {
+    Ask(Fact),
+    Ready,
+    /// The host's load and events have ended, and this is the highest position that it knows.
+    Drained(Position),
+    Record(HostRecord),
+}
+
+#[derive(Default)]
+pub struct Board {
+    facts: BTreeMap<Fact, u64>,
+    pub ready: BTreeSet<usize>,
+    pub drained: BTreeMap<usize, Position>,
+    pub recorded: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+pub struct Desk {
+    board: watch::Sender<Board>,
+    records: Mutex<BTreeMap<usize, HostRecord>>,
+}
+
+impl Desk {
+    pub async fn open(plan: &Plan) -> Result<Arc<Self>> {
+        let address = (plan.layout.listen_on, plan.layout.hosts[plan.layout.gatherer()].desk_port);
+        let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))?;
+        let (desk, fingerprint, hosts) = (Arc::new(Self::default()), plan.fingerprint(), plan.layout.hosts.len());
+        let shared = desk.clone();
+        tokio::spawn(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => drop(tokio::spawn(shared.clone().serve(stream, fingerprint, hosts))),
+                    Err(_) => sleep(RETRY).await,
+                }
+            }
+        });
+        Ok(desk)
+    }
+
+    async fn serve(self: Arc<Self>, mut stream: TcpStream, fingerprint: u64, hosts: usize) -> Result<()> {
+        stream.write_u64(fingerprint).await?;
+        ensure!(stream.read_u64().await? == fingerprint, "another run's host");
+        let (host, len) = (stream.read_u64().await? as usize, stream.read_u64().await?);
+        ensure!(host < hosts && len <= MAX_NOTE_BYTES, "out of range");
+        let mut bytes = Vec::new();
+        (&mut stream).take(len).read_to_end(&mut bytes).await?;
+        let mut answer = 0;
+        match codec::decode(&bytes)? {
+            Note::Ask(fact) => tokio::select! {
+                () = self.until(|board| board.facts.contains_key(&fact)) => answer = self.board().facts[&fact],
+                _hung_up = stream.read_u8() => return Ok(()),
+            },
+            Note::Ready => self.board.send_modify(|board| _ = board.ready.insert(host)),
+            Note::Drained(highest) => self.board.send_modify(|board| _ = board.drained.insert(host, highest)),
+            Note::Record(record) => {
+                self.records.lock().insert(host, record);
+                self.board.send_modify(|board| _ = board.recorded.insert(host));
+            }
+        }
+        Ok(stream.write_u64(answer).await?)
+    }
+
+    pub fn post(&self, fact: Fact, value: u64) {
+        self.board.send_modify(|board| _ = board.facts.insert(fact, value));
+    }
+
+    pub fn board(&self) -> watch::Ref<'_, Board> {
+        self.board.borrow()
+    }
+
+    pub async fn until(&self, condition: impl Fn(&Board) -> bool) {
+        let _ = self.board.subscribe().wait_for(condition).await;
+    }
+
+    pub fn take_records(&self) -> BTreeMap<usize, HostRecord> {
+        std::mem::take(&mut self.records.lock())
+    }
+}
+
+/// A host's line to the desk. Its calls keep trying, so each needs a time limit round it.
+pub struct Line {
+    address: String,
+    fingerprint: u64,
+    host: usize,
+}
+
+impl Line {
+    pub fn new(plan: &Plan, host: usize) -> Self {
+        let desk = &plan.layout.hosts[plan.layout.gatherer()];
+        Self { address: format!("{}:{}", desk.name, desk.desk_port), fingerprint: plan.fingerprint(), host }
+    }
+
+    pub async fn ask(&self, fact: Fact) -> Result<u64> {
+        loop {
+            if let Ok(answer) = timeout(ASK_AGAIN, self.tell(&Note::Ask(fact))).await {
+                return answer;
+            }
+        }
+    }
+
+    /// Waits for a fact only for as long as the desk is there.
+    pub async fn ask_while_open(&self, fact: Fact) {
+        let _ = self.exchange(&codec::encode(&Note::Ask(fact))).await;
+    }
+
+    pub async fn tell(&self, note: &Note) -> Result<u64> {
+        let bytes = codec::encode(note);
+        loop {
+            match self.exchange(&bytes).await {
+                Ok(Some(answer)) => return Ok(answer),
+                Ok(None) => bail!("{} is in another run; give every host the same flags and files", self.address),
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// Nothing if the desk belongs to another run.
+    async fn exchange(&self, note: &[u8]) -> Result<Option<u64>> {
+        let mut stream = timeout(CONNECT_LIMIT, TcpStream::connect(&self.address)).await??;
+        stream.set_nodelay(true)?;
+        if timeout(CONNECT_LIMIT, stream.read_u64()).await?? != self.fingerprint {
+            return Ok(None);
+        }
+        let heading = [self.fingerprint, self.host as u64, note.len() as u64].map(u64::to_be_bytes);
+        stream.write_all(heading.as_flattened()).await?;
+        stream.write_all(note).await?;
+        Ok(Some(stream.read_u64().await?))
+    }
+}

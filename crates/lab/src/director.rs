@@ -1,0 +1,219 @@
+//! Carries out the events. Every host acts on its own validators and its own proxy; the one that gathers
+//! also speaks for the governors and operators, and says who the leader is.
+//!
+//! An event waits only for the earlier ones that it could depend on. What is done to a process waits for
+//! what was done to that process. What is asked of the ledger waits for that validator's earlier requests
+//! and for the last call of a close, and such a call waits for all before it. So a request that is stuck
+//! for want of a quorum never holds up the `start` that would bring the quorum back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use epochal_checker::Fault;
+use epochal_client::Client;
+use epochal_protocol::{CertifiedCheckpoint, QuorumSignature};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::clock::{Clock, SECOND};
+use crate::desk::{Desk, Fact, Line};
+use crate::fleet::Fleet;
+use crate::governance::Governance;
+use crate::meter::Meter;
+use crate::plan::Plan;
+use crate::probe::Probes;
+use crate::proxy::Proxy;
+use crate::records::Mark;
+use crate::workload::{Action, Whom};
+
+/// How long an event, and so those after it, may wait to learn who leads.
+const LEADER_LIMIT_US: i64 = 5 * SECOND;
+const NO_LEADER: u64 = u64::MAX;
+
+pub struct Director {
+    pub plan: Arc<Plan>,
+    pub clock: Clock,
+    pub fleet: Arc<Fleet>,
+    pub proxy: Arc<Proxy>,
+    pub probes: Arc<Probes>,
+    pub meter: Arc<Meter>,
+    pub line: Arc<Line>,
+    pub client: Client,
+    /// Only on the host that gathers.
+    pub chair: Option<(Arc<Desk>, Governance)>,
+    pub failures: Mutex<Vec<String>>,
+}
+
+type Done = Shared<BoxFuture<'static, ()>>;
+
+/// The latest step in each order that must be kept.
+#[derive(Default)]
+struct Lanes {
+    processes: BTreeMap<u32, Done>,
+    requests: BTreeMap<u32, Done>,
+    close: Option<Done>,
+}
+
+impl Director {
+    /// `missed` events were due before this host came back, and only their lasting effects are made up.
+    pub async fn run(self: &Arc<Self>, missed: usize) -> Vec<Mark> {
+        let (mut lanes, mut marks) = (Lanes::default(), Vec::new());
+        for (index, event) in self.plan.workload.events.iter().enumerate() {
+            let action = event.action;
+            if index < missed && matches!(action, Action::Wipe { .. } | Action::Backup | Action::Restore { .. }) {
+                continue;
+            }
+            self.clock.reach(event.at_us).await;
+            let validators = match &event.whom {
+                Whom::Listed(validators) => validators.clone(),
+                Whom::Leader => self.leader(index, action).await.into_iter().collect(),
+            };
+            let at_ms = self.clock.now() / 1000;
+            if self.chair.is_some() {
+                eprintln!("{:6.1} s  {action} {validators:?}", at_ms as f64 / 1e3);
+            }
+            self.dispatch(index, action, &validators, &mut lanes);
+            marks.push(Mark { at_ms, action: action.to_string(), validators });
+        }
+        let steps = lanes.processes.into_values().chain(lanes.requests.into_values()).chain(lanes.close);
+        if timeout(self.clock.until(self.plan.deadline_us() + SECOND), join_all(steps)).await.is_err() {
+            self.fail("some events had not finished when the run ended".into());
+        }
+        marks
+    }
+
+    async fn leader(&self, index: usize, action: Action) -> Option<u32> {
+        let limit = crate::clock::span(LEADER_LIMIT_US);
+        if let Some((desk, _)) = &self.chair {
+            let leader = timeout(limit, self.probes.leader(&self.client)).await;
+            desk.post(Fact::Leader(index), leader.map_or(NO_LEADER, u64::from));
+        }
+        let answer = timeout(2 * limit, self.line.ask(Fact::Leader(index))).await;
+        let leader = answer.ok().and_then(|answer| u32::try_from(answer.ok()?).ok());
+        if leader.is_none() {
+            self.fail(format!("`{action} leader` was not carried out: no validator named a leader"));
+        }
+        leader
+    }
+
+    fn dispatch(self: &Arc<Self>, index: usize, action: Action, validators: &[u32], lanes: &mut Lanes) {
+        match action {
+            Action::Isolate => {
+                self.proxy.isolate(validators);
+                self.note_once(Fault::Isolated(validators.iter().map(|&cut| self.plan.node_key(cut)).collect()));
+            }
+            Action::Heal => {
+                self.proxy.heal();
+                self.note_once(Fault::Healed);
+            }
+            Action::CloseEpoch => {
+                let earlier = std::mem::take(&mut lanes.requests).into_values().chain(lanes.close.take());
+                let call = self.clone().call_close(index);
+                lanes.close = Some(self.after(earlier, action.to_string(), call));
+            }
+            _ => validators.iter().for_each(|&validator| self.dispatch_to(validator, action, lanes)),
+        }
+    }
+
+    fn dispatch_to(self: &Arc<Self>, validator: u32, action: Action, lanes: &mut Lanes) {
+        let name = format!("{action} {validator}");
+        if matches!(action, Action::Join { .. } | Action::Leave | Action::Stake { .. }) {
+            let earlier = lanes.requests.remove(&validator).into_iter().chain(lanes.close.clone());
+            let step = self.after(earlier, name.clone(), self.clone().request(validator, action));
+            lanes.requests.insert(validator, step);
+        }
+        if self.fleet.holds(validator) {
+            let step = self.after(lanes.processes.remove(&validator), name, self.clone().handle(validator, action));
+            lanes.processes.insert(validator, step);
+        }
+    }
+
+    fn after(
+        self: &Arc<Self>,
+        earlier: impl IntoIterator<Item = Done>,
+        name: String,
+        step: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Done {
+        let (director, earlier) = (self.clone(), join_all(earlier));
+        let task = tokio::spawn(async move {
+            earlier.await;
+            if let Err(error) = step.await {
+                director.fail(format!("`{name}` failed: {error:#}"));
+            }
+        });
+        task.map(drop).boxed().shared()
+    }
+
+    async fn call_close(self: Arc<Self>, index: usize) -> Result<()> {
+        let Some((_, governance)) = &self.chair else { return Ok(()) };
+        governance.call_close(index as u64).await
+    }
+
+    async fn request(self: Arc<Self>, validator: u32, action: Action) -> Result<()> {
+        let Some((desk, governance)) = &self.chair else { return Ok(()) };
+        match action {
+            Action::Join { stake } | Action::Stake { stake } => {
+                desk.post(Fact::Admitted(validator), governance.admit(validator).await?.0.into());
+                governance.set_stake(validator, stake).await
+            }
+            _ => governance.leave(validator).await,
+        }
+    }
+
+    async fn handle(self: Arc<Self>, validator: u32, action: Action) -> Result<()> {
+        let fleet = &self.fleet;
+        match action {
+            Action::Kill => fleet.kill(validator).await,
+            Action::Join { .. } if !fleet.homes.exists(validator) => self.welcome(validator).await,
+            Action::Start | Action::Join { .. } => fleet.start(validator),
+            Action::Pause | Action::Resume => fleet.set_paused(validator, action == Action::Pause).map(drop),
+            Action::Backup => {
+                // A copy of files that are changing is no state that the disk was ever in.
+                let was_running = fleet.set_paused(validator, true)?;
+                let copied = fleet.on_homes(move |homes| homes.back_up(validator)).await;
+                fleet.set_paused(validator, !was_running).and(copied)
+            }
+            Action::Wipe { keys } | Action::Restore { keys } => {
+                ensure!(!fleet.is_alive(validator), "it is running; kill it first");
+                if keys {
+                    fleet.note(Fault::LostKeys(self.plan.node_key(validator)));
+                }
+                match action {
+                    Action::Wipe { .. } => fleet.on_homes(move |homes| homes.wipe(validator, keys)).await,
+                    _ => fleet.on_homes(move |homes| homes.restore(validator, keys)).await,
+                }
+            }
+            Action::Leave | Action::Stake { .. } | Action::Isolate | Action::Heal | Action::CloseEpoch => Ok(()),
+        }
+    }
+
+    /// Starts a newcomer, once it is admitted, with an empty disk and the latest checkpoint.
+    async fn welcome(&self, newcomer: u32) -> Result<()> {
+        self.line.ask(Fact::Admitted(newcomer)).await?;
+        let (network, limit) = (self.client.network(), self.clock.until(self.plan.deadline_us()));
+        let known = network.trust().committee().epoch();
+        self.client.checkpoints(known, limit).await.context("no validator gave its checkpoints")?;
+        let trust = network.trust();
+        let genesis = || CertifiedCheckpoint { checkpoint: trust.pinned().clone(), quorum: QuorumSignature::NONE };
+        let latest = trust.heard().last().map_or_else(genesis, |heard| heard.as_ref().clone());
+        self.fleet.on_homes(move |homes| homes.welcome(newcomer, &latest)).await?;
+        self.fleet.start(newcomer)?;
+        tokio::spawn(self.meter.clone().time_join(newcomer));
+        Ok(())
+    }
+
+    /// For what every host does alike.
+    fn note_once(&self, fault: Fault) {
+        if self.chair.is_some() {
+            self.fleet.note(fault);
+        }
+    }
+
+    fn fail(&self, failure: String) {
+        eprintln!("{failure}");
+        self.failures.lock().push(failure);
+    }
+}

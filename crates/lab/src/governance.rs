@@ -1,0 +1,120 @@
+//! What governors and operators put on the log to change the committee.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use epochal_client::Client;
+use epochal_protocol::{
+    AccountId, ClientId, GovernorId, MemberId, Motion, Operation, Outcome, Reference, Request, RequestId,
+    Sender, Sequence, Stake, Transfer,
+};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::clock::Clock;
+use crate::plan::{GOVERNOR_THRESHOLD, Holder, Plan, TREASURY, member_name};
+
+pub struct Governance {
+    plan: Arc<Plan>,
+    client: Client,
+    clock: Clock,
+    sequences: Mutex<BTreeMap<Sender, u64>>,
+    /// Each newcomer's member, once it is admitted.
+    members: Mutex<BTreeMap<u32, MemberId>>,
+    /// The account from which each newcomer deposits its stake, once it has one.
+    treasuries: Mutex<BTreeMap<u32, AccountId>>,
+}
+
+impl Governance {
+    pub fn new(plan: Arc<Plan>, client: Client, clock: Clock) -> Self {
+        let founders = 0..plan.population().validators;
+        let members = Mutex::new(founders.clone().map(|founder| (founder, MemberId(founder))).collect());
+        let treasuries = Mutex::new(founders.map(|founder| (founder, plan.treasury(founder).1)).collect());
+        Self { plan, client, clock, sequences: Mutex::default(), members, treasuries }
+    }
+
+    /// Does nothing for a validator that is a member already.
+    pub async fn admit(&self, validator: u32) -> Result<MemberId> {
+        if let Ok(member) = self.member(validator) {
+            return Ok(member);
+        }
+        let motion = Motion::Admit {
+            name: member_name(validator),
+            operator_key: self.plan.key(Holder::Operator(validator)).public(),
+            node_key: self.plan.node_key(validator),
+            address: self.plan.layout.peer_address(validator),
+        };
+        let member = MemberId(created(self.carry(motion).await?)? as u32);
+        self.members.lock().insert(validator, member);
+        Ok(member)
+    }
+
+    pub async fn set_stake(&self, validator: u32, stake: u64) -> Result<()> {
+        let known = self.treasuries.lock().get(&validator).copied();
+        let account = match known {
+            Some(account) => account,
+            None => self.open_treasury(validator).await?,
+        };
+        self.operate(validator, Operation::SetStake { stake: Stake(stake), account }).await.map(drop)
+    }
+
+    pub async fn leave(&self, validator: u32) -> Result<()> {
+        self.operate(validator, Operation::Leave).await.map(drop)
+    }
+
+    pub async fn call_close(&self, call: u64) -> Result<()> {
+        self.carry(Motion::EarlyClose { call }).await.map(drop)
+    }
+
+    /// A newcomer has no genesis balance, so it registers a client, opens an account, and is paid into it.
+    async fn open_treasury(&self, validator: u32) -> Result<AccountId> {
+        let treasurer = Holder::Treasurer(validator);
+        let register = Operation::RegisterClient { key: self.plan.key(treasurer).public() };
+        let client = ClientId(created(self.operate(validator, register).await?)? as u32);
+        let open = Operation::OpenAccount { currency: self.plan.rules().stake_currency };
+        let to = AccountId(created(self.send(treasurer, Sender::Client(client), open).await?)?);
+
+        let (funder, from) = self.plan.fund();
+        let transfers = vec![Transfer { from, to, amount: TREASURY, reference: Reference::ZERO }];
+        let pay = Operation::Transfers { all_or_nothing: false, transfers };
+        self.send(Holder::Client(funder), Sender::Client(funder), pay).await?;
+        self.treasuries.lock().insert(validator, to);
+        Ok(to)
+    }
+
+    /// Has enough governors approve at once, and returns what came of the approval that carried it.
+    async fn carry(&self, motion: Motion) -> Result<Outcome> {
+        let approve = |governor| {
+            let sender = Sender::Governor(GovernorId(governor));
+            self.send(Holder::Governor(governor), sender, Operation::Approve(motion.clone()))
+        };
+        let outcomes = try_join_all((0..GOVERNOR_THRESHOLD).map(approve)).await?;
+        let carried = outcomes.into_iter().find(|outcome| !matches!(outcome, Outcome::Approvals(_)));
+        carried.context("enough governors approved, yet the motion was not carried")
+    }
+
+    fn member(&self, validator: u32) -> Result<MemberId> {
+        self.members.lock().get(&validator).copied().context("it was never admitted")
+    }
+
+    async fn operate(&self, validator: u32, operation: Operation) -> Result<Outcome> {
+        self.send(Holder::Operator(validator), Sender::Operator(self.member(validator)?), operation).await
+    }
+
+    async fn send(&self, holder: Holder, sender: Sender, operation: Operation) -> Result<Outcome> {
+        let sequence = Sequence(*self.sequences.lock().entry(sender).and_modify(|last| *last += 1).or_default());
+        let id = RequestId { sender, sequence };
+        let request = Request::sign(self.client.network().id(), &self.plan.key(holder), id, &operation)?;
+        let saved = self.client.submit(&request, self.clock.until(self.plan.deadline_us())).await?;
+        if let Outcome::Refused(refusal) = saved.outcome() {
+            bail!("the ledger refused {sender}: {refusal}");
+        }
+        Ok(saved.outcome().clone())
+    }
+}
+
+fn created(outcome: Outcome) -> Result<u64> {
+    let Outcome::Created(number) = outcome else { bail!("the ledger created nothing: {outcome:?}") };
+    Ok(number)
+}

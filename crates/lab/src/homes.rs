@@ -1,0 +1,170 @@
+//! The folders of one host's validators: founding them, and what events do to them.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use epochal_node::{Config, Home};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint};
+use rayon::prelude::*;
+use serde_json::Value;
+
+use crate::options::Machine;
+use crate::plan::{Holder, Plan};
+use crate::process;
+use crate::proxy::Proxy;
+
+/// Under a home: the old copy of its `data` and `keys`.
+const BACKUP: &str = "backup";
+/// More threads than this only get in each other's way.
+const MOST_THREADS: usize = 8;
+
+pub struct Homes {
+    plan: Arc<Plan>,
+    proxy: Arc<Proxy>,
+    root: PathBuf,
+    binary: PathBuf,
+    /// What every validator's configuration has in common.
+    template: Config,
+}
+
+impl Homes {
+    /// Checks the flags that concern the nodes, and touches nothing.
+    pub fn new(plan: Arc<Plan>, proxy: Arc<Proxy>, host: usize, machine: &Machine) -> Result<Self> {
+        let local = plan.layout.validators_on(host).len();
+        let beside = || std::env::current_exe().map(|lab| lab.with_file_name("epochal"));
+        let binary = machine.epochal.clone().map_or_else(beside, Ok)?;
+        ensure!(local == 0 || binary.is_file(), "there is no {}; build it, or give --epochal", binary.display());
+
+        let anywhere = (plan.layout.listen_on, 0).into();
+        let mut template = Config::new(anywhere, anywhere);
+        template.localnet = true;
+        template.cache_mib = plan.scenario.cache_mib.unwrap_or(template.cache_mib);
+        let share = (process::cores() / local.max(1)).clamp(1, MOST_THREADS);
+        template.threads = Some(machine.threads.unwrap_or(share));
+        let mut tuning = serde_json::to_value(&template.tuning)?;
+        for setting in &plan.scenario.tune {
+            tune(&mut tuning, setting)?;
+        }
+        template.tuning = serde_json::from_value(tuning).context("--tune")?;
+
+        let root = match &machine.data {
+            Some(data) => data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].desk_port)),
+            None => machine.out.join("homes"),
+        };
+        Ok(Self { plan, proxy, root, binary, template })
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn threads(&self) -> usize {
+        self.template.threads.unwrap_or_default()
+    }
+
+    fn of(&self, validator: u32) -> Home {
+        Home::at(self.root.join(validator.to_string()))
+    }
+
+    /// Whether the validator has been founded, or has joined.
+    pub fn exists(&self, validator: u32) -> bool {
+        self.of(validator).trusted().is_ok()
+    }
+
+    pub fn command(&self, validator: u32) -> Vec<OsString> {
+        vec![self.binary.clone().into(), "node".into(), "--home".into(), self.of(validator).path().into()]
+    }
+
+    /// Founds those of `founders` that have no home yet, and returns the checkpoint of genesis.
+    pub fn found(&self, founders: &[u32]) -> Result<Checkpoint> {
+        let genesis = self.plan.genesis();
+        let found = |&founder: &u32| -> Result<_> {
+            let home = self.create(founder)?;
+            Ok(home.found(&genesis, None, self.plan.voting_key(founder))?)
+        };
+        let missing = founders.par_iter().filter(|&&founder| !self.exists(founder));
+        match missing.map(found).collect::<Result<Vec<_>>>()?.pop() {
+            Some(checkpoint) => Ok(checkpoint),
+            None => genesis.build(std::iter::empty(), |_, _, _| Ok(())),
+        }
+    }
+
+    /// A newcomer gets a checkpoint to trust, and nothing else.
+    pub fn welcome(&self, newcomer: u32, trusted: &CertifiedCheckpoint) -> Result<()> {
+        Ok(self.create(newcomer)?.trust(trusted)?)
+    }
+
+    fn create(&self, validator: u32) -> Result<Home> {
+        let (home, place, ip) = (self.of(validator), self.plan.layout.place(validator), self.plan.layout.listen_on);
+        let config = Config {
+            peer_listen: (ip, place.peer_port).into(),
+            api_listen: (ip, place.api_port).into(),
+            admin_listen: Some((ip, place.admin_port).into()),
+            dial_from: self.proxy.dial_from(validator),
+            routes: self.proxy.routes(validator),
+            ..self.template.clone()
+        };
+        remove(home.path())?;
+        home.create(&config, &self.plan.key(Holder::Node(validator)))?;
+        Ok(home)
+    }
+
+    pub fn wipe(&self, validator: u32, keys: bool) -> Result<()> {
+        self.folders(validator, keys).try_for_each(|(live, _)| remove(&live))
+    }
+
+    pub fn back_up(&self, validator: u32) -> Result<()> {
+        self.folders(validator, true).try_for_each(|(live, backup)| copy(&live, &backup))
+    }
+
+    pub fn restore(&self, validator: u32, keys: bool) -> Result<()> {
+        ensure!(self.of(validator).path().join(BACKUP).exists(), "it has no backup");
+        self.folders(validator, keys).try_for_each(|(live, backup)| copy(&backup, &live))
+    }
+
+    /// Each live folder, with the place of its backup.
+    fn folders(&self, validator: u32, keys: bool) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+        let home = self.of(validator);
+        let backup = home.path().join(BACKUP);
+        let both = [(home.data(), backup.join("data")), (home.keys(), backup.join("keys"))];
+        both.into_iter().take(if keys { 2 } else { 1 })
+    }
+
+    pub fn remove_all(&self) -> Result<()> {
+        remove(&self.root)
+    }
+}
+
+/// Applies `key=value`, where the value is JSON or a bare word.
+fn tune(tuning: &mut Value, setting: &str) -> Result<()> {
+    let (key, value) = setting.split_once('=').context("--tune takes KEY=VALUE")?;
+    let complaint = format!("--tune: there is no `{key}` in {tuning}");
+    let slot = tuning.pointer_mut(&format!("/{}", key.replace('.', "/"))).context(complaint)?;
+    *slot = serde_json::from_str(value).unwrap_or_else(|_| value.into());
+    Ok(())
+}
+
+fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", folder.display())),
+    }
+}
+
+/// Makes `to` the same as `from`. A folder that does not exist counts as empty.
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    remove(to)?;
+    fs::create_dir_all(to)?;
+    if from.exists() {
+        for file in fs::read_dir(from)? {
+            let file = file?;
+            fs::copy(file.path(), to.join(file.file_name()))
+                .with_context(|| format!("cannot copy {}", file.path().display()))?;
+        }
+    }
+    Ok(())
+}

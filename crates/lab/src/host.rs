@@ -1,0 +1,371 @@
+//! Takes one host through a run: set up, meet the others, offer load and carry out events, export the
+//! logs, hand in the records.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use epochal_checker::{Export, Reading};
+use epochal_client::{Client, Network, Options};
+use epochal_protocol::{AccountId, Checkpoint, Position, Time, Trust};
+use futures_util::future::{OptionFuture, join_all};
+use futures_util::{StreamExt, stream};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::clock::{Clock, SECOND, span, wall_time};
+use crate::desk::{Desk, Fact, Line, Note};
+use crate::director::Director;
+use crate::fleet::Fleet;
+use crate::governance::Governance;
+use crate::homes::Homes;
+use crate::load::{self, Load};
+use crate::meter::Meter;
+use crate::options::Machine;
+use crate::plan::Plan;
+use crate::probe::Probes;
+use crate::proxy::Proxy;
+use crate::records::{HostRecord, Mark, Records};
+use crate::workload::{Action, Call};
+use crate::{export, process};
+
+/// How long hosts wait for one another to be ready.
+pub const SETUP_LIMIT: Duration = Duration::from_secs(600);
+/// How long a validator may take to be ready when it has no other host to wait for.
+const READY_LIMIT: Duration = Duration::from_secs(120);
+/// How long a close that was called late in the run is waited for.
+const CLOSE_LIMIT: Duration = Duration::from_secs(10);
+/// How long the host that gathers waits for a host that should have drained, before it goes on without.
+const STRAGGLER_LIMIT: Duration = Duration::from_secs(30);
+const EXPORT_LIMIT: Duration = Duration::from_secs(600);
+/// A validator with no seat need not follow the log, so little time is spent waiting for it to.
+const UNSEATED_PATIENCE: Duration = Duration::from_secs(2);
+const AUDIT_LIMIT: Duration = Duration::from_secs(20);
+const AUDITED_TRANSFERS: usize = 1000;
+const POLL: Duration = Duration::from_millis(50);
+
+struct Host {
+    plan: Arc<Plan>,
+    index: usize,
+    fleet: Arc<Fleet>,
+    proxy: Arc<Proxy>,
+    probes: Arc<Probes>,
+    line: Arc<Line>,
+    /// Runs the clients, apart from the main thread, which keeps time for the events.
+    clients: Handle,
+    /// Runs the proxy, and then the exports.
+    wires: Handle,
+}
+
+/// Returns the whole run's records on the host that gathers them, and nothing on the others.
+pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<Option<Records>> {
+    let plan = Arc::new(plan);
+    let round_trip = Duration::from_millis(plan.scenario.round_trip_ms.into());
+    let proxy = Arc::new(Proxy::new(plan.layout.clone(), index, round_trip, &plan.workload.events));
+    let homes = Homes::new(plan.clone(), proxy.clone(), index, machine)?;
+    let fleet = Arc::new(Fleet::new(plan.clone(), homes, index, &machine.out));
+    check_file_limit(&plan, index, &proxy)?;
+    if !resume {
+        fleet.homes.remove_all()?;
+        let _ = std::fs::remove_dir_all(fleet.logs());
+    }
+    std::fs::create_dir_all(fleet.logs()).with_context(|| format!("cannot write to {}", machine.out.display()))?;
+
+    let threads = machine.load_threads.map_or_else(|| load::threads_for(&plan), usize::from);
+    let (clients, wires) = (pool("clients", threads)?, pool("wires", process::cores().div_ceil(2))?);
+    let main = Builder::new_current_thread().enable_all().build()?;
+    let host = Host {
+        probes: Arc::new(Probes::new(plan.clone(), wires.handle())?),
+        line: Arc::new(Line::new(&plan, index)),
+        clients: clients.handle().clone(),
+        wires: wires.handle().clone(),
+        fleet: fleet.clone(),
+        plan,
+        index,
+        proxy,
+    };
+    let outcome = main.block_on(async {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            outcome = host.take_part(resume) => outcome,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+
+    fleet.stop_all();
+    // Dropping this one waits for any work on the homes.
+    drop(main);
+    clients.shutdown_background();
+    wires.shutdown_background();
+    if machine.keep || resume && outcome.is_err() {
+        eprintln!("the validators' homes are kept in {}", fleet.homes.root().display());
+    } else {
+        fleet.homes.remove_all()?;
+    }
+    outcome
+}
+
+fn pool(name: &str, threads: usize) -> Result<Runtime> {
+    Ok(Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()?)
+}
+
+fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {
+    let loaders = &plan.layout.loaders;
+    let clients = if loaders.contains(&index) { plan.population().clients as usize / loaders.len() } else { 0 };
+    // A client may fail over. A pair of validators has two connections, and the proxy two ends of each.
+    let needed = 2 * clients + 4 * proxy.pairs() + 3 * plan.layout.places.len() + 100;
+    let limit = process::raise_file_limit()?;
+    ensure!(
+        needed as u64 <= limit,
+        "this host needs about {needed} open files and may have {limit}; raise `ulimit -Hn`, or split the run"
+    );
+    Ok(())
+}
+
+impl Host {
+    async fn take_part(&self, resume: bool) -> Result<Option<Records>> {
+        let plan = &self.plan;
+        let desk = OptionFuture::from((self.index == plan.layout.gatherer()).then(|| Desk::open(plan))).await;
+        let desk = desk.transpose()?;
+        let resumed = resume && self.fleet.homes.root().exists();
+        let (genesis, network, load) = self.set_up(resumed).await?;
+        let zero = self.meet(desk.as_deref()).await?;
+        let clock = Clock::with_zero_at(zero);
+
+        let everyone = plan.layout.validators().map(|validator| plan.layout.endpoint(validator));
+        let client = Client::new(network, everyone.collect(), Options::default());
+        let meter = Arc::new(Meter::new(self.fleet.clone(), self.probes.clone()));
+        let director = Arc::new(Director {
+            plan: plan.clone(),
+            clock,
+            fleet: self.fleet.clone(),
+            proxy: self.proxy.clone(),
+            probes: self.probes.clone(),
+            meter: meter.clone(),
+            line: self.line.clone(),
+            client: client.clone(),
+            chair: desk.clone().map(|desk| (desk, Governance::new(plan.clone(), client.clone(), clock))),
+            failures: Default::default(),
+        });
+        let missed = plan.workload.events.partition_point(|event| resumed && event.at_us < clock.now());
+        let offering = OptionFuture::from(load.clone().map(|load| self.clients.spawn(load.offer(clock))));
+        let progress = load.clone().map(|load| tokio::spawn(show_progress(load, client.clone(), clock)));
+        let watching = tokio::spawn(meter.clone().watch());
+        let (offered, marks, window) =
+            tokio::join!(offering, director.run(missed), meter.measure(clock, plan.workload.length_us));
+        progress.inspect(|task| task.abort());
+
+        let seen = load.map_or(Position(0), |load| load.highest_seen());
+        let through = self.drain(desk.as_deref(), &client, seen, clock).await?;
+        self.revive()?;
+        let exports = self.export(&client, through).await;
+        watching.abort();
+        let record = HostRecord {
+            cores: process::cores() as u32,
+            processor: process::processor(),
+            node_threads: self.fleet.homes.threads() as u32,
+            load: offered.transpose()?,
+            usage: meter.usage(&window),
+            lab_cpu_us: window.lab_cpu().as_micros() as u64,
+            faults: self.fleet.faults(),
+            joins: meter.joins(),
+            exports,
+            failures: director.failures.lock().clone(),
+        };
+        timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record))).await.context("handing in the records")??;
+        match desk {
+            Some(desk) => self.gather(&desk, &client, genesis, zero, marks, through).await.map(Some),
+            None => {
+                let _ = timeout(EXPORT_LIMIT, self.line.ask_while_open(Fact::Finished)).await;
+                Ok(None)
+            }
+        }
+    }
+
+    /// Founds and starts this host's validators, and signs and connects its clients.
+    async fn set_up(&self, resumed: bool) -> Result<(Checkpoint, Network, Option<Arc<Load>>)> {
+        let (plan, index) = (self.plan.clone(), self.index);
+        let founders: Vec<_> = self.fleet.validators().filter(|&validator| plan.is_founder(validator)).collect();
+        eprintln!("seed {}: founding {} validators", plan.scenario.seed.unwrap_or_default(), founders.len());
+        let local = founders.clone();
+        let genesis = self.fleet.on_homes(move |homes| homes.found(&local)).await?;
+        let network = Network::new(Trust::new(genesis.clone())?);
+        self.proxy.serve(&self.wires)?;
+        founders.iter().try_for_each(|&founder| self.fleet.start(founder))?;
+        // What a resumed host's clients saw is gone, so they cannot carry on.
+        if resumed {
+            return Ok((genesis, network, None));
+        }
+        if !plan.layout.loaders.contains(&index) {
+            self.await_ready(founders).await?;
+            return Ok((genesis, network, None));
+        }
+        let (shared, shards) = (network.clone(), self.clients.metrics().num_workers());
+        let load = Arc::new(self.clients.spawn_blocking(move || Load::prepare(plan, index, shared, shards)).await?);
+        self.await_ready((0..self.plan.population().validators).collect()).await?;
+        self.clients.spawn(load.clone().connect()).await?.context("a client cannot connect")?;
+        Ok((genesis, network, Some(load)))
+    }
+
+    async fn await_ready(&self, mut waiting: Vec<u32>) -> Result<()> {
+        let give_up = Instant::now() + if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
+        let logs = self.fleet.logs().display();
+        while let Some(&validator) = waiting.last() {
+            if self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
+                waiting.pop();
+                continue;
+            }
+            ensure!(Instant::now() < give_up, "validator {validator} is not ready; see {logs}");
+            for founder in self.fleet.validators().filter(|&validator| self.plan.is_founder(validator)) {
+                ensure!(self.fleet.gauge(founder).running, "validator {founder} did not start; see {logs}");
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until every host is ready, and returns the time at which the clock starts.
+    async fn meet(&self, desk: Option<&Desk>) -> Result<Time> {
+        timeout(SETUP_LIMIT, self.line.tell(&Note::Ready)).await.context("the host that gathers is not there")??;
+        if let Some(desk) = desk {
+            let hosts = self.plan.layout.hosts.len();
+            if timeout(SETUP_LIMIT, desk.until(|board| board.ready.len() == hosts)).await.is_err() {
+                bail!("these hosts never got ready: {}", self.hosts_not_in(&desk.board().ready).join(", "));
+            }
+            let notice = if hosts > 1 { SECOND } else { SECOND / 10 };
+            let zero = self.plan.start.max(wall_time() + span(notice + self.plan.workload.warm_up_us()));
+            eprintln!("all are ready; the clock starts at Unix time {:.3}", zero.0 as f64 / 1e6);
+            desk.post(Fact::Zero, zero.0);
+        }
+        Ok(Time(timeout(SETUP_LIMIT, self.line.ask(Fact::Zero)).await.context("the run never started")??))
+    }
+
+    fn hosts_not_in(&self, present: &BTreeSet<usize>) -> Vec<String> {
+        let hosts = self.plan.layout.hosts.iter().enumerate();
+        hosts.filter(|(index, _)| !present.contains(index)).map(|(_, host)| host.name.clone()).collect()
+    }
+
+    /// Waits until every host's load and events have ended, and returns the highest position known to any.
+    async fn drain(&self, desk: Option<&Desk>, client: &Client, seen: Position, clock: Clock) -> Result<Position> {
+        if desk.is_some() {
+            let _ = timeout(CLOSE_LIMIT, self.await_closes(client)).await;
+        }
+        let running = self.fleet.validators().filter(|&validator| self.fleet.gauge(validator).running);
+        let statuses = join_all(running.map(|validator| self.probes.of(validator).status())).await;
+        let highest = statuses.iter().flatten().map(|status| Position(status.position)).fold(seen, Ord::max);
+
+        let limit = clock.until(self.plan.deadline_us()) + STRAGGLER_LIMIT;
+        timeout(limit, self.line.tell(&Note::Drained(highest))).await.context("the host that gathers has gone")??;
+        if let Some(desk) = desk {
+            let _ = timeout(limit, desk.until(|board| board.drained.len() == self.plan.layout.hosts.len())).await;
+            let through = desk.board().drained.values().copied().fold(highest, Ord::max);
+            desk.post(Fact::Through, through.0);
+        }
+        let through = timeout(limit + STRAGGLER_LIMIT, self.line.ask(Fact::Through)).await;
+        Ok(Position(through.context("the host that gathers has gone")??))
+    }
+
+    async fn await_closes(&self, client: &Client) {
+        let calls = self.plan.workload.events.iter().filter(|event| event.action == Action::CloseEpoch).count();
+        let epoch = || client.network().trust().committee().epoch();
+        while epoch().0 <= calls as u64 {
+            let _ = client.checkpoints(epoch(), CLOSE_LIMIT).await;
+            sleep(POLL).await;
+        }
+    }
+
+    /// Ends every fault, so that validators which the events left dead can show their logs too.
+    fn revive(&self) -> Result<()> {
+        self.proxy.heal();
+        for validator in self.fleet.validators().filter(|&validator| self.fleet.homes.exists(validator)) {
+            self.fleet.start(validator)?;
+            self.fleet.set_paused(validator, false)?;
+        }
+        Ok(())
+    }
+
+    async fn export(&self, client: &Client, through: Position) -> Vec<Export> {
+        eprintln!("exporting the logs, to position {through}");
+        let _ = client.refresh(UNSEATED_PATIENCE).await;
+        let seated = self.plan.validators_in(client.network().trust().committee().seats());
+        let export = |validator| {
+            let patience = if seated.contains(&validator) { export::PATIENCE } else { UNSEATED_PATIENCE };
+            let probes = self.probes.clone();
+            self.wires.spawn(async move { export::digests(validator, probes.of(validator), through, patience).await })
+        };
+        let alive = self.fleet.validators().filter(|&validator| self.fleet.is_alive(validator));
+        join_all(alive.map(export)).await.into_iter().flatten().collect()
+    }
+
+    async fn gather(
+        &self,
+        desk: &Desk,
+        client: &Client,
+        genesis: Checkpoint,
+        zero: Time,
+        marks: Vec<Mark>,
+        through: Position,
+    ) -> Result<Records> {
+        client.has_seen(through);
+        let audit = self.audit(client).await;
+        let mut sources = self.plan.validators_in(client.network().trust().committee().seats());
+        sources.extend(self.plan.layout.validators());
+        let log = export::full_copy(&self.probes, &sources, client.seen()).await;
+        let epoch = client.network().trust().committee().epoch().max(log.last().map_or(genesis.epoch(), |entry| entry.epoch));
+        let checkpoints = export::checkpoints(&self.probes, &sources, epoch).await;
+
+        let all_in = desk.until(|board| board.drained.keys().all(|host| board.recorded.contains(host)));
+        let _ = timeout(EXPORT_LIMIT, all_in).await;
+        desk.post(Fact::Finished, 0);
+        let hosts = desk.take_records();
+        let loaders = self.plan.layout.loaders.clone();
+        let lost = loaders.filter(|loader| hosts.get(loader).is_none_or(|record| record.load.is_none()));
+        let name = |index: usize| &self.plan.layout.hosts[index].name;
+        Ok(Records {
+            conditions: self.plan.conditions().to_string(),
+            outside_faults: self.plan.scenario.outside_faults,
+            population: self.plan.population().clone(),
+            length_us: self.plan.workload.length_us,
+            failures: lost.map(|loader| format!("what the clients on {} saw is lost", name(loader))).collect(),
+            silent_hosts: self.hosts_not_in(&hosts.keys().copied().collect()),
+            hosts: hosts.into_values().collect(),
+            zero,
+            marks,
+            through,
+            genesis,
+            checkpoints,
+            audit,
+            log,
+        })
+    }
+
+    /// Reads back the treasuries, and both accounts of a sample of the transfers.
+    async fn audit(&self, client: &Client) -> Vec<Reading> {
+        let trace = &self.plan.workload.trace;
+        let mut accounts: BTreeSet<_> = (self.plan.treasury(0).1.0..=self.plan.fund().1.0).map(AccountId).collect();
+        for step in trace.iter().step_by(trace.len().div_ceil(AUDITED_TRANSFERS).max(1)) {
+            if let Call::Transfer { from, to, .. } = step.call {
+                accounts.extend([from, to]);
+            }
+        }
+        let readings = stream::iter(accounts).map(|account| load::read(client, account, AUDIT_LIMIT));
+        readings.buffer_unordered(32).take_until(sleep(AUDIT_LIMIT)).filter_map(std::future::ready).collect().await
+    }
+}
+
+async fn show_progress(load: Arc<Load>, client: Client, clock: Clock) {
+    let mut before = (0, 0);
+    loop {
+        let second = clock.now().div_euclid(SECOND) + 1;
+        clock.reach(second * SECOND).await;
+        let ((sent, saved), epoch) = (load.progress(), client.network().trust().committee().epoch());
+        let (offered, settled, waiting) = (sent - before.0, saved - before.1, sent.saturating_sub(saved));
+        if sent > 0 {
+            eprintln!("{second:4}.0 s  offered {offered:7}  settled {settled:7}  waiting {waiting:7}  epoch {epoch}");
+        }
+        before = (sent, saved);
+    }
+}

@@ -1,0 +1,173 @@
+//! Where each validator and client runs, and on which ports.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use epochal_protocol::ClientId;
+
+/// Below the range from which Linux picks the ports of outgoing connections.
+const LOCAL_PORTS: Range<u16> = 16_384..32_768;
+/// Runs on one machine claim ports a page at a time, by listening on the page's first.
+const PAGE: u16 = 32;
+/// Peers, clients and operators.
+const PORTS_PER_VALIDATOR: usize = 3;
+/// The desk's and the proxy's.
+const PORTS_PER_HOST: usize = 2;
+
+/// `name`, or `name@site` with sites numbered from 0.
+#[derive(Clone, Debug)]
+pub struct HostName {
+    pub name: String,
+    pub site: Option<u32>,
+}
+
+impl FromStr for HostName {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, site) = text.split_once('@').map_or((text, None), |(name, site)| (name, Some(site)));
+        match site.map(str::parse).transpose() {
+            Ok(site) if !name.is_empty() => Ok(Self { name: name.into(), site }),
+            _ => Err("write a name, or a name and a site's number, such as alpha@0"),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub name: String,
+    /// Nothing if the host stands for every site.
+    pub site: Option<u32>,
+    pub desk_port: u16,
+    pub proxy_port: u16,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub host: usize,
+    pub site: u32,
+    pub peer_port: u16,
+    pub api_port: u16,
+    pub admin_port: u16,
+}
+
+#[derive(Debug)]
+pub struct Layout {
+    pub hosts: Vec<Host>,
+    /// One for each validator, newcomers included.
+    pub places: Vec<Place>,
+    /// The hosts that offer load. The first of them gathers the records.
+    pub loaders: Range<usize>,
+    pub listen_on: Ipv4Addr,
+    sites: u32,
+    _claims: Vec<TcpListener>,
+}
+
+impl Layout {
+    /// Everything on this machine, on ports that no other run is using.
+    pub fn local(validators: u32, sites: u32) -> Result<Self> {
+        let (ports, claims) = claim(PORTS_PER_HOST + PORTS_PER_VALIDATOR * validators as usize)?;
+        let name = Ipv4Addr::LOCALHOST.to_string();
+        let host = Host { name, site: None, desk_port: ports[0], proxy_port: ports[1] };
+        let places = (ports[PORTS_PER_HOST..].chunks(PORTS_PER_VALIDATOR).zip(0..validators))
+            .map(|(ports, validator)| Place::new(0, validator % sites, |nth| ports[nth]));
+        let (hosts, places) = (vec![host], places.collect());
+        Ok(Self { hosts, places, loaders: 0..1, listen_on: Ipv4Addr::LOCALHOST, sites, _claims: claims })
+    }
+
+    /// Deals the validators over `serving` in turn. No two share a port, so hosts may share a machine.
+    pub fn split(serving: &[HostName], loading: &[HostName], validators: u32, sites: u32, port: u16) -> Result<Self> {
+        let count = serving.len() + loading.len();
+        let end = usize::from(port) + PORTS_PER_HOST * count + PORTS_PER_VALIDATOR * validators as usize;
+        ensure!(end <= LOCAL_PORTS.end.into(), "the run's ports would reach {end}; lower --port");
+        let nth_port = |nth: usize| port + nth as u16;
+        let named = serving.iter().zip(0..).chain(loading.iter().zip(0..));
+        let hosts: Vec<_> = (named.enumerate())
+            .map(|(index, (host, turn))| Host {
+                name: host.name.clone(),
+                site: Some(host.site.unwrap_or(turn % sites)),
+                desk_port: nth_port(PORTS_PER_HOST * index),
+                proxy_port: nth_port(PORTS_PER_HOST * index + 1),
+            })
+            .collect();
+        let place = |validator: usize| {
+            let (host, first) = (validator % serving.len(), PORTS_PER_HOST * count + PORTS_PER_VALIDATOR * validator);
+            Place::new(host, hosts[host].site.unwrap_or_default(), |nth| nth_port(first + nth))
+        };
+        let places = (0..validators as usize).map(place).collect();
+        let loaders = if loading.is_empty() { 0..count } else { serving.len()..count };
+        Ok(Self { hosts, places, loaders, listen_on: Ipv4Addr::UNSPECIFIED, sites, _claims: Vec::new() })
+    }
+
+    pub fn gatherer(&self) -> usize {
+        self.loaders.start
+    }
+
+    pub fn place(&self, validator: u32) -> Place {
+        self.places[validator as usize]
+    }
+
+    pub fn validators(&self) -> Range<u32> {
+        0..self.places.len() as u32
+    }
+
+    pub fn validators_on(&self, host: usize) -> Vec<u32> {
+        self.validators().filter(|&validator| self.place(validator).host == host).collect()
+    }
+
+    pub fn host_of_client(&self, client: ClientId) -> usize {
+        self.loaders.start + client.0 as usize % self.loaders.len()
+    }
+
+    pub fn site_of_client(&self, client: ClientId) -> u32 {
+        self.hosts[self.host_of_client(client)].site.unwrap_or(client.0 % self.sites)
+    }
+
+    pub fn peer_address(&self, validator: u32) -> String {
+        let place = self.place(validator);
+        format!("{}:{}", self.hosts[place.host].name, place.peer_port)
+    }
+
+    pub fn endpoint(&self, validator: u32) -> String {
+        let place = self.place(validator);
+        format!("http://{}:{}", self.hosts[place.host].name, place.api_port)
+    }
+}
+
+impl Place {
+    fn new(host: usize, site: u32, port: impl Fn(usize) -> u16) -> Self {
+        Self { host, site, peer_port: port(0), api_port: port(1), admin_port: port(2) }
+    }
+}
+
+/// Free ports, and the listeners that keep other runs off them even while a validator is down.
+fn claim(count: usize) -> Result<(Vec<u16>, Vec<TcpListener>)> {
+    let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+    let (mut ports, mut claims) = (Vec::new(), Vec::new());
+    for page in LOCAL_PORTS.step_by(PAGE.into()).rev() {
+        if ports.len() < count
+            && let Some(claim) = listen(page)
+        {
+            claims.push(claim);
+            ports.extend((page + 1..page + PAGE).filter(|&port| listen(port).is_some()));
+        }
+    }
+    ensure!(ports.len() >= count, "the run needs {count} ports, and only {} are free", ports.len());
+    Ok((ports, claims))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn two_runs_at_once_share_no_port() {
+        let layouts = [Layout::local(20, 3).unwrap(), Layout::local(20, 3).unwrap()];
+        let places = layouts.iter().flat_map(|layout| &layout.places);
+        let ports: BTreeSet<_> = places.flat_map(|at| [at.peer_port, at.api_port, at.admin_port]).collect();
+        assert_eq!(ports.len(), 2 * 20 * PORTS_PER_VALIDATOR);
+    }
+}

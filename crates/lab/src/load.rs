@@ -1,0 +1,248 @@
+//! One host's clients. The load is open loop: each step is taken when it is due, whatever became of
+//! those before, and its wait counts from then.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use epochal_checker::{Certified, Fate, Offer, Read, Reading, Resend};
+use epochal_client::{Client, Error, Network, Options, Saved};
+use epochal_protocol::{
+    AccountId, ClientId, Operation, Position, Reference, Request, RequestId, SecretKey, Sender, Sequence,
+    Transfer,
+};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::clock::{Clock, SECOND};
+use crate::plan::{Holder, Plan};
+use crate::records::LoadRecord;
+use crate::workload::{Call, Step};
+
+/// Steps a second that one thread takes with ease, receipts and all.
+const STEPS_PER_THREAD: usize = 15_000;
+const CONNECTING_AT_ONCE: usize = 128;
+const CONNECT_LIMIT: Duration = Duration::from_secs(10);
+const COMMITTEE_POLL: Duration = Duration::from_millis(100);
+
+pub struct Load {
+    plan: Arc<Plan>,
+    network: Network,
+    clients: BTreeMap<ClientId, Client>,
+    /// For each client, the validator that it prefers.
+    homes: Mutex<BTreeMap<ClientId, u32>>,
+    shards: Vec<Shard>,
+}
+
+/// Some clients' steps, paced by one task.
+struct Shard {
+    steps: Vec<Prepared>,
+    record: Mutex<LoadRecord>,
+    sent: AtomicU64,
+    saved: AtomicU64,
+}
+
+struct Prepared {
+    step: Step,
+    /// For a transfer; and for a resend, the transfer's.
+    request: Option<Request>,
+}
+
+/// Enough threads for the busiest second of this host's share.
+pub fn threads_for(plan: &Plan) -> usize {
+    let seconds = plan.workload.trace.chunk_by(|a, b| a.at_us / SECOND == b.at_us / SECOND);
+    let busiest = seconds.map(<[Step]>::len).max().unwrap_or(0) / plan.layout.loaders.len();
+    (2 + busiest / STEPS_PER_THREAD).min(crate::process::cores())
+}
+
+impl Load {
+    /// Signs this host's share of the trace, on every core.
+    pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, shards: usize) -> Self {
+        let is_ours = |client| plan.layout.host_of_client(client) == host;
+        let ours: Vec<_> = (0..plan.population().clients).map(ClientId).filter(|&client| is_ours(client)).collect();
+        let keys: BTreeMap<_, _> = ours.par_iter().map(|&id| (id, plan.key(Holder::Client(id)))).collect();
+        let mut steps = vec![Vec::new(); shards];
+        for step in plan.workload.trace.iter().filter(|step| is_ours(step.client)) {
+            steps[step.client.0 as usize / plan.layout.loaders.len() % shards].push(*step);
+        }
+        let shards = steps.into_par_iter().map(|steps| Shard::sign(steps, &keys, &network)).collect();
+        let client = |id| (id, Client::new(network.clone(), Vec::new(), Options::default()));
+        let clients = ours.into_iter().map(client).collect();
+        let load = Self { plan, network, clients, homes: Mutex::default(), shards };
+        load.spread();
+        load
+    }
+
+    /// Gives each client that lacks a seated home the least busy validator of its own site.
+    fn spread(&self) {
+        let layout = &self.plan.layout;
+        let seated = self.plan.validators_in(self.network.trust().committee().seats());
+        let mut homes = self.homes.lock();
+        homes.retain(|_, home| seated.contains(home));
+        let mut guests = vec![0; layout.places.len()];
+        homes.values().for_each(|&home| guests[home as usize] += 1);
+        for (&id, client) in &self.clients {
+            let home = *homes.entry(id).or_insert_with(|| {
+                let site = layout.site_of_client(id);
+                let is_far = |validator| self.plan.has_distance() && layout.place(validator).site != site;
+                let nearest = seated.iter().min_by_key(|&&validator| (is_far(validator), guests[validator as usize]));
+                let home = *nearest.expect("a committee has a seat");
+                guests[home as usize] += 1;
+                home
+            });
+            let in_order = std::iter::once(&home).chain(seated.iter().filter(|&&validator| validator != home));
+            client.set_endpoints(in_order.map(|&validator| layout.endpoint(validator)).collect());
+        }
+    }
+
+    /// Opens every client's connection, so that no first transfer pays for one.
+    pub async fn connect(self: Arc<Self>) -> Result<()> {
+        let calls = self.clients.values().cloned().map(|client| async move { client.status(CONNECT_LIMIT).await });
+        let mut answers = stream::iter(calls.collect::<Vec<_>>()).buffer_unordered(CONNECTING_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            answer?;
+        }
+        Ok(())
+    }
+
+    /// Transfers sent, and transfers saved.
+    pub fn progress(&self) -> (u64, u64) {
+        let sum = |count: fn(&Shard) -> &AtomicU64| self.shards.iter().map(|shard| count(shard).load(Relaxed)).sum();
+        (sum(|shard| &shard.sent), sum(|shard| &shard.saved))
+    }
+
+    pub fn highest_seen(&self) -> Position {
+        self.clients.values().map(Client::seen).max().unwrap_or_default()
+    }
+
+    /// Ends when every step has its answer, or at the plan's deadline.
+    pub async fn offer(self: Arc<Self>, clock: Clock) -> LoadRecord {
+        let following = tokio::spawn(self.clone().follow_committee());
+        let pacers: JoinSet<_> = (0..self.shards.len()).map(|shard| self.clone().pace(shard, clock)).collect();
+        pacers.join_all().await;
+        following.abort();
+        let mut all = LoadRecord { end_us: clock.now(), ..LoadRecord::default() };
+        for shard in &self.shards {
+            all.absorb(std::mem::take(&mut shard.record.lock()));
+        }
+        all
+    }
+
+    async fn follow_committee(self: Arc<Self>) {
+        let mut spread_for = None;
+        loop {
+            tokio::time::sleep(COMMITTEE_POLL).await;
+            let seated = self.plan.validators_in(self.network.trust().committee().seats());
+            if spread_for.replace(seated.clone()).is_none_or(|before| before != seated) {
+                let load = self.clone();
+                let _ = tokio::task::spawn_blocking(move || load.spread()).await;
+            }
+        }
+    }
+
+    async fn pace(self: Arc<Self>, shard: usize, clock: Clock) {
+        let (in_flight, mut all_landed) = mpsc::channel::<()>(1);
+        for (nth, prepared) in self.shards[shard].steps.iter().enumerate() {
+            clock.reach(prepared.step.at_us).await;
+            let (load, in_flight) = (self.clone(), in_flight.clone());
+            tokio::spawn(async move {
+                load.take(&load.shards[shard], nth, clock).await;
+                drop(in_flight);
+            });
+            tokio::task::consume_budget().await;
+        }
+        drop(in_flight);
+        all_landed.recv().await;
+    }
+
+    async fn take(&self, shard: &Shard, nth: usize, clock: Clock) {
+        let Prepared { step, request } = &shard.steps[nth];
+        let (client, sent_us) = (&self.clients[&step.client], clock.now());
+        let limit = crate::clock::span(self.plan.deadline_us() - sent_us);
+        match (step.call, request) {
+            (Call::Transfer { from, to, amount }, Some(request)) => {
+                shard.sent.fetch_add(1, Relaxed);
+                let (fate, retries) = match client.submit(request, limit).await {
+                    Ok(saved) => {
+                        shard.saved.fetch_add(1, Relaxed);
+                        (Fate::Certified(certified(&saved, clock)), saved.retries)
+                    }
+                    Err(Error::Unknown { code: Some(_), .. }) => (Fate::PutOff, 0),
+                    Err(_) => (Fate::Unanswered, 0),
+                };
+                let (client, sequence, due_us) = (step.client, request.id().sequence, step.at_us);
+                let mut record = shard.record.lock();
+                record.transfers.push(Offer { client, sequence, from, to, amount, due_us, retries, fate });
+                record.lags_us.extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
+            }
+            (Call::Resend, Some(request)) => match Box::pin(client.resend_elsewhere(request, limit)).await {
+                Ok(saved) => {
+                    let (sequence, receipt) = (request.id().sequence, certified(&saved, clock));
+                    shard.record.lock().resends.push(Resend { client: step.client, sequence, receipt });
+                }
+                Err(_) => shard.record.lock().failed_resends += 1,
+            },
+            (Call::Read(account), _) => match Box::pin(read(client, account, limit)).await {
+                Some(reading) => {
+                    let read = Read { client: step.client, sent_us, done_us: clock.now(), reading };
+                    shard.record.lock().reads.push(read);
+                }
+                None => shard.record.lock().failed_reads += 1,
+            },
+            (_, None) => unreachable!("every transfer is signed, and every resend follows one"),
+        }
+    }
+}
+
+impl Shard {
+    fn sign(steps: Vec<Step>, keys: &BTreeMap<ClientId, SecretKey>, network: &Network) -> Self {
+        let mut next = BTreeMap::<ClientId, u64>::new();
+        let mut number = |step: &Step| {
+            let next = next.entry(step.client).or_default();
+            *next += u64::from(matches!(step.call, Call::Transfer { .. }));
+            Sequence(next.saturating_sub(1))
+        };
+        let numbered: Vec<_> = steps.into_iter().map(|step| (number(&step), step)).collect();
+
+        let network = network.id();
+        let sign = |(sequence, step): (Sequence, Step)| {
+            let Call::Transfer { from, to, amount } = step.call else { return Prepared { step, request: None } };
+            let reference = Reference((u128::from(step.client.0) << 64 | u128::from(sequence.0)).to_le_bytes());
+            let transfers = vec![Transfer { from, to, amount, reference }];
+            let id = RequestId { sender: Sender::Client(step.client), sequence };
+            let operation = Operation::Transfers { all_or_nothing: false, transfers };
+            let request = Request::sign(network, &keys[&step.client], id, &operation).expect("one transfer is valid");
+            Prepared { step, request: Some(request) }
+        };
+        let mut steps: Vec<_> = numbered.into_par_iter().map(sign).collect();
+
+        let mut latest = BTreeMap::new();
+        for nth in 0..steps.len() {
+            match steps[nth].step {
+                Step { client, call: Call::Transfer { .. }, .. } => _ = latest.insert(client, nth),
+                Step { client, call: Call::Resend, .. } => steps[nth].request = steps[latest[&client]].request.clone(),
+                Step { call: Call::Read(_), .. } => {}
+            }
+        }
+        // Growing under the lock would stall the shard in mid-run.
+        let (transfers, lags_us) = (Vec::with_capacity(steps.len()), Vec::with_capacity(steps.len()));
+        let record = Mutex::new(LoadRecord { transfers, lags_us, ..LoadRecord::default() });
+        Self { steps, record, sent: 0.into(), saved: 0.into() }
+    }
+}
+
+fn certified(saved: &Saved, clock: Clock) -> Certified {
+    let (epoch, position) = (saved.entry.epoch, saved.entry.position);
+    Certified { done_us: clock.now(), epoch, position, outcome: saved.outcome().clone() }
+}
+
+pub async fn read(client: &Client, account: AccountId, limit: Duration) -> Option<Reading> {
+    let reading = client.balance(account, limit).await.ok()?;
+    let balance = reading.account.map(|account| account.balance);
+    Some(Reading { account, epoch: reading.epoch, position: reading.position, balance })
+}

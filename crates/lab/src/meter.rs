@@ -1,0 +1,164 @@
+//! What one host's validators use while the load is measured, and how long newcomers take to copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_api::StatusResponse;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use crate::clock::{Clock, SECOND};
+use crate::fleet::{Fleet, Gauge};
+use crate::probe::Probes;
+use crate::process;
+use crate::records::{Join, Traffic, Usage};
+
+const SAMPLE_US: i64 = SECOND / 2;
+const JOIN_POLL: Duration = Duration::from_millis(100);
+
+pub struct Meter {
+    fleet: Arc<Fleet>,
+    probes: Arc<Probes>,
+    joins: Mutex<Vec<Join>>,
+}
+
+/// The readings at both ends of the measured window.
+pub struct Window {
+    first: Snapshot,
+    last: Snapshot,
+    presence: BTreeMap<u32, f64>,
+}
+
+struct Snapshot {
+    gauges: BTreeMap<u32, Gauge>,
+    traffic: BTreeMap<u32, Channels>,
+    lab_cpu: Duration,
+}
+
+/// The part of a status's detail that is read here.
+#[derive(Deserialize)]
+struct Detail {
+    traffic: Channels,
+}
+
+#[derive(Deserialize)]
+struct Channels {
+    consensus: Flows,
+    bulk: Flows,
+}
+
+#[derive(Deserialize)]
+struct Flows {
+    sent: Flow,
+    received: Flow,
+}
+
+#[derive(Deserialize)]
+struct Flow {
+    messages: u64,
+    bytes: u64,
+}
+
+fn traffic_in(status: &StatusResponse) -> Option<Channels> {
+    Some(serde_json::from_str::<Detail>(&status.detail).ok()?.traffic)
+}
+
+impl Meter {
+    pub fn new(fleet: Arc<Fleet>, probes: Arc<Probes>) -> Self {
+        Self { fleet, probes, joins: Mutex::default() }
+    }
+
+    fn gauges(&self) -> BTreeMap<u32, Gauge> {
+        self.fleet.validators().map(|validator| (validator, self.fleet.gauge(validator))).collect()
+    }
+
+    /// Keeps looking, so that no peak of memory and no crash goes unseen.
+    pub async fn watch(self: Arc<Self>) {
+        loop {
+            self.gauges();
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    pub async fn measure(&self, clock: Clock, length_us: i64) -> Window {
+        clock.reach(0).await;
+        let sample = async {
+            let (mut presence, samples) = (BTreeMap::new(), length_us / SAMPLE_US);
+            for nth in (0..samples).skip_while(|nth| (nth + 1) * SAMPLE_US < clock.now()) {
+                clock.reach(nth * SAMPLE_US + SAMPLE_US / 2).await;
+                for (validator, _) in self.gauges().into_iter().filter(|(_, gauge)| gauge.running) {
+                    *presence.entry(validator).or_default() += 1.0 / samples as f64;
+                }
+            }
+            clock.reach(length_us).await;
+            (presence, self.snapshot().await)
+        };
+        let (first, (presence, last)) = tokio::join!(self.snapshot(), sample);
+        Window { first, last, presence }
+    }
+
+    async fn snapshot(&self) -> Snapshot {
+        let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
+        let running = gauges.iter().filter(|(_, gauge)| gauge.running);
+        let ask = |(&validator, _)| async move { Some((validator, traffic_in(&self.probes.of(validator).status().await?)?)) };
+        let traffic = join_all(running.map(ask)).await.into_iter().flatten().collect();
+        Snapshot { gauges, traffic, lab_cpu }
+    }
+
+    pub fn usage(&self, window: &Window) -> Vec<Usage> {
+        let usage = |(validator, now): (u32, Gauge)| {
+            let (first, last) = (window.first.gauges[&validator], window.last.gauges[&validator]);
+            Usage {
+                validator,
+                presence: window.presence.get(&validator).copied().unwrap_or(0.0),
+                cpu_us: last.cpu.saturating_sub(first.cpu).as_micros() as u64,
+                peak_anonymous_kib: now.peak_anonymous_kib,
+                traffic: window.traffic(validator).filter(|_| first.starts == last.starts),
+            }
+        };
+        self.gauges().into_iter().map(usage).collect()
+    }
+
+    /// From a newcomer's start until it holds the state and follows the log.
+    pub async fn time_join(self: Arc<Self>, validator: u32) {
+        let started = Instant::now();
+        loop {
+            sleep(JOIN_POLL).await;
+            if let Some(status) = self.probes.of(validator).status().await.filter(|status| status.ready) {
+                let bytes = traffic_in(&status).map_or(0, |traffic| traffic.sum(|flows| flows.received.bytes));
+                let seconds = started.elapsed().as_millis() as f64 / 1e3;
+                return self.joins.lock().push(Join { validator, bytes, seconds });
+            }
+        }
+    }
+
+    pub fn joins(&self) -> Vec<Join> {
+        self.joins.lock().clone()
+    }
+}
+
+impl Window {
+    pub fn lab_cpu(&self) -> Duration {
+        self.last.lab_cpu.saturating_sub(self.first.lab_cpu)
+    }
+
+    fn traffic(&self, validator: u32) -> Option<Traffic> {
+        let (first, last) = (self.first.traffic.get(&validator)?, self.last.traffic.get(&validator)?);
+        let growth = |count: fn(&Flows) -> u64| last.sum(count).saturating_sub(first.sum(count));
+        Some(Traffic {
+            sent_bytes: growth(|flows| flows.sent.bytes),
+            sent_messages: growth(|flows| flows.sent.messages),
+            received_bytes: growth(|flows| flows.received.bytes),
+            received_messages: growth(|flows| flows.received.messages),
+        })
+    }
+}
+
+impl Channels {
+    fn sum(&self, count: fn(&Flows) -> u64) -> u64 {
+        count(&self.consensus) + count(&self.bulk)
+    }
+}

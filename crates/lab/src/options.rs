@@ -1,0 +1,113 @@
+//! The flags that `run` and `host` share.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+
+/// What is to be measured. Every host of a split run must be given the same.
+#[derive(Args, Clone, Debug, Serialize)]
+pub struct Scenario {
+    /// Founding validators
+    #[arg(long, default_value_t = 4, conflicts_with = "workload")]
+    pub validators: u32,
+    /// Transfers offered each second
+    #[arg(long, default_value_t = 1000, conflicts_with = "workload")]
+    pub rate: u32,
+    /// How long the measured load lasts
+    #[arg(long, default_value_t = 20, conflicts_with = "workload", value_parser = clap::value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// Accounts, at 32 bytes of state each
+    #[arg(long, default_value_t = 1_000_000, conflicts_with = "workload")]
+    pub accounts: u64,
+    /// Clients, each with its own key and connection
+    #[arg(long, default_value_t = 2000, conflicts_with = "workload")]
+    pub clients: u32,
+    /// How the built-in load picks accounts
+    #[arg(long, value_enum, default_value_t = Skew::Zipf, conflicts_with = "workload")]
+    pub skew: Skew,
+    /// Offers another rate for a while; may be repeated
+    #[arg(long = "burst", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
+    pub bursts: Vec<Burst>,
+    /// Seconds of built-in load before the clock starts
+    #[arg(long, default_value_t = 2, conflicts_with = "workload")]
+    pub warm_up: u32,
+    /// Makes the keys and the built-in load [default: a new one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Delays traffic between validators of different sites
+    #[arg(long, default_value_t = 0)]
+    pub round_trip_ms: u32,
+    /// Sites, over which validators and clients are dealt in turn
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    pub sites: u32,
+    /// Faults and changes of committee, as in a workload's events.csv
+    #[arg(long, value_name = "FILE")]
+    pub events: Option<PathBuf>,
+    /// Replaces the built-in load with network.json, trace.csv and events.csv
+    #[arg(long, value_name = "DIR")]
+    pub workload: Option<PathBuf>,
+    /// Closes an epoch this often [default: only on an event]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub epoch_length: Option<u64>,
+    /// The longest that clients go on waiting once the load and the events have ended
+    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
+    pub drain: u32,
+    /// Faults come from outside too, so the lab cannot tell when a quorum is up, except at the end
+    #[arg(long)]
+    pub outside_faults: bool,
+    /// Sets a key of every node's [tuning] table; may be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub tune: Vec<String>,
+    /// Each node's cache of state pages
+    #[arg(long)]
+    pub cache_mib: Option<usize>,
+}
+
+/// How one machine runs its share.
+#[derive(Args, Clone, Debug)]
+pub struct Machine {
+    /// Where the results and the validators' logs go
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Where the validators' homes go; it should be on a real disk [default: under --out]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Keeps the validators' homes
+    #[arg(long)]
+    pub keep: bool,
+    /// The node's binary [default: the one beside this]
+    #[arg(long, value_name = "PATH")]
+    pub epochal: Option<PathBuf>,
+    /// Each node's threads [default: by its share of the cores]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// The load generator's threads [default: by the rate]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub load_threads: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Skew {
+    Zipf,
+    Uniform,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Burst {
+    pub at_s: u32,
+    pub seconds: u32,
+    pub rate: u32,
+}
+
+impl FromStr for Burst {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split(':').map(str::parse).collect::<Result<Vec<u32>, _>>().as_deref() {
+            Ok(&[at_s, seconds, rate]) => Ok(Self { at_s, seconds, rate }),
+            _ => Err("write three whole numbers, such as 10:30:100000"),
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! All that every host works out for itself from the flags: the workload, the keys and genesis.
+//!
+//! After the workload's clients and accounts come the *treasuries* that stake is deposited from: one client
+//! and one account for each founder, and one more that funds newcomers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochal_checker::Accounts;
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use epochal_protocol::{
+    AccountId, ClientId, Epoch, MemberId, NetworkId, PublicKey, Seat, SecretKey, Stake, Time, VotingSecret,
+};
+use rayon::prelude::*;
+use serde_json::json;
+
+use crate::clock::SECOND;
+use crate::layout::Layout;
+use crate::options::Scenario;
+use crate::workload::{Population, Workload};
+
+pub const GOVERNORS: u32 = 3;
+pub const GOVERNOR_THRESHOLD: u32 = 2;
+/// What each member's treasury starts with: enough for any stake, many times over.
+pub const TREASURY: u64 = 16 * Population::MAX_STAKE;
+const FUND: u64 = 1 << 62;
+
+pub struct Plan {
+    pub scenario: Scenario,
+    pub workload: Workload,
+    pub layout: Arc<Layout>,
+    /// The time of genesis.
+    pub founded: Time,
+    /// The earliest that the clock may start.
+    pub start: Time,
+    by_node_key: BTreeMap<PublicKey, u32>,
+}
+
+/// Whose key. Validators go by the lab's numbers, which for newcomers need not be their members'.
+#[derive(Clone, Copy, Debug)]
+pub enum Holder {
+    Client(ClientId),
+    Governor(u32),
+    Operator(u32),
+    Node(u32),
+    /// The client that a newcomer registers to deposit its stake.
+    Treasurer(u32),
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario, workload: Workload, layout: Layout, founded: Time, start: Time) -> Self {
+        let layout = Arc::new(layout);
+        let mut plan = Self { scenario, workload, layout, founded, start, by_node_key: BTreeMap::new() };
+        plan.by_node_key = plan.layout.validators().map(|validator| (plan.node_key(validator), validator)).collect();
+        plan
+    }
+
+    pub fn population(&self) -> &Population {
+        &self.workload.population
+    }
+
+    pub fn is_founder(&self, validator: u32) -> bool {
+        validator < self.population().validators
+    }
+
+    /// Whether it can matter to a client which site a validator is in.
+    pub fn has_distance(&self) -> bool {
+        self.scenario.round_trip_ms > 0 || self.layout.hosts.len() > 1
+    }
+
+    /// When clients and events stop waiting.
+    pub fn deadline_us(&self) -> i64 {
+        self.workload.end_us() + i64::from(self.scenario.drain) * SECOND
+    }
+
+    /// The same on every host that was given the same run.
+    pub fn fingerprint(&self) -> u64 {
+        let Workload { population, trace, events, .. } = &self.workload;
+        let Self { scenario, layout, start, .. } = self;
+        let shape = (scenario, population, trace.len(), trace.last(), events, &layout.hosts, &layout.places, start);
+        u64::from_le_bytes(self.derive(&shape))
+    }
+
+    /// What must be quoted beside any figure.
+    pub fn conditions(&self) -> serde_json::Value {
+        let (population, mut conditions) = (self.population(), json!(self.scenario));
+        let found = json!({
+            "validators": population.validators,
+            "clients": population.clients,
+            "accounts": population.accounts,
+            "seconds": self.workload.length_us / SECOND,
+            "state_mib": (32 * population.accounts) >> 20,
+            "hosts": self.layout.hosts.len(),
+            "commit": env!("EPOCHAL_COMMIT"),
+            "optimised": !cfg!(debug_assertions),
+            "command": std::env::args().collect::<Vec<_>>().join(" "),
+        });
+        for (name, value) in found.as_object().into_iter().flatten() {
+            conditions[name] = value.clone();
+        }
+        if self.scenario.workload.is_some() {
+            ["rate", "skew", "warm_up"].into_iter().for_each(|unused| conditions[unused] = json!(null));
+        }
+        conditions
+    }
+
+    pub fn key(&self, holder: Holder) -> SecretKey {
+        let (kind, number) = match holder {
+            Holder::Client(client) => ("client", client.0),
+            Holder::Governor(governor) => ("governor", governor),
+            Holder::Operator(validator) => ("operator", validator),
+            Holder::Node(validator) => ("node", validator),
+            Holder::Treasurer(validator) => ("treasurer", validator),
+        };
+        SecretKey::from_seed(&self.derive(&(kind, number)))
+    }
+
+    pub fn node_key(&self, validator: u32) -> PublicKey {
+        self.key(Holder::Node(validator)).public()
+    }
+
+    /// A founder's first. Later ones are the node's own, and random.
+    pub fn voting_key(&self, founder: u32) -> VotingSecret {
+        VotingSecret::from_seed(&self.derive(&("voting", founder)))
+    }
+
+    fn derive<const N: usize>(&self, name: &impl std::fmt::Debug) -> [u8; N] {
+        let mut bytes = [0; N];
+        let text = format!("epochal lab {:?} {name:?}", self.scenario.seed);
+        blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    pub fn validator_in(&self, seat: &Seat) -> Option<u32> {
+        self.by_node_key.get(&seat.node_key).copied()
+    }
+
+    pub fn validators_in(&self, seats: &[Seat]) -> Vec<u32> {
+        seats.iter().filter_map(|seat| self.validator_in(seat)).collect()
+    }
+
+    pub fn treasury(&self, founder: u32) -> (ClientId, AccountId) {
+        let population = self.population();
+        (ClientId(population.clients + founder), AccountId(population.accounts + u64::from(founder)))
+    }
+
+    pub fn fund(&self) -> (ClientId, AccountId) {
+        self.treasury(self.population().validators)
+    }
+
+    pub fn rules(&self) -> Rules {
+        let usual = Rules::default();
+        Rules { epoch_seconds: self.scenario.epoch_length.unwrap_or(usual.epoch_seconds), ..usual }
+    }
+
+    pub fn genesis(&self) -> Genesis {
+        let (population, rules) = (self.population(), self.rules());
+        let founder = |(validator, &stake): (usize, &u64)| {
+            let (validator, secret) = (validator as u32, self.voting_key(validator as u32));
+            Founder {
+                name: member_name(validator),
+                operator_key: self.key(Holder::Operator(validator)).public(),
+                node_key: self.node_key(validator),
+                voting_key: secret.public(),
+                possession: secret.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+                address: self.layout.peer_address(validator),
+                stake: Stake(stake),
+            }
+        };
+        let client = |client: u32| GenesisClient {
+            member: MemberId(client.checked_sub(population.clients).unwrap_or(client) % population.validators),
+            key: self.key(Holder::Client(ClientId(client))).public(),
+        };
+        let run = |Accounts { count, balance, first_owner, owners }| AccountRun {
+            count,
+            balance,
+            currency: rules.stake_currency,
+            first_owner,
+            owners,
+        };
+        Genesis {
+            name: "lab".into(),
+            time: self.founded,
+            rules,
+            governors: (0..GOVERNORS).map(|governor| self.key(Holder::Governor(governor)).public()).collect(),
+            governor_threshold: GOVERNOR_THRESHOLD,
+            founders: population.stakes.par_iter().enumerate().map(founder).collect(),
+            clients: (0..=self.fund().0.0).into_par_iter().map(client).collect(),
+            accounts: opening(population).into_iter().map(run).collect(),
+        }
+    }
+}
+
+pub fn member_name(validator: u32) -> String {
+    format!("bank-{validator}")
+}
+
+/// The accounts at genesis: the workload's, the founders' treasuries, and the fund.
+pub fn opening(population: &Population) -> Vec<Accounts> {
+    let Population { validators, clients, accounts, balance, .. } = *population;
+    vec![
+        Accounts { count: accounts, balance, first_owner: ClientId(0), owners: clients },
+        Accounts { count: validators.into(), balance: TREASURY, first_owner: ClientId(clients), owners: validators },
+        Accounts { count: 1, balance: FUND, first_owner: ClientId(clients + validators), owners: 1 },
+    ]
+}

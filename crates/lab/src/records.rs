@@ -1,0 +1,134 @@
+//! What the hosts record, and hand to the one that gathers.
+
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_checker::{Export, Fault, Log, Offer, Read, Reading, Resend};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, Time};
+use serde::Serialize;
+
+use crate::workload::Population;
+
+const RECORDS: &str = "records.bin";
+const LOG: &str = "log.bin";
+
+/// Everything that a run is judged on.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Records {
+    /// The flags, the commit and the command, as a JSON object.
+    pub conditions: String,
+    pub outside_faults: bool,
+    pub population: Population,
+    pub zero: Time,
+    pub length_us: i64,
+    pub marks: Vec<Mark>,
+    /// How much of each log was asked for.
+    pub through: Position,
+    pub genesis: Checkpoint,
+    pub checkpoints: Vec<CertifiedCheckpoint>,
+    pub audit: Vec<Reading>,
+    pub hosts: Vec<HostRecord>,
+    /// Hosts that handed in nothing, by name.
+    pub silent_hosts: Vec<String>,
+    /// Why the run cannot pass, whatever the checker says.
+    pub failures: Vec<String>,
+    #[borsh(skip)]
+    pub log: Log,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct HostRecord {
+    pub cores: u32,
+    pub processor: String,
+    pub node_threads: u32,
+    pub load: Option<LoadRecord>,
+    pub faults: Vec<(Time, Fault)>,
+    pub usage: Vec<Usage>,
+    /// The lab's own CPU time in the measured window, the proxy's included.
+    pub lab_cpu_us: u64,
+    pub joins: Vec<Join>,
+    pub exports: Vec<Export>,
+    pub failures: Vec<String>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct LoadRecord {
+    pub transfers: Vec<Offer>,
+    pub resends: Vec<Resend>,
+    pub reads: Vec<Read>,
+    pub failed_reads: u64,
+    pub failed_resends: u64,
+    /// For each measured transfer, how long after it was due the generator handed it to its client.
+    pub lags_us: Vec<u32>,
+    pub end_us: i64,
+}
+
+impl LoadRecord {
+    pub fn absorb(&mut self, other: Self) {
+        self.transfers.extend(other.transfers);
+        self.resends.extend(other.resends);
+        self.reads.extend(other.reads);
+        self.failed_reads += other.failed_reads;
+        self.failed_resends += other.failed_resends;
+        self.lags_us.extend(other.lags_us);
+        self.end_us = self.end_us.max(other.end_us);
+    }
+}
+
+/// What one validator used in the measured window.
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    pub validator: u32,
+    /// The share of the window for which it ran.
+    pub presence: f64,
+    pub cpu_us: u64,
+    /// Over the whole run.
+    pub peak_anonymous_kib: u64,
+    /// Nothing unless one process ran from the window's start to its end.
+    pub traffic: Option<Traffic>,
+}
+
+/// Between validators, before encryption.
+#[derive(Clone, Copy, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub sent_messages: u64,
+    pub received_bytes: u64,
+    pub received_messages: u64,
+}
+
+/// A newcomer's copy of the state.
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Join {
+    pub validator: u32,
+    pub bytes: u64,
+    pub seconds: f64,
+}
+
+/// An event as it was carried out, with `leader` resolved.
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    pub at_ms: i64,
+    pub action: String,
+    pub validators: Vec<u32>,
+}
+
+impl Records {
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        fs::write(folder.join(LOG), self.log.bytes())?;
+        let mut file = BufWriter::new(File::create(folder.join(RECORDS))?);
+        BorshSerialize::serialize(self, &mut file)?;
+        Ok(file.flush()?)
+    }
+
+    pub fn load(folder: &Path) -> Result<Self> {
+        let file = File::open(folder.join(RECORDS)).with_context(|| {
+            format!("{} has no records; they are on the first host that offers load", folder.display())
+        })?;
+        let records: Self = borsh::from_reader(&mut BufReader::new(file)).context(RECORDS)?;
+        Ok(Self { log: Log::from_bytes(fs::read(folder.join(LOG))?).context(LOG)?, ..records })
+    }
+}

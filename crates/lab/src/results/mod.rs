@@ -1,0 +1,69 @@
+//! Turns a run's records into a verdict, figures, tables and a report.
+
+mod report;
+mod summary;
+mod tables;
+mod waits;
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use epochal_checker::History;
+
+use self::summary::Summary;
+use self::waits::Waits;
+use crate::plan;
+use crate::records::{LoadRecord, Records};
+
+/// Writes the results, prints the summary as the last line, and returns whether the run passed.
+pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
+    fs::create_dir_all(out).with_context(|| format!("cannot write to {}", out.display()))?;
+    let (history, mut load) = history(&mut records);
+    eprintln!("checking {} transfers against {} entries", history.transfers.len(), history.log.len());
+    let (violations, written) = rayon::join(
+        || epochal_checker::check(&history),
+        || if brief { Ok(()) } else { tables::write_calls(&history, out) },
+    );
+    written?;
+
+    let waits = Waits::new(&history, records.length_us);
+    let summary = Summary::new(&records, &history, &mut load, &waits, violations)?;
+    tables::write_timeline(&waits, out)?;
+    tables::write_validators(&records, &history, out)?;
+    fs::write(out.join("network.json"), serde_json::to_string(&records.population)? + "\n")?;
+    fs::write(out.join("report.html"), report::render(&summary, &waits))?;
+    let line = serde_json::to_string(&summary)?;
+    fs::write(out.join("summary.json"), format!("{line}\n"))?;
+    summary.remarks().iter().for_each(|remark| eprintln!("{remark}"));
+    println!("{line}");
+    Ok(summary.passed)
+}
+
+/// Moves what the checker needs out of the records, and returns it with the rest of the load's record.
+fn history(records: &mut Records) -> (History, LoadRecord) {
+    use std::mem::take;
+    let mut load = LoadRecord::default();
+    records.hosts.iter_mut().filter_map(|host| host.load.take()).for_each(|share| load.absorb(share));
+    load.transfers.sort_unstable_by_key(|offer| (offer.due_us, offer.client, offer.sequence));
+    load.reads.sort_unstable_by_key(|read| (read.sent_us, read.client));
+    let mut history = History {
+        opening: plan::opening(&records.population),
+        genesis: records.genesis.clone(),
+        checkpoints: take(&mut records.checkpoints),
+        log: take(&mut records.log),
+        exports: records.hosts.iter_mut().flat_map(|host| take(&mut host.exports)).collect(),
+        transfers: take(&mut load.transfers),
+        resends: take(&mut load.resends),
+        reads: take(&mut load.reads),
+        audit: take(&mut records.audit),
+        faults: Vec::new(),
+        unlisted_faults: records.outside_faults,
+        zero: records.zero,
+        end_us: load.end_us,
+    };
+    let faults = records.hosts.iter().flat_map(|host| &host.faults);
+    history.faults = faults.map(|(time, fault)| (history.micros(*time), fault.clone())).collect();
+    history.faults.sort_by_key(|(at_us, _)| *at_us);
+    (history, load)
+}

@@ -1,0 +1,235 @@
+//! `summary.json`. A figure that is infinite, or has nothing to measure, is `null`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use epochal_checker::{History, Violation};
+use epochal_protocol::{Checkpoint, Content, Epoch};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::waits::{Percentiles, Waits};
+use crate::clock::SECOND;
+use crate::records::{Join, LoadRecord, Mark, Records, Traffic, Usage};
+
+/// With the slowest 1% of its sends later than this, the generator is part of what was measured.
+const LATE_MS: f64 = 20.0;
+/// How long after a new epoch's first receipt a gap is still put down to the handover.
+const AFTERMATH_US: i64 = SECOND;
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub passed: bool,
+    pub offered_per_s: f64,
+    pub settled_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub worst_window_p99_ms: f64,
+    pub longest_gap_ms: f64,
+    pub unresolved: usize,
+    pub violations: Vec<Violation>,
+    pub failures: Vec<String>,
+    pub handovers: Vec<Handover>,
+    pub joins: Vec<Join>,
+    pub cpu_us_per_transfer_per_validator: f64,
+    pub max_rss_mib: f64,
+    pub per_validator: PerValidator,
+    pub generator: Generator,
+    pub retries: u64,
+    pub failed_reads: u64,
+    pub failed_resends: u64,
+    pub checked: Checked,
+    pub events: Vec<Mark>,
+    pub conditions: Value,
+}
+
+#[derive(Serialize)]
+pub struct Handover {
+    /// The epoch that began.
+    pub epoch: Epoch,
+    pub joined: usize,
+    pub left: usize,
+    pub pause_ms: f64,
+    pub roll_call_at_ms: i64,
+    pub closed_at_ms: i64,
+}
+
+/// Means over the validators.
+#[derive(Serialize)]
+pub struct PerValidator {
+    pub cores: f64,
+    pub sent_bytes_per_s: f64,
+    pub sent_messages_per_s: f64,
+    pub received_bytes_per_s: f64,
+    pub received_messages_per_s: f64,
+}
+
+#[derive(Serialize)]
+pub struct Generator {
+    pub fell_behind: bool,
+    pub lag_p99_ms: f64,
+    pub lag_max_ms: f64,
+    /// Used by the lab itself, on all hosts together.
+    pub cores: f64,
+}
+
+/// How much the verdict rests on.
+#[derive(Serialize)]
+pub struct Checked {
+    pub entries: u64,
+    pub transfers: usize,
+    pub reads: usize,
+    pub resends: usize,
+    pub audited_accounts: usize,
+    /// Validators that served every entry asked of them, and those that served fewer.
+    pub whole_logs: usize,
+    pub partial_logs: Vec<u32>,
+    pub silent_hosts: Vec<String>,
+}
+
+impl Summary {
+    pub fn new(
+        records: &Records,
+        history: &History,
+        load: &mut LoadRecord,
+        waits: &Waits,
+        violations: Vec<Violation>,
+    ) -> Result<Self> {
+        let (whole, hosts, length) = (waits.whole(), &records.hosts, records.length_us as f64);
+        let usage: Vec<_> = hosts.iter().flat_map(|host| &host.usage).collect();
+        let per_validator = PerValidator::new(&usage, length);
+        let lag = Percentiles::of(load.lags_us.drain(..).map(i64::from).collect());
+        let failures: Vec<_> = records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
+        let mut joins: Vec<_> = hosts.iter().flat_map(|host| host.joins.clone()).collect();
+        joins.sort_by_key(|join| join.validator);
+        Ok(Self {
+            passed: violations.is_empty() && failures.is_empty() && waits.unresolved() == 0,
+            offered_per_s: whole.offered_per_s,
+            settled_per_s: whole.settled_per_s,
+            p50_ms: whole.waits.p50,
+            p99_ms: whole.waits.p99,
+            max_ms: whole.waits.max,
+            worst_window_p99_ms: waits.worst_window_p99(),
+            longest_gap_ms: waits.longest_gap(0..i64::MAX),
+            unresolved: waits.unresolved(),
+            violations,
+            failures: failures.into_iter().cloned().collect(),
+            handovers: handovers(history, waits),
+            joins,
+            cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
+            max_rss_mib: round(usage.iter().map(|used| used.peak_anonymous_kib).max().unwrap_or(0) as f64 / 1024.0, 1),
+            per_validator,
+            generator: Generator {
+                fell_behind: lag.p99 > LATE_MS,
+                lag_p99_ms: lag.p99,
+                lag_max_ms: lag.max,
+                cores: round(hosts.iter().map(|host| host.lab_cpu_us).sum::<u64>() as f64 / length, 2),
+            },
+            retries: history.transfers.iter().map(|offer| u64::from(offer.retries)).sum(),
+            failed_reads: load.failed_reads,
+            failed_resends: load.failed_resends,
+            checked: Checked::new(records, history),
+            events: records.marks.clone(),
+            conditions: conditions(records)?,
+        })
+    }
+
+    /// What a reader should not miss.
+    pub fn remarks(&self) -> Vec<String> {
+        let broken = self.violations.iter().map(|Violation { kind, promise, count, examples }| {
+            format!("Promise {promise} is broken, {count} times ({kind:?}): {}", examples.join("; "))
+        });
+        let (lag, silent) = (self.generator.lag_p99_ms, &self.checked.silent_hosts);
+        let notes = [
+            (self.unresolved > 0, format!("{} transfers never got a certificate.", self.unresolved)),
+            (self.failed_reads > 0, format!("{} reads got no answer.", self.failed_reads)),
+            (self.failed_resends > 0, format!("{} resends got no answer.", self.failed_resends)),
+            (!silent.is_empty(), format!("These hosts handed in no record: {}.", silent.join(", "))),
+            (
+                self.generator.fell_behind,
+                format!("The load generator itself fell behind: 1% of its sends were {lag} ms late or more."),
+            ),
+        ];
+        let notes = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note));
+        broken.chain(self.failures.iter().cloned()).chain(notes).collect()
+    }
+}
+
+impl PerValidator {
+    fn new(usage: &[&Usage], length_us: f64) -> Self {
+        let running: f64 = usage.iter().map(|used| used.presence).sum();
+        let traffic: Vec<_> = usage.iter().filter_map(|used| used.traffic).collect();
+        let rate = |count: fn(&Traffic) -> u64| {
+            (traffic.iter().map(count).sum::<u64>() as f64 * 1e6 / length_us / traffic.len() as f64).round()
+        };
+        Self {
+            cores: round(usage.iter().map(|used| used.cpu_us).sum::<u64>() as f64 / length_us / running, 4),
+            sent_bytes_per_s: rate(|traffic| traffic.sent_bytes),
+            sent_messages_per_s: rate(|traffic| traffic.sent_messages),
+            received_bytes_per_s: rate(|traffic| traffic.received_bytes),
+            received_messages_per_s: rate(|traffic| traffic.received_messages),
+        }
+    }
+}
+
+impl Checked {
+    fn new(records: &Records, history: &History) -> Self {
+        let partial = history.exports.iter().filter(|export| export.entries() < records.through.0);
+        let partial_logs: Vec<_> = partial.map(|export| export.validator).collect();
+        Self {
+            entries: history.log.len(),
+            transfers: history.transfers.len(),
+            reads: history.reads.len(),
+            resends: history.resends.len(),
+            audited_accounts: history.audit.len(),
+            whole_logs: history.exports.len() - partial_logs.len(),
+            partial_logs,
+            silent_hosts: records.silent_hosts.clone(),
+        }
+    }
+}
+
+/// A handover's pause is the longest gap from its roll call until the next epoch is under way.
+fn handovers(history: &History, waits: &Waits) -> Vec<Handover> {
+    if history.checkpoints.is_empty() {
+        return Vec::new();
+    }
+    let roll_calls = history.log.entries().filter(|entry| entry.content == Content::RollCall);
+    let roll_calls: BTreeMap<_, _> = roll_calls.map(|entry| (entry.epoch, history.micros(entry.time))).collect();
+    let mut first_receipts = BTreeMap::new();
+    for receipt in history.transfers.iter().filter_map(|offer| offer.receipt()) {
+        let first = first_receipts.entry(receipt.epoch).or_insert(receipt.done_us);
+        *first = receipt.done_us.min(*first);
+    }
+    let members = |seating: &Checkpoint| seating.next.iter().map(|seat| seat.member).collect::<BTreeSet<_>>();
+    let handover = |(before, closed): (&Checkpoint, &Checkpoint)| {
+        let (old, new, epoch) = (members(before), members(closed), closed.epoch().next());
+        let closed_us = history.micros(closed.statement.time);
+        let opened_us = roll_calls.get(&closed.epoch()).copied().unwrap_or(closed_us);
+        let resumed_us = first_receipts.range(epoch..).next().map_or(closed_us, |(_, &at)| at.max(closed_us));
+        Handover {
+            epoch,
+            joined: new.difference(&old).count(),
+            left: old.difference(&new).count(),
+            pause_ms: waits.longest_gap(opened_us..resumed_us + AFTERMATH_US),
+            roll_call_at_ms: opened_us / 1000,
+            closed_at_ms: closed_us / 1000,
+        }
+    };
+    history.chain().zip(history.chain().skip(1)).map(handover).collect()
+}
+
+fn conditions(records: &Records) -> Result<Value> {
+    let (mut conditions, hosts) = (serde_json::from_str::<Value>(&records.conditions)?, &records.hosts);
+    conditions["cores"] = json!(hosts.iter().map(|host| host.cores).sum::<u32>());
+    conditions["processors"] = json!(hosts.iter().map(|host| &host.processor).collect::<BTreeSet<_>>());
+    let serving = hosts.iter().filter(|host| !host.usage.is_empty());
+    conditions["node_threads"] = json!(serving.map(|host| host.node_threads).collect::<BTreeSet<_>>());
+    conditions["clients_share_certificate_checks"] = json!(true);
+    Ok(conditions)
+}
+
+fn round(value: f64, places: i32) -> f64 {
+    (value * 10f64.powi(places)).round() / 10f64.powi(places)
+}

@@ -1,0 +1,173 @@
+//! The load that a run gets unless it is given files.
+
+use anyhow::{Result, bail, ensure};
+use epochal_protocol::limits::MAX_SEATS;
+use epochal_protocol::{AccountId, ClientId, Entropy};
+use rand::{RngExt, SeedableRng};
+use rand_distr::{Distribution, Exp1, Zipf};
+
+use super::{Call, Population, Step};
+use crate::clock::SECOND;
+use crate::options::{Scenario, Skew};
+
+const BALANCE: u64 = 1_000_000;
+const MEAN_STAKE: f64 = 1000.0;
+const TRANSFERS_PER_READ: u32 = 10;
+/// One transfer in this many is large enough that it may be refused.
+const TRANSFERS_PER_LARGE_ONE: u32 = 500;
+
+pub fn population(scenario: &Scenario) -> Result<Population> {
+    let Scenario { validators, clients, accounts, .. } = *scenario;
+    let stakes = stakes(validators.min(MAX_SEATS as u32));
+    let population = Population { validators, stakes, clients, accounts, balance: BALANCE };
+    if let Some((field, flaw)) = population.flaw() {
+        bail!("{field} {flaw}");
+    }
+    ensure!(accounts >= clients.into(), "every client needs an account; raise --accounts or lower --clients");
+    Ok(population)
+}
+
+/// The largest fraction x of the validators hold x^0.613 of the stake, which for a sixth is a third.
+/// Large and small alternate, so that any run of numbers holds about its share.
+fn stakes(validators: u32) -> Vec<u64> {
+    let count = f64::from(validators);
+    let share = |rank: f64| ((rank + 1.0) / count).powf(0.613) - (rank / count).powf(0.613);
+    let largest = share(0.0).min(f64::max(0.3, 1.0 / count));
+    let handed_down = (share(0.0) - largest) / (count - 1.0);
+    let ranks = Scatter::new(validators.into());
+    let stake = |validator| match ranks.at(validator) {
+        0 => largest,
+        rank if validators > 3 => share(rank as f64) + handed_down,
+        _ => largest,
+    };
+    (0..validators.into()).map(|validator| (stake(validator) * count * MEAN_STAKE).round() as u64).collect()
+}
+
+pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Step> {
+    let entropy = &mut Entropy::seed_from_u64(seed);
+    let accounts = Accounts::new(scenario.skew, population, entropy);
+    let mut steps = Vec::new();
+    // Arrivals have no memory, so each second can start afresh at its own rate.
+    for second in -i64::from(scenario.warm_up)..scenario.seconds.into() {
+        let mut bursts = scenario.bursts.iter();
+        let burst = bursts.rfind(|burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s))));
+        let transfers = f64::from(burst.map_or(scenario.rate, |burst| burst.rate));
+        let rate = transfers + transfers / f64::from(TRANSFERS_PER_READ);
+        let mut at = entropy.sample::<f64, _>(Exp1) / rate;
+        while at < 1.0 {
+            let from = accounts.payer(entropy);
+            let call = if entropy.random_ratio(1, TRANSFERS_PER_READ + 1) {
+                Call::Read(from)
+            } else {
+                let most = if entropy.random_ratio(1, TRANSFERS_PER_LARGE_ONE) { 2 * BALANCE } else { 1000 };
+                Call::Transfer { from, to: accounts.any(entropy), amount: entropy.random_range(1..=most) }
+            };
+            let client = ClientId((from.0 % u64::from(population.clients)) as u32);
+            steps.push(Step { at_us: second * SECOND + (at * 1e6) as i64, client, call });
+            at += entropy.sample::<f64, _>(Exp1) / rate;
+        }
+    }
+    steps
+}
+
+struct Accounts {
+    skew: Skew,
+    count: u64,
+    clients: u64,
+    popularity: Zipf<f64>,
+    client_sizes: Zipf<f64>,
+    scatter: Scatter,
+    shift: u64,
+}
+
+impl Accounts {
+    fn new(skew: Skew, population: &Population, entropy: &mut Entropy) -> Self {
+        let (count, clients) = (population.accounts, u64::from(population.clients));
+        let zipf = |count: u64, exponent| Zipf::new(count as f64, exponent).expect("there is at least one");
+        let (popularity, client_sizes) = (zipf(count, 0.99), zipf(clients, 0.5));
+        let (scatter, shift) = (Scatter::new(count), entropy.random_range(0..count));
+        Self { skew, count, clients, popularity, client_sizes, scatter, shift }
+    }
+
+    fn any(&self, entropy: &mut Entropy) -> AccountId {
+        AccountId(match self.skew {
+            Skew::Zipf => self.scatter.at(self.popularity.sample(entropy) as u64 + self.shift),
+            Skew::Uniform => entropy.random_range(0..self.count),
+        })
+    }
+
+    /// Clients are of uneven size under either skew: a popular account makes its owner a large one.
+    fn payer(&self, entropy: &mut Entropy) -> AccountId {
+        match self.skew {
+            Skew::Zipf => self.any(entropy),
+            Skew::Uniform => {
+                let client = self.client_sizes.sample(entropy) as u64 % self.clients;
+                let owned = (self.count - client).div_ceil(self.clients);
+                AccountId(client + self.clients * entropy.random_range(0..owned))
+            }
+        }
+    }
+}
+
+/// A permutation of `0..count` that puts neighbours far apart.
+struct Scatter {
+    count: u64,
+    stride: u64,
+}
+
+impl Scatter {
+    fn new(count: u64) -> Self {
+        fn gcd(a: u64, b: u64) -> u64 {
+            if b == 0 { a } else { gcd(b, a % b) }
+        }
+        let golden = (count as f64 * 0.618_033_988_75) as u64;
+        Self { count, stride: (golden..).find(|&stride| gcd(stride, count) == 1).expect("1 or count + 1 will do") }
+    }
+
+    fn at(&self, index: u64) -> u64 {
+        (u128::from(index) * u128::from(self.stride) % u128::from(self.count)) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        scenario: Scenario,
+    }
+
+    #[test]
+    fn the_largest_sixth_hold_about_a_third_of_the_stake_and_nobody_a_third_alone() {
+        for validators in 4..=200 {
+            let mut stakes = stakes(validators);
+            stakes.sort_unstable_by(|a, b| b.cmp(a));
+            let total: u64 = stakes.iter().sum();
+            assert!(total.abs_diff(1000 * u64::from(validators)) <= validators.into());
+            assert!(3 * stakes[0] < total);
+            let sixth: u64 = stakes[..stakes.len() / 6].iter().sum();
+            assert!(validators % 6 != 0 || (29..=34).contains(&(100 * sixth / total)), "{stakes:?}");
+        }
+    }
+
+    #[test]
+    fn the_trace_follows_the_rate_and_its_bursts_and_is_fixed_by_the_seed() {
+        for skew in ["zipf", "uniform"] {
+            let flags = ["lab", "--seconds", "3", "--rate", "4000", "--burst", "1:1:20000", "--skew", skew];
+            let scenario = Flags::parse_from(flags).scenario;
+            let population = population(&scenario).unwrap();
+            let steps = trace(&scenario, &population, 1);
+            assert!(steps == trace(&scenario, &population, 1) && steps != trace(&scenario, &population, 2));
+            assert!(steps.is_sorted_by_key(|step| step.at_us));
+            for (second, rate) in [(-2, 4000), (0, 4000), (1, 20_000), (2, 4000), (3, 0)] {
+                let due = steps.iter().filter(|step| step.at_us.div_euclid(SECOND) == second);
+                let transfers = due.filter(|step| matches!(step.call, Call::Transfer { .. })).count();
+                assert!(transfers.abs_diff(rate) <= rate / 10, "{transfers} in second {second}");
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! `events.csv`: what befalls the validators, and when.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use anyhow::{Result, bail, ensure};
+
+use super::Population;
+use super::table::{number, rows};
+
+/// Founders and newcomers together.
+const MAX_VALIDATORS: u32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    pub at_us: i64,
+    pub action: Action,
+    pub whom: Whom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Kill,
+    Start,
+    Pause,
+    Resume,
+    Wipe { keys: bool },
+    Backup,
+    Restore { keys: bool },
+    Isolate,
+    Heal,
+    Join { stake: u64 },
+    Leave,
+    Stake { stake: u64 },
+    CloseEpoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Whom {
+    Listed(Vec<u32>),
+    /// Whoever leads just then.
+    Leader,
+}
+
+impl Whom {
+    pub fn listed(&self) -> &[u32] {
+        match self {
+            Self::Listed(validators) => validators,
+            Self::Leader => &[],
+        }
+    }
+}
+
+pub fn parse(text: &str, founders: u32) -> Result<Vec<Event>> {
+    let mut events = Vec::<Event>::new();
+    let mut cast = Cast { known: (0..founders).collect(), ..Cast::default() };
+    rows(text, ["at_ms", "action", "validators", "value"], |[at_ms, action, validators, value]| {
+        let at_us = 1000 * i64::from(number::<u32>("at_ms", at_ms)?);
+        ensure!(events.last().is_none_or(|last| last.at_us <= at_us), "the rows must be in time order");
+        let action = Action::parse(action, value)?;
+        let whom = match validators {
+            _ if matches!(action, Action::Heal | Action::CloseEpoch) => Whom::Listed(Vec::new()),
+            "" => bail!("`{action}` needs validators: numbers with spaces between, or `leader`"),
+            "leader" => Whom::Leader,
+            _ => Whom::Listed(validators.split_whitespace().map(|n| number("validators", n)).collect::<Result<_>>()?),
+        };
+        let event = Event { at_us, action, whom };
+        cast.follow(&event)?;
+        events.push(event);
+        Ok(())
+    })?;
+    Ok(events)
+}
+
+/// What can be told of the validators from the file alone.
+#[derive(Default)]
+struct Cast {
+    known: BTreeSet<u32>,
+    maybe_dead: BTreeSet<u32>,
+    maybe_backed_up: BTreeSet<u32>,
+}
+
+impl Cast {
+    fn follow(&mut self, event: &Event) -> Result<()> {
+        let action = event.action;
+        let Whom::Listed(listed) = &event.whom else {
+            match action {
+                Action::Kill => self.maybe_dead.clone_from(&self.known),
+                Action::Backup => self.maybe_backed_up.clone_from(&self.known),
+                Action::Wipe { .. } | Action::Restore { .. } => bail!("`{action}` is for a killed validator, by number"),
+                _ => {}
+            }
+            return Ok(());
+        };
+        for &validator in listed {
+            ensure!(validator < MAX_VALIDATORS, "validators are numbered below {MAX_VALIDATORS}");
+            if matches!(action, Action::Join { .. }) {
+                self.known.insert(validator);
+            }
+            ensure!(self.known.contains(&validator), "validator {validator} is no founder, and has not joined");
+            match action {
+                Action::Kill => drop(self.maybe_dead.insert(validator)),
+                Action::Start | Action::Join { .. } => drop(self.maybe_dead.remove(&validator)),
+                Action::Backup => drop(self.maybe_backed_up.insert(validator)),
+                Action::Wipe { .. } | Action::Restore { .. } if !self.maybe_dead.contains(&validator) => {
+                    bail!("kill validator {validator} before `{action}`")
+                }
+                Action::Restore { .. } if !self.maybe_backed_up.contains(&validator) => {
+                    bail!("validator {validator} has no backup to restore")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Action {
+    fn parse(name: &str, value: &str) -> Result<Self> {
+        let keys = || match value {
+            "keys" => Ok(true),
+            "" | "0" => Ok(false),
+            _ => bail!("the value of `{name}` is `keys` or nothing, not `{value}`"),
+        };
+        let stake = || {
+            let stake = number("value", value)?;
+            ensure!((1..=Population::MAX_STAKE).contains(&stake), "a stake is from 1 to 2^44");
+            Ok(stake)
+        };
+        Ok(match name {
+            "kill" => Self::Kill,
+            "start" => Self::Start,
+            "pause" => Self::Pause,
+            "resume" => Self::Resume,
+            "wipe" => Self::Wipe { keys: keys()? },
+            "backup" => keys().map(|_| Self::Backup)?,
+            "restore" => Self::Restore { keys: keys()? },
+            "isolate" => Self::Isolate,
+            "heal" => Self::Heal,
+            "join" => Self::Join { stake: stake()? },
+            "leave" => Self::Leave,
+            "stake" => Self::Stake { stake: stake()? },
+            "close-epoch" => Self::CloseEpoch,
+            "lie" => bail!("this lab has no lying validators yet, so it cannot carry out `lie`"),
+            _ => bail!("`{name}` is not an action; docs/lab.md lists them"),
+        })
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Kill => "kill",
+            Self::Start => "start",
+            Self::Pause => "pause",
+            Self::Resume => "resume",
+            Self::Wipe { .. } => "wipe",
+            Self::Backup => "backup",
+            Self::Restore { .. } => "restore",
+            Self::Isolate => "isolate",
+            Self::Heal => "heal",
+            Self::Join { .. } => "join",
+            Self::Leave => "leave",
+            Self::Stake { .. } => "stake",
+            Self::CloseEpoch => "close-epoch",
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parsed(rows: &str) -> Result<Vec<Event>> {
+        parse(&format!("at_ms,action,validators,value\n{rows}"), 4)
+    }
+
+    #[test]
+    fn events_at_one_time_keep_the_order_of_the_file() {
+        let events = parsed("5,join,4 5,900\n5,kill,leader,\n5,wipe,2,keys\n5,close-epoch,,").unwrap();
+        let expected = [
+            (Action::Join { stake: 900 }, Whom::Listed(vec![4, 5])),
+            (Action::Kill, Whom::Leader),
+            (Action::Wipe { keys: true }, Whom::Listed(vec![2])),
+            (Action::CloseEpoch, Whom::Listed(vec![])),
+        ];
+        assert_eq!(events, expected.map(|(action, whom)| Event { at_us: 5000, action, whom }));
+    }
+
+    #[test]
+    fn a_bad_row_is_refused_with_its_line_number() {
+        for (row, complaint) in [
+            ("4,heal,,", "time order"),
+            ("6,kill,4,", "has not joined"),
+            ("6,kill,,", "needs validators"),
+            ("6,wipe,1,", "kill validator 1 before"),
+            ("6,restore,0,", "no backup"),
+            ("6,join,4,", "`value`"),
+            ("6,explode,1,", "not an action"),
+        ] {
+            let error = format!("{:#}", parsed(&format!("5,kill,0,\n{row}")).unwrap_err());
+            assert!(error.starts_with("line 3: ") && error.contains(complaint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The lab itself, on real validator processes. Nothing here depends on how fast they are.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::sync::Once;
+use std::time::{Duration, Instant, SystemTime};
+
+use serde_json::{Value, json};
+
+const LAB: &str = env!("CARGO_BIN_EXE_epochal-lab");
+const SMALL: &str = "--validators 4 --rate 100 --accounts 1000 --clients 10 --warm-up 1 --seed 1";
+
+/// The lab, in `folder`, with these arguments.
+fn lab(folder: &Path, arguments: &str) -> Command {
+    // Cargo builds another package's binary only when it tests the whole workspace.
+    static NODE: Once = Once::new();
+    NODE.call_once(|| {
+        if !Path::new(LAB).with_file_name("epochal").exists() {
+            let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
+            let build = ["build", "--workspace", "--bin", "epochal", "--profile", profile];
+            assert!(Command::new(env!("CARGO")).args(build).status().unwrap().success());
+        }
+    });
+    let mut command = Command::new(LAB);
+    command.current_dir(folder).args(arguments.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn write_events(folder: &Path, rows: &str) {
+    fs::write(folder.join("events.csv"), format!("at_ms,action,validators,value\n{rows}")).unwrap();
+}
+
+fn stdout_of(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn summary_of(output: Output) -> Value {
+    let summary: Value = serde_json::from_str(stdout_of(output).lines().last().unwrap()).unwrap();
+    assert_eq!((&summary["violations"], &summary["unresolved"]), (&json!([]), &json!(0)));
+    summary
+}
+
+fn column(path: &Path, nth: usize) -> Vec<String> {
+    let text = fs::read_to_string(path).unwrap();
+    text.lines().skip(1).map(|row| row.split(',').nth(nth).unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_workload_is_replayed_through_faults_and_a_close_and_leaves_its_records() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, out) = (folder.path(), folder.path().join("out"));
+    let network = json!({"validators": 4, "stakes": [5, 5, 5, 5], "clients": 2, "accounts": 4, "balance": 10});
+    fs::write(folder.join("network.json"), network.to_string()).unwrap();
+    let trace = "at_us,client,op,from,to,amount\n0,0,transfer,0,1,7\n500000,1,transfer,3,2,11\n\
+                 1000000,0,resend,,,\n1500000,1,transfer,2,3,1\n2000000,1,read,3,,\n";
+    fs::write(folder.join("trace.csv"), trace).unwrap();
+    write_events(folder, "100,kill,1,\n200,start,1,\n300,isolate,leader,\n900,heal,,\n1000,close-epoch,,\n");
+
+    let summary = summary_of(lab(folder, "run --out out --workload .").output().unwrap());
+    assert_eq!(column(&out.join("transfers.csv"), 9), ["settled", "insufficient_funds", "not_owner"]);
+    assert_eq!(column(&out.join("reads.csv"), 6), ["10"]);
+    assert_eq!(summary["handovers"][0]["epoch"], 2);
+    assert_eq!((&summary["checked"]["whole_logs"], &summary["checked"]["resends"]), (&json!(4), &json!(1)));
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("epoch 2"));
+    assert!(!out.join("homes").exists());
+}
+
+#[test]
+fn a_split_run_is_gathered_on_one_host_and_merged_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    write_events(folder, "500,kill,leader,\n");
+    // Listening on the port below a range keeps other runs of this test out of it.
+    let claim = (11_000..16_000).step_by(50).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+    let (port, now) = (claim.local_addr().unwrap().port() + 1, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let host = |index| {
+        let split = format!("--hosts 127.0.0.1,127.0.0.1 --load-hosts 127.0.0.1 --port {port} --start-at {now}");
+        let flags = format!("host {split} --index {index} --out {index} --seconds 2 --events events.csv {SMALL}");
+        lab(folder, &flags).spawn().unwrap()
+    };
+    for host in [0, 1, 2].map(host) {
+        stdout_of(host.wait_with_output().unwrap());
+    }
+
+    let summary = summary_of(lab(folder, "merge 2").output().unwrap());
+    assert_eq!(summary["checked"]["whole_logs"], 4);
+    let killed = summary["events"][0]["validators"][0].as_u64().unwrap() as usize;
+    let presence = column(&folder.join("2/validators.csv"), 1);
+    assert!((0..4).all(|validator| validator == killed || presence[validator] == "1.00"), "{presence:?}");
+    assert!(column(&folder.join("2/transfers.csv"), 5).iter().any(|due| due.starts_with('-')));
+}
+
+#[test]
+fn a_bad_file_is_refused_with_its_line_number_before_anything_starts() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "0,kill,1,\n5,kill,9,\n");
+    let output = lab(folder.path(), "run --out out --events events.csv").output().unwrap();
+    assert!(!output.status.success() && !folder.path().join("out").exists());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("events.csv: line 3: validator 9"));
+}
+
+#[test]
+fn validators_die_with_a_lab_that_is_killed() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path().join("out").display().to_string();
+    let validators = || {
+        let commands = fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
+        commands.filter(|command| String::from_utf8_lossy(command).contains(&format!("{out}/homes"))).count()
+    };
+    let wait_for = |count| {
+        let give_up = Instant::now() + Duration::from_secs(120);
+        while validators() != count {
+            assert!(Instant::now() < give_up, "there are {} validators, not {count}", validators());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    let mut run = lab(folder.path(), &format!("run --out {out} --seconds 150 {SMALL}")).spawn().unwrap();
+    wait_for(4);
+    run.kill().unwrap();
+    run.wait().unwrap();
+    wait_for(0);
+}
