@@ -122,6 +122,11 @@ impl Ledger {
         &self.committed.tip
     }
 
+    /// For serving the state to peers.
+    pub fn state_at_tip(&self) -> (&State, &Tip) {
+        (&self.state, &self.committed.tip)
+    }
+
     /// Why the request would get no entry in the open epoch, if it would not.
     pub fn standing(&mut self, request: &Request) -> Result<Option<Skip>, Damage> {
         let Version { tip, registry } = &self.committed;

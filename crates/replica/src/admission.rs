@@ -12,7 +12,6 @@ use epochal_protocol::{
 };
 
 use crate::job::{Checker, Work};
-use crate::replica::Fatal;
 use crate::{Answer, Message, Problem, Replica, Ticket, limits};
 
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
@@ -111,25 +110,26 @@ impl Admission {
 
 impl Replica {
     /// The cheap checks come first: a resend or a stranger costs no signature check.
-    pub(crate) fn submit(&mut self, ticket: Ticket, request: Request) -> Result<(), Fatal> {
+    pub(crate) fn submit(&mut self, ticket: Ticket, request: Request) {
         if matches!(request.id().sender, Sender::Node(_)) {
             self.reply(
                 ticket,
                 Err(Problem::Malformed("nodes do not send their requests through the client API")),
             );
-        } else if let Some(skip) = self.standing(&request)? {
+        } else if let Some(skip) = self.standing(&request) {
             self.explain(ticket, request.id(), skip);
         } else if self.admission.reserve(&request) {
             self.admission.unchecked.push_back((ticket, request));
         } else {
             self.reply(ticket, Err(self.why_slow()));
         }
-        Ok(())
     }
 
-    /// Why the committed ledger would give the request no entry, if it would not.
-    fn standing(&mut self, request: &Request) -> Result<Option<Skip>, Fatal> {
-        Ok(self.books.as_mut().map(|books| books.ledger.standing(request)).transpose()?.flatten())
+    /// Why the committed ledger would give the request no entry, if it would not. Without a ledger, the
+    /// leader's is left to judge.
+    fn standing(&mut self, request: &Request) -> Option<Skip> {
+        let standing = self.books.as_mut()?.ledger.standing(request);
+        standing.inspect_err(|damage| self.repair(damage)).ok()?
     }
 
     fn explain(&mut self, ticket: Ticket, id: RequestId, skip: Skip) {
@@ -147,10 +147,7 @@ impl Replica {
         if self.is_stalled() { Problem::NoQuorum } else { Problem::Busy }
     }
 
-    pub(crate) fn on_checked(
-        &mut self,
-        checked: Vec<Result<Verified<Request>, Request>>,
-    ) -> Result<(), Fatal> {
+    pub(crate) fn on_checked(&mut self, checked: Vec<Result<Verified<Request>, Request>>) {
         let now = self.out.now;
         for (ticket, request) in std::mem::take(&mut self.admission.checking).into_iter().zip(checked) {
             let request = match request {
@@ -163,7 +160,7 @@ impl Replica {
             };
             let id = request.id();
             // A resend may have been committed while its signature was being checked.
-            if let Some(skip) = self.standing(&request)? {
+            if let Some(skip) = self.standing(&request) {
                 self.admission.release(&request);
                 self.explain(ticket, id, skip);
             } else if let Some(held) = self.admission.held.get_mut(&id) {
@@ -178,10 +175,9 @@ impl Replica {
                 self.admission.unsent.push(id);
             }
         }
-        Ok(())
     }
 
-    pub(crate) fn admit(&mut self) -> Result<(), Fatal> {
+    pub(crate) fn admit(&mut self) {
         let admission = &mut self.admission;
         // Gathering for a fraction of a block's time makes fewer messages for the leader, and cheaper checks.
         if !admission.unchecked.is_empty()
@@ -196,11 +192,10 @@ impl Replica {
         }
         if !self.admission.held.is_empty() {
             if self.out.every(REVIEW_PERIOD, &mut self.admission.next_review) {
-                self.review()?;
+                self.review();
             }
             self.forward();
         }
-        Ok(())
     }
 
     /// Who will make the next block that could take a request, and in which term.
@@ -240,7 +235,7 @@ impl Replica {
     }
 
     /// Nothing is silently dropped: what is overdue is sent again, or its client is told why not.
-    fn review(&mut self) -> Result<(), Fatal> {
+    fn review(&mut self) {
         let now = self.out.now;
         let (mut impatient, mut overdue) = (Vec::new(), Vec::new());
         for held in self.admission.held.values_mut() {
@@ -252,11 +247,11 @@ impl Replica {
         }
         impatient.into_iter().for_each(|ticket| self.reply(ticket, Err(self.why_slow())));
         if !self.is_anchored() {
-            return Ok(());
+            return;
         }
         for request in overdue {
             let id = request.id();
-            match self.standing(&request)? {
+            match self.standing(&request) {
                 Some(skip) => self
                     .admission
                     .remove(id)
@@ -266,7 +261,6 @@ impl Replica {
                 None => self.admission.unsent.push(id),
             }
         }
-        Ok(())
     }
 
     /// The executions between them know every subtree that a proof of one of their entries needs.

@@ -150,6 +150,7 @@ impl Replica {
             self.out.reached(Milestone::Committed(books.position()));
         }
         let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
+        committed.executions.iter().for_each(|(_, execution)| self.copy_server.committed(execution));
         self.out.store(Task::Commit(committed));
         self.out.wake_at(self.out.now);
         self.reads.stir();

@@ -67,6 +67,9 @@ pub enum Milestone {
     RebuiltFromStripes,
     ReplayBegan,
     ReplayEnded,
+    /// The node has no state, or has given up one that was damaged or far behind.
+    CopyBegan,
+    CopyEnded,
     RollCallOpened,
     Answered,
     SaidClose,

@@ -38,7 +38,14 @@ impl History {
         }
     }
 
+    /// The ledger has been dropped, and its pages must not land on those of a copy.
+    pub fn forget_flush(&mut self) {
+        self.unsynced.retain(|(_, task)| !matches!(task, Task::Flush(_)));
+    }
+
     pub fn logged(&mut self, written: Position, synced: Position, out: &mut Outbox) {
+        // A copy moves the log from another lane, so reports can cross.
+        let (written, synced) = (written.max(self.written), synced.max(self.synced));
         (self.written, self.synced) = (written, synced);
         let written = self.unwritten.extract_if(.., |(needs, _)| *needs <= written);
         let synced = self.unsynced.extract_if(.., |(needs, _)| *needs <= synced);

@@ -8,6 +8,7 @@ use epochal_protocol::{
 };
 use rand::SeedableRng;
 
+use crate::copy::{CopyJob, CopyWorked};
 use crate::{Action, Replica, stripes};
 
 #[derive(Debug)]
@@ -23,6 +24,7 @@ pub(crate) enum Work {
     Stripes(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
     Requests(Checker, Vec<Request>),
     Excerpt(Position, Excerpt, Statement),
+    Copy(CopyJob),
 }
 
 /// Who wants requests checked.
@@ -41,6 +43,7 @@ pub(crate) enum Finding {
     Requests(Checker, Vec<Result<Verified<Request>, Request>>),
     /// The entries from this position on, unless their proof failed.
     Excerpt(Position, Option<Excerpt>),
+    Copy(CopyWorked),
 }
 
 #[derive(Debug)]
@@ -69,6 +72,7 @@ impl Job {
                 let starts = excerpt.entries.first().is_some_and(|entry| entry.position == from);
                 Finding::Excerpt(from, (starts && excerpt.verify(&statement).is_ok()).then_some(excerpt))
             }
+            Work::Copy(job) => Finding::Copy(job.run()),
         })
     }
 }

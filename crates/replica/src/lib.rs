@@ -12,7 +12,7 @@
 //! | `books` | executes the block, and commits it; `admission` then hands out the receipt |
 //!
 //! An epoch ends by way of `roll_call` and `handover`. A node that was away comes back by way of
-//! `recovery`, `fetching`, `replay` and `backfill`.
+//! `recovery`, `fetching`, `replay`, `copying` and `backfill`.
 
 #![allow(
     clippy::large_enum_variant,
@@ -25,6 +25,8 @@ mod backfill;
 mod backlog;
 mod books;
 mod call;
+mod copy;
+mod copying;
 mod event;
 mod fetching;
 mod handover;
@@ -48,6 +50,7 @@ mod task;
 mod tuning;
 
 pub use call::*;
+pub use copy::{CopyMessage, CopyProgress, CopyStored, CopyTask, CopyTuning};
 pub use event::*;
 pub use job::{Job, Worked};
 pub use message::*;

@@ -9,7 +9,7 @@ use epochal_protocol::{
     Timeout, View, Vote,
 };
 
-use crate::Stripe;
+use crate::{CopyMessage, Stripe};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -70,6 +70,7 @@ pub enum Message {
         under: Position,
         excerpt: Option<Excerpt>,
     },
+    Copy(CopyMessage),
 }
 
 /// Where a node claims to be. It is a hint, never a reason to move.
@@ -85,7 +86,7 @@ pub struct Whereabouts {
 impl Message {
     /// Whether it should travel apart from consensus traffic.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::FetchEntries { .. } | Self::Entries { .. })
+        matches!(self, Self::FetchEntries { .. } | Self::Entries { .. } | Self::Copy(_))
     }
 
     /// The only epoch in which it means anything, if there is one.

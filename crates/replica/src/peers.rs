@@ -178,6 +178,7 @@ impl Replica {
         (known.link, known.silent_since, known.cannot_lead) = (Link::Up, None, None);
         self.ping(vec![peer]);
         self.challenge(vec![peer]);
+        self.copier().into_iter().for_each(|copier| copier.connected(peer));
     }
 
     pub(crate) fn watch_peers(&mut self) {

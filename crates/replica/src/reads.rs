@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_ledger::Damage;
 use epochal_protocol::{Balance, Position, Receipt, RequestId, Seal, Time};
 
-use crate::replica::Fatal;
 use crate::{Action, Answer, Asker, Call, Problem, Replica, Reply, Task, Ticket, limits};
 
 /// How long a call waits for a node that is a little behind.
@@ -38,22 +38,28 @@ impl Replica {
         self.out.push(Action::Reply { ticket, reply });
     }
 
-    pub(crate) fn on_call(&mut self, ticket: Ticket, call: Call) -> Result<(), Fatal> {
-        self.serve(ticket, call, self.out.now + BRIEFLY)
+    pub(crate) fn on_call(&mut self, ticket: Ticket, call: Call) {
+        self.serve(ticket, call, self.out.now + BRIEFLY);
     }
 
-    pub(crate) fn serve_reads(&mut self) -> Result<(), Fatal> {
+    pub(crate) fn serve_reads(&mut self) {
         let expired = self.reads.waiting.front().is_some_and(|(_, _, until)| self.out.due(*until));
         if expired || (self.is_ready() && std::mem::take(&mut self.reads.stirred)) {
             for (ticket, call, until) in std::mem::take(&mut self.reads.waiting) {
-                self.serve(ticket, call, until)?;
+                self.serve(ticket, call, until);
             }
             self.out.wake_at(self.reads.waiting.front().map_or(Time::NEVER, |(_, _, until)| *until));
         }
-        Ok(())
     }
 
-    fn serve(&mut self, ticket: Ticket, call: Call, until: Time) -> Result<(), Fatal> {
+    fn serve(&mut self, ticket: Ticket, call: Call, until: Time) {
+        if let Err(damage) = self.try_to_serve(ticket, call, until) {
+            self.repair(&damage);
+            self.reply(ticket, Err(Problem::CatchingUp));
+        }
+    }
+
+    fn try_to_serve(&mut self, ticket: Ticket, call: Call, until: Time) -> Result<(), Damage> {
         let needs = match call {
             Call::Status => {
                 self.reply(ticket, Ok(Answer::Status(Box::new(self.status()))));
@@ -74,7 +80,10 @@ impl Replica {
             return Ok(());
         };
         let answer = match call {
-            Call::Submit(request) => return self.submit(ticket, request),
+            Call::Submit(request) => {
+                self.submit(ticket, request);
+                return Ok(());
+            }
             Call::Receipt(id) if ledger.is_used(id)? => {
                 self.find_receipt(ticket, id);
                 return Ok(());

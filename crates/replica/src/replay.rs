@@ -3,7 +3,7 @@
 //! Entries are proved under the newest root that we trust, so no retired committee's word is taken for
 //! anything, and no client signature or old QC needs checking.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::{Committed, Message, Milestone, Replica, limits};
 
 /// After a peer says that it lacks the entries, which it may have a moment later.
 const ASK_AGAIN: Duration = Duration::from_millis(10);
+/// How long peers may go on saying so before the state is copied instead.
+const ENTRIES_LOST: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Replay {
@@ -33,11 +35,22 @@ pub(crate) struct Errand {
     pub next: Time,
     asked: Option<PublicKey>,
     verifying: bool,
+    /// The peers that have said that they lack the next stretch, and when the first did.
+    lacking: BTreeSet<PublicKey>,
+    lacking_since: Option<Time>,
 }
 
 impl Errand {
     pub fn new(from: Position, under: Statement) -> Self {
-        Self { from, under, next: Time(0), asked: None, verifying: false }
+        Self {
+            from,
+            under,
+            next: Time(0),
+            asked: None,
+            verifying: false,
+            lacking: BTreeSet::new(),
+            lacking_since: None,
+        }
     }
 
     fn is_due(&self, out: &mut crate::outbox::Outbox) -> bool {
@@ -81,7 +94,12 @@ impl Replica {
         }
         let Some(mut replay) = self.replay.take() else { return Ok(()) };
         let goal = replay.errand.under;
-        if self.out.pledges == 0 {
+        if self.is_better_copied(&replay.errand) {
+            self.begin_copy();
+            return Ok(());
+        }
+        let congested = self.books.as_ref().is_some_and(|books| books.ledger.state_at_tip().0.is_congested());
+        if self.out.pledges == 0 && !congested {
             self.execute_entries(&mut replay.entries, goal.position)?;
         }
         if self.position() == goal.position {
@@ -96,6 +114,19 @@ impl Replica {
         }
         self.replay = Some(replay);
         Ok(())
+    }
+
+    /// Whether the entries would take longer than the pages that differ, or are not to be had. Liars alone
+    /// cannot make it seem so: the goal is certified, and a blocking set holds someone honest.
+    fn is_better_copied(&self, errand: &Errand) -> bool {
+        let Some((state, tip)) = self.books.as_ref().map(|books| books.ledger.state_at_tip()) else {
+            return false;
+        };
+        let behind = errand.under.position.0 - tip.statement.position.0;
+        let lacking = errand.lacking.iter().filter_map(|peer| self.committee.seat_of(peer));
+        self.tuning.copy.prefers_copy(behind, state.size())
+            || (errand.lacking_since.is_some_and(|since| self.out.now - since >= ENTRIES_LOST)
+                && self.committee.weigh(lacking) >= self.committee.blocking())
     }
 
     fn begin_replay(&mut self) {
@@ -183,6 +214,9 @@ impl Replica {
         let statement = errand.under;
         if let Some(excerpt) = excerpt {
             self.work(Work::Excerpt(from, excerpt, statement));
+        } else {
+            errand.lacking.insert(peer);
+            errand.lacking_since.get_or_insert(self.out.now);
         }
     }
 
@@ -198,6 +232,7 @@ impl Replica {
             replay.entries.extend(excerpt.entries.into_iter().take_while(|entry| entry.position <= goal));
             replay.errand.from = replay.entries.back().map_or(from, |entry| entry.position.next());
             replay.errand.next = self.out.now;
+            (replay.errand.lacking, replay.errand.lacking_since) = Default::default();
         }
     }
 }

@@ -12,6 +12,8 @@ use crate::admission::Admission;
 use crate::backfill::Backfill;
 use crate::backlog::Backlog;
 use crate::books::Books;
+use crate::copy::CopyServer;
+use crate::copying::Copying;
 use crate::handover::Handover;
 use crate::history::History;
 use crate::job::{Checker, Finding};
@@ -56,6 +58,8 @@ pub struct Replica {
     /// Nothing until the state has been copied.
     pub(crate) books: Option<Books>,
     pub(crate) replay: Option<Replay>,
+    pub(crate) copying: Copying,
+    pub(crate) copy_server: CopyServer,
     pub(crate) history: History,
     pub(crate) backfill: Backfill,
 
@@ -65,7 +69,7 @@ pub struct Replica {
     halted: bool,
 }
 
-/// Why a replica cannot go on.
+/// Why a replica cannot go on with its ledger. Damage is repaired from peers, and all else halts it.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fatal {
     #[error(transparent)]
@@ -113,6 +117,8 @@ impl Replica {
             backlog: Backlog::default(),
             reads: Reads::default(),
             replay: None,
+            copying: Copying::No(None),
+            copy_server: CopyServer::new(&setup.tuning.copy),
             halted: false,
             node_key: setup.node_key,
             tuning: setup.tuning,
@@ -125,6 +131,10 @@ impl Replica {
         replica.out.store(Task::Keep(latest));
         replica.record_epoch();
         replica.governance_changed();
+        match &replica.books {
+            Some(books) => replica.copy_server.begin_at(books.ledger.tip().statement.effects_hash),
+            None => replica.begin_copy(),
+        }
         // The data can be a commit or two ahead of the record.
         if let Some(Seal::Commit(qc)) = replica.books.as_ref().and_then(|books| books.seal.clone())
             && qc.ballot.epoch == replica.committee.epoch()
@@ -145,11 +155,11 @@ impl Replica {
         match event {
             Event::Message { from, message } => self.receive(from, message),
             Event::Connected(peer) => self.on_connected(peer),
-            Event::Disconnected(peer) => self.peers.disconnected(&peer),
-            Event::Call { ticket, call } => {
-                let outcome = self.on_call(ticket, call);
-                self.survive(outcome);
+            Event::Disconnected(peer) => {
+                self.peers.disconnected(&peer);
+                self.copier().into_iter().for_each(|copier| copier.disconnected(now, peer));
             }
+            Event::Call { ticket, call } => self.on_call(ticket, call),
             Event::Worked(worked) => self.on_worked(worked.0),
             Event::Stored(stored) => self.on_stored(stored),
             Event::Resign => self.resign(),
@@ -183,18 +193,22 @@ impl Replica {
         self.vote()?;
         self.fetch_blocks();
         self.attend_roll_call()?;
-        self.admit()?;
+        self.admit();
         self.check_backlog()?;
-        self.serve_reads()?;
+        self.serve_reads();
         self.watch_peers();
         self.fill_history();
+        self.copy_state();
+        self.serve_copies();
         self.write_back();
         self.execute_ahead()
     }
 
     fn survive(&mut self, outcome: Result<(), Fatal>) {
-        if let Err(fatal) = outcome {
-            self.halt(fatal.to_string());
+        match outcome {
+            Ok(()) => {}
+            Err(Fatal::Damage(damage)) => self.repair(&damage),
+            Err(fatal) => self.halt(fatal.to_string()),
         }
     }
 
@@ -254,6 +268,7 @@ impl Replica {
                 self.serve_entries(from, first, through, under)
             }
             Message::Entries { from: first, under, excerpt } => self.on_entries(from, first, under, excerpt),
+            Message::Copy(message) => self.on_copy_message(from, message),
         }
         Ok(())
     }
@@ -261,12 +276,15 @@ impl Replica {
     fn on_worked(&mut self, finding: Finding) {
         match finding {
             Finding::Payload(block, verdict) => self.arrivals.judged(block, verdict),
-            Finding::Requests(Checker::Admission, checked) => {
-                let outcome = self.on_checked(checked);
-                self.survive(outcome);
-            }
+            Finding::Requests(Checker::Admission, checked) => self.on_checked(checked),
             Finding::Requests(Checker::Backlog { costly }, checked) => self.backlog.checked(costly, checked),
             Finding::Excerpt(from, excerpt) => self.on_excerpt(from, excerpt),
+            Finding::Copy(worked) => {
+                let now = self.out.now;
+                if let Some(copier) = self.copier() {
+                    copier.worked(now, worked);
+                }
+            }
         }
     }
 
@@ -281,6 +299,8 @@ impl Replica {
             Stored::Checkpoints { asker, checkpoints, .. } => self.on_checkpoints_read(asker, checkpoints),
             Stored::Flushed(flushed) => self.on_flushed(flushed),
             Stored::Gap(gap) => self.on_gap(gap),
+            Stored::Copy(stored) => self.on_copy_stored(stored),
+            Stored::Copied(state) => self.on_copied(state.map(|state| *state)),
         }
     }
 

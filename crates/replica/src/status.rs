@@ -6,7 +6,7 @@ use epochal_ledger::{MemberStatus, RollCall};
 use epochal_protocol::{Epoch, Hash, Height, MemberId, NetworkId, Position, PublicKey, Stake, Time, View};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
+use crate::{CopyProgress, Replica};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -32,6 +32,8 @@ pub struct Status {
     pub round_trip_us: u64,
     pub roll_call: Option<RollCall>,
     pub members: Vec<MemberStatus>,
+    /// The copy of the state that is under way, or the last since the start.
+    pub copy: Option<CopyProgress>,
     /// The lowest stretch of old entries that is still to be filled in.
     pub history_gap: Option<Range<Position>>,
     /// Clients' requests that are waiting for an entry.
@@ -104,6 +106,7 @@ impl Replica {
             round_trip_us: self.peers.round_trip().as_micros() as u64,
             roll_call: self.attendance.roll_call.as_ref().map(|(roll_call, _)| roll_call.clone()),
             members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
+            copy: self.copy_progress(),
             history_gap: self.backfill.gap.clone(),
             held_requests: self.admission.len(),
         }

@@ -9,7 +9,7 @@ use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, Epoch, Excerpt, Position, PublicKey, Receipt, RequestId, Seal,
 };
 
-use crate::Ticket;
+use crate::{CopyStored, CopyTask, Ticket};
 
 /// Tasks of one lane run in order. Lanes run side by side, so that nothing delays a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,16 +36,31 @@ pub enum Task {
     Keep(Arc<CertifiedCheckpoint>),
 
     /// Finds a request's entry and proves it under the seal, whose position has been written.
-    FindReceipt { ticket: Ticket, id: RequestId, seal: Seal },
+    FindReceipt {
+        ticket: Ticket,
+        id: RequestId,
+        seal: Seal,
+    },
     /// Reads at least one entry, and proves them in the log of length `under`, which has been written.
-    ReadEntries { asker: Asker, from: Position, under: Position, limit: usize, max_bytes: usize },
+    ReadEntries {
+        asker: Asker,
+        from: Position,
+        under: Position,
+        limit: usize,
+        max_bytes: usize,
+    },
     /// Reads consecutive checkpoints; none if the first is not held.
-    ReadCheckpoints { asker: Asker, from: Epoch, limit: usize },
+    ReadCheckpoints {
+        asker: Asker,
+        from: Epoch,
+        limit: usize,
+    },
 
     /// Writes pages whose effects have been synced.
     Flush(Flush),
     /// Keeps verified entries that begin the lowest gap in the history, and do not pass its end.
     Backfill(Excerpt),
+    Copy(CopyTask),
 }
 
 impl Task {
@@ -53,7 +68,7 @@ impl Task {
         match self {
             Self::Append(..) | Self::Commit(_) | Self::Pledge(_) | Self::Sync | Self::Keep(_) => Lane::Log,
             Self::FindReceipt { .. } | Self::ReadEntries { .. } | Self::ReadCheckpoints { .. } => Lane::Read,
-            Self::Flush(_) | Self::Backfill(_) => Lane::Background,
+            Self::Flush(_) | Self::Backfill(_) | Self::Copy(_) => Lane::Background,
         }
     }
 }
@@ -104,6 +119,9 @@ pub enum Stored {
     Flushed(Flushed),
     /// The lowest gap that is left in the history. When none is left, all of it has been synced.
     Gap(Option<Range<Position>>),
+    Copy(CopyStored),
+    /// Follows [`CopyTask::Finish`], and its gap. Nothing if the pages were not the tip's state.
+    Copied(Option<Box<RecoveredState>>),
 }
 
 /// What a replica finds on its disks when it starts. All of it has been synced.
@@ -125,4 +143,10 @@ pub struct RecoveredState {
     pub seal: Option<Seal>,
     /// The appended blocks above the last seal, in the order that they were appended.
     pub blocks: Vec<Block>,
+}
+
+impl std::fmt::Debug for RecoveredState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "RecoveredState(at {})", self.ledger.tip().statement.position)
+    }
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::CopyTuning;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -29,6 +31,7 @@ pub struct Tuning {
     pub backfill_bytes_per_s: u64,
     /// How far ahead of our clock a block's time may be.
     pub clock_drift_ms: u64,
+    pub copy: CopyTuning,
 }
 
 impl Default for Tuning {
@@ -45,6 +48,7 @@ impl Default for Tuning {
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,
             clock_drift_ms: 2000,
+            copy: CopyTuning::default(),
         }
     }
 }

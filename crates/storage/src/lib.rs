@@ -6,6 +6,7 @@
 mod backfill;
 mod catalog;
 mod checkpoints;
+mod copy;
 mod disk;
 mod error;
 #[cfg(feature = "faulty")]

@@ -72,6 +72,11 @@ impl Log {
         }
     }
 
+    /// Those that may yet commit, in the order that they were appended.
+    pub fn blocks(&self) -> Vec<Block> {
+        self.blocks.iter().map(|(.., block)| block.clone()).collect()
+    }
+
     pub fn keep(&mut self, checkpoint: Arc<CertifiedCheckpoint>) -> Result<()> {
         if self.volume.checkpoints.add(&checkpoint) {
             self.push(&LogRecord::Checkpoint(checkpoint));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_ledger::{Ledger, PAGE_BYTES, PageIndex, page_hashes};
+use epochal_ledger::{Ledger, Tip};
 use epochal_protocol::{Block, Position};
 
 use crate::catalog::{Segment, Stage};
@@ -14,12 +14,9 @@ use crate::error::Result;
 use crate::index::INDEX;
 use crate::names::{Kind, SegmentName, UNFINISHED};
 use crate::record::{Head, LogRecord};
-use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
+use crate::state_file::{Pages, StateFile, WORDS_AT_ONCE};
 use crate::volume::Volume;
 use crate::{frame, upkeep};
-
-/// How many changed words are gathered before their pages are visited.
-const MAX_REDO_WORDS: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct LogEnd {
@@ -74,13 +71,13 @@ pub fn read_state(volume: &Volume, state: &mut StateFile, log: &LogEnd) -> Resul
     let Some(from) = state.redo_from() else { return Ok(None) };
     let mut ledger = None;
     if let Some(head) = &log.head
-        && redo(volume, &state.pages, log, from, head.position())?
+        && redo(volume, state, log, from, head.position())?
     {
-        ledger = open_ledger(volume, &state.pages, head)?;
+        ledger = open_ledger(volume, &state.pages, &head.tip)?;
         if ledger.is_none() {
             tracing::warn!("the saved page hashes do not give the logged state root; hashing the pages");
             state.pages.rehash()?;
-            ledger = open_ledger(volume, &state.pages, head)?;
+            ledger = open_ledger(volume, &state.pages, &head.tip)?;
         }
     }
     if ledger.is_none() {
@@ -90,15 +87,22 @@ pub fn read_state(volume: &Volume, state: &mut StateFile, log: &LogEnd) -> Resul
     Ok(ledger)
 }
 
-fn open_ledger(volume: &Volume, pages: &Arc<Pages>, head: &Head) -> Result<Option<Ledger>> {
+/// Nothing if the saved hashes are not those of the tip's state.
+pub fn open_ledger(volume: &Volume, pages: &Arc<Pages>, tip: &Tip) -> Result<Option<Ledger>> {
     let mut failure = Ok(());
     let ledger =
-        Ledger::open(pages.clone(), pages.hashes(&mut failure), head.tip.clone(), volume.options.cache_bytes);
+        Ledger::open(pages.clone(), pages.hashes(&mut failure), tip.clone(), volume.options.cache_bytes);
     failure.map(|()| ledger.ok())
 }
 
 /// Applies the effects between two positions, and says whether the log held them all.
-fn redo(volume: &Volume, pages: &Pages, log: &LogEnd, mut done: Position, until: Position) -> Result<bool> {
+fn redo(
+    volume: &Volume,
+    state: &mut StateFile,
+    log: &LogEnd,
+    mut done: Position,
+    until: Position,
+) -> Result<bool> {
     let mut words = Vec::new();
     for &(name, end) in &log.segments {
         if end <= done || done >= until {
@@ -115,28 +119,9 @@ fn redo(volume: &Volume, pages: &Pages, log: &LogEnd, mut done: Position, until:
                     }
                 }
             }
-            if words.len() >= MAX_REDO_WORDS { apply(pages, &mut words) } else { Ok(()) }
+            if words.len() >= WORDS_AT_ONCE { state.apply(&mut words) } else { Ok(()) }
         })?;
     }
-    apply(pages, &mut words)?;
+    state.apply(&mut words)?;
     Ok(done == until)
-}
-
-/// Visits each page once, in the order of the file.
-fn apply(pages: &Pages, words: &mut Vec<(PageIndex, usize, [u8; 8])>) -> Result<()> {
-    // The sort is stable, so later values are still applied later.
-    words.sort_by_key(|&(page, ..)| page);
-    let by_page: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).collect();
-    for batch in by_page.chunks(PAGES_AT_ONCE) {
-        let indexes: Vec<_> = batch.iter().map(|words| words[0].0).collect();
-        let mut contents = vec![[0; PAGE_BYTES]; batch.len()];
-        for ((&index, page), words) in indexes.iter().zip(&mut contents).zip(batch) {
-            pages.read_run(index, std::slice::from_mut(page))?;
-            words.iter().for_each(|(_, offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
-        }
-        let hashed = indexes.iter().zip(&contents).zip(page_hashes(&contents));
-        pages.write(hashed.map(|((&index, page), hash)| (index, page, hash)))?;
-    }
-    words.clear();
-    Ok(())
 }

@@ -3,9 +3,10 @@
 //! Each of the two regions of the address space has a sparse file of pages and one of hashes. Pages are
 //! written in place, so after a crash they are of mixed ages. Redoing the log's effects makes them whole.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{Damage, Flush, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
+use epochal_ledger::{Damage, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
 use epochal_protocol::{Hash, Position, codec};
 
 use crate::error::Result;
@@ -19,6 +20,8 @@ const HASH_BYTES: usize = size_of::<Hash>();
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
 pub const PAGES_AT_ONCE: usize = 512;
+/// How many changed words are gathered before their pages are visited.
+pub const WORDS_AT_ONCE: usize = 1 << 20;
 /// One large sync would hold up the log's, which shares the disk.
 const MAX_UNSYNCED_PAGES: usize = 2048;
 
@@ -55,11 +58,18 @@ impl Pages {
         Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
     }
 
+    /// The pages must ascend. Neighbours share a read.
+    fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
+        pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
+            self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
+        })
+    }
+
     /// The pages must ascend. Neighbours share a write.
     pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
         let pages: Vec<_> = pages.into_iter().collect();
         let mut bytes = Vec::new();
-        for run in pages.chunk_by(|a, b| a.0.0 + 1 == b.0.0 && b.0 != PageIndex::FIRST_ACCOUNT) {
+        for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
             let (region, nth) = self.locate(run[0].0);
             bytes.clear();
             run.iter().for_each(|(_, page, _)| bytes.extend_from_slice(*page));
@@ -93,16 +103,22 @@ impl Pages {
         runs.flatten().filter(|(_, hash)| *hash != Hash::ZERO)
     }
 
+    /// For each region, the pages up to the end of its file.
+    pub fn extents(&self) -> Result<Vec<Range<PageIndex>>> {
+        let extent = |region: &Region| {
+            Ok(region.first..PageIndex(region.first.0 + region.pages.size()?.div_ceil(PAGE_BYTES as u64)))
+        };
+        self.0.iter().map(extent).collect()
+    }
+
     /// Reads and hashes every page, a run at a time.
     pub fn scan(&self, mut visit: impl FnMut(PageIndex, &[Page], &[Hash]) -> Result<()>) -> Result<()> {
         let mut buffer = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE];
-        for region in &self.0 {
-            let count = region.pages.size()?.div_ceil(PAGE_BYTES as u64);
-            for nth in (0..count).step_by(PAGES_AT_ONCE) {
-                let (first, run) = (PageIndex(region.first.0 + nth), (count - nth).min(PAGES_AT_ONCE as u64));
-                let pages = &mut buffer[..run as usize];
-                self.read_run(first, pages)?;
-                visit(first, pages, &page_hashes(&*pages))?;
+        for Range { start, end } in self.extents()? {
+            for first in (start.0..end.0).step_by(PAGES_AT_ONCE) {
+                let pages = &mut buffer[..(end.0 - first).min(PAGES_AT_ONCE as u64) as usize];
+                self.read_run(PageIndex(first), pages)?;
+                visit(PageIndex(first), pages, &page_hashes(&*pages))?;
             }
         }
         Ok(())
@@ -110,14 +126,20 @@ impl Pages {
 
     /// Replaces the saved hashes with those of the pages as they are.
     pub fn rehash(&self) -> Result<()> {
-        self.0.iter().try_for_each(|region| region.hashes.set_size(0))?;
-        let zero = zero_page_hash();
-        self.scan(|first, _, hashes| {
-            let (region, nth) = self.locate(first);
-            let hashes: Vec<_> =
-                hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
-            Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
-        })
+        self.forget_hashes()?;
+        self.scan(|first, _, hashes| self.save_hashes(first, hashes))
+    }
+
+    pub fn forget_hashes(&self) -> Result<()> {
+        Ok(self.0.iter().try_for_each(|region| region.hashes.set_size(0))?)
+    }
+
+    /// Saves the hashes of consecutive pages of one region.
+    pub fn save_hashes(&self, first: PageIndex, hashes: &[Hash]) -> Result<()> {
+        let ((region, nth), zero) = (self.locate(first), zero_page_hash());
+        let hashes: Vec<_> =
+            hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
+        Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -125,9 +147,17 @@ impl Pages {
     }
 }
 
+fn are_neighbours(a: PageIndex, b: PageIndex) -> bool {
+    a.0 + 1 == b.0 && b != PageIndex::FIRST_ACCOUNT
+}
+
 impl PageSource for Pages {
     fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
-        self.read_run(page, std::slice::from_mut(into)).map_err(|error| Damage(error.to_string()))
+        self.read_many(&[page], std::slice::from_mut(into))
+    }
+
+    fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
+        self.read_each(pages, into).map_err(|error| Damage(error.to_string()))
     }
 }
 
@@ -160,9 +190,30 @@ impl StateFile {
         Ok(())
     }
 
-    pub fn write(&mut self, flush: &Flush) -> Result<()> {
-        self.unsynced_pages += flush.pages.len();
-        self.pages.write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))
+    pub fn write<'a>(&mut self, pages: impl Iterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
+        self.pages.write(pages.inspect(|_| self.unsynced_pages += 1))
+    }
+
+    /// Takes words of effects, oldest first. It visits each page once, in the order of the file.
+    pub fn apply(&mut self, words: &mut Vec<(PageIndex, usize, [u8; 8])>) -> Result<()> {
+        // The sort is stable, so later values are still applied later.
+        words.sort_by_key(|&(page, ..)| page);
+        let by_page: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).collect();
+        for batch in by_page.chunks(PAGES_AT_ONCE) {
+            let indexes: Vec<_> = batch.iter().map(|words| words[0].0).collect();
+            let mut contents = vec![[0; PAGE_BYTES]; batch.len()];
+            self.pages.read_each(&indexes, &mut contents)?;
+            for (page, words) in contents.iter_mut().zip(batch) {
+                words
+                    .iter()
+                    .for_each(|(_, offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
+            }
+            let hashed = indexes.iter().zip(&contents).zip(page_hashes(&contents));
+            self.write(hashed.map(|((&index, page), hash)| (index, page, hash)))?;
+            self.settle(None)?;
+        }
+        words.clear();
+        Ok(())
     }
 
     /// Follows a write, once the ledger has been told of it.

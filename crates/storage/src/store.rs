@@ -7,7 +7,7 @@ use epochal_consensus::{Keyring, Pledge, Record};
 use epochal_ledger::{Genesis, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Account, CertifiedCheckpoint, Checkpoint, Position, QuorumSignature, Seal};
-use epochal_replica::{Lane, Recovered, RecoveredState, Stored, Task};
+use epochal_replica::{CopyStored, CopyTask, Lane, Recovered, RecoveredState, Stored, Task};
 use parking_lot::Mutex;
 
 use crate::backfill::Backfill;
@@ -19,7 +19,7 @@ use crate::record::Head;
 use crate::signing::SigningFolder;
 use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, Options, StoreError, recovery, upkeep};
+use crate::{Disk, Options, StoreError, copy, recovery, upkeep};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -119,7 +119,10 @@ impl Store {
     /// Goes on from a state that was copied: the pages and their hashes must be those of `tip`.
     /// The entries in between become a gap. All of it has been synced when this returns.
     pub fn rebase(&self, tip: Tip, seal: Seal) -> Result<(), StoreError> {
-        let (state_file, _) = &mut *self.background.lock();
+        self.rebase_with(&mut self.background.lock().0, tip, seal)
+    }
+
+    fn rebase_with(&self, state_file: &mut StateFile, tip: Tip, seal: Seal) -> Result<()> {
         let position = tip.statement.position;
         state_file.set_redo_from(None)?;
         self.log.lock().0.rebase(tip, seal)?;
@@ -190,7 +193,8 @@ impl Store {
                     if flush.as_of > self.logged().1 {
                         return Err(StoreError::Misuse("write pages whose effects were not synced"));
                     }
-                    state_file.write(&flush)?;
+                    state_file
+                        .write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))?;
                     let redo_from = flush.redo_from;
                     report(Stored::Flushed(flush.done()));
                     state_file.settle(redo_from)?;
@@ -199,6 +203,7 @@ impl Store {
                     backfill.keep(&self.volume, excerpt)?;
                     report(Stored::Gap(self.gap()));
                 }
+                Task::Copy(task) => self.run_copy(task, state_file, &mut report)?,
                 _ => return Err(WRONG_LANE),
             }
         }
@@ -209,6 +214,47 @@ impl Store {
         self.volume.checkpoints.file()?;
         upkeep::seal(&self.volume)?;
         upkeep::sweep(&self.volume, state_file.redo_from().unwrap_or(Position(u64::MAX)))
+    }
+
+    fn run_copy(
+        &self,
+        task: CopyTask,
+        state_file: &mut StateFile,
+        mut report: impl FnMut(Stored),
+    ) -> Result<()> {
+        let stored = match task {
+            CopyTask::Serve(draft, delivery) => CopyStored::Served(draft.finish(), delivery),
+            CopyTask::Begin => CopyStored::Begun(copy::begin(state_file)?, self.logged().0),
+            _ if state_file.redo_from().is_some() => {
+                return Err(StoreError::Misuse("copy over a state in use"));
+            }
+            CopyTask::Hash(chunk) => CopyStored::Hashed(chunk, copy::hash(state_file, chunk)?),
+            CopyTask::Write(chunk) => copy::write(state_file, &chunk).map(|()| CopyStored::Written)?,
+            CopyTask::Apply { effects, except } => {
+                copy::apply(state_file, &effects, &except).map(|()| CopyStored::Applied)?
+            }
+            CopyTask::Finish { tip, seal } => {
+                let state = self.finish_copy(state_file, tip, seal)?;
+                report(Stored::Gap(self.gap()));
+                report(Stored::Copied(state.map(Box::new)));
+                return Ok(());
+            }
+        };
+        report(Stored::Copy(stored));
+        Ok(())
+    }
+
+    fn finish_copy(
+        &self,
+        state_file: &mut StateFile,
+        tip: Tip,
+        seal: Seal,
+    ) -> Result<Option<RecoveredState>> {
+        let Some(ledger) = recovery::open_ledger(&self.volume, &state_file.pages, &tip)? else {
+            return Ok(None);
+        };
+        self.rebase_with(state_file, tip, seal.clone())?;
+        Ok(Some(RecoveredState { ledger, seal: Some(seal), blocks: self.log.lock().0.blocks() }))
     }
 
     /// How far the log has been written, and how far synced.

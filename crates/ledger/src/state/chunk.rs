@@ -57,8 +57,19 @@ impl BorshDeserialize for ChunkIndex {
 }
 
 /// The hashes of the pages that a copier already has in one chunk. Those beyond the end are zero.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize)]
 pub struct Held(Vec<Hash>);
+
+impl BorshDeserialize for Held {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let hashes = Vec::deserialize_reader(reader)?;
+        if hashes.len() <= PAGES_PER_CHUNK {
+            Ok(Self(hashes))
+        } else {
+            Err(std::io::Error::other("too many pages"))
+        }
+    }
+}
 
 impl Held {
     pub fn new(mut hashes: Vec<Hash>) -> Self {

@@ -1,0 +1,294 @@
+//! Brings the state file to a sealed tip, whatever it held before.
+//!
+//! A *pass* goes over every chunk once, while it follows one trail of effects. If the trail is lost, or the
+//! process is, another pass begins, and fetches only what has changed since.
+
+use std::time::Duration;
+
+use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
+use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
+use serde::{Deserialize, Serialize};
+
+use super::check::{Claim, CopyJob, CopyWorked, Proved};
+use super::limits::{CopyTuning, LAST_POLL, POLL, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
+use super::message::{Answer, CopyMessage, Want};
+use super::pace::Pace;
+use super::plan::Plan;
+use super::sources::{Sources, Subject};
+use super::trail::Trail;
+use super::work::{CopyAction, CopyStored, CopyTask};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    /// What has crossed the wire.
+    pub received_bytes: u64,
+    /// How much of the state this pass has fetched, or found to be right already.
+    pub done_bytes: u64,
+    /// The size of the state, as a peer gave it.
+    pub total_bytes: u64,
+    /// Since the first chunk was asked for.
+    pub elapsed_ms: u64,
+    pub seconds_left: Option<u64>,
+    pub passes: u32,
+    pub finished: bool,
+}
+
+impl CopyProgress {
+    pub(crate) fn finished(self) -> Self {
+        Self { done_bytes: self.total_bytes, seconds_left: None, finished: true, ..self }
+    }
+}
+
+pub struct Copier {
+    gathered_bytes: usize,
+    sources: Sources,
+    pace: Pace,
+    /// Nothing while the disk begins or finishes one.
+    pass: Option<Pass>,
+    began: Option<Time>,
+    progress: CopyProgress,
+    actions: Vec<CopyAction>,
+    deadline: Time,
+}
+
+struct Pass {
+    began: Time,
+    /// The log never moves back, so the trail must start at this position or later.
+    floor: Position,
+    plan: Plan,
+    trail: Option<Trail>,
+    /// When effects were last asked for, and whether that question is still open.
+    polled: Time,
+    polling: bool,
+    /// When a peer first said that the trail's next effects are gone.
+    lost: Option<Time>,
+    /// The trail must reach the newest chunk.
+    newest: Position,
+    writes: usize,
+    applying: bool,
+}
+
+impl Copier {
+    pub fn new(own: PublicKey, tuning: &CopyTuning, now: Time) -> Self {
+        let mut copier = Self {
+            gathered_bytes: tuning.gathered_effects_bytes,
+            sources: Sources::new(own, now),
+            pace: Pace::new(tuning.fetch_mib_per_second),
+            pass: None,
+            began: None,
+            progress: CopyProgress::default(),
+            actions: Vec::new(),
+            deadline: now,
+        };
+        copier.begin_pass();
+        copier
+    }
+
+    pub fn begin_pass(&mut self) {
+        self.pass = None;
+        self.sources.forget_questions();
+        self.progress.passes += 1;
+        self.progress.done_bytes = 0;
+        self.actions.push(CopyAction::Store(CopyTask::Begin));
+    }
+
+    pub fn connected(&mut self, peer: PublicKey) {
+        self.sources.connected(peer);
+    }
+
+    pub fn disconnected(&mut self, now: Time, peer: PublicKey) {
+        self.sources.disconnected(now, peer);
+    }
+
+    pub fn answered(&mut self, now: Time, peer: PublicKey, id: u64, answer: Answer, trust: &Trust) {
+        let with_chunk = matches!(answer, Answer::Chunk { .. });
+        let (Some(subject), Some(pass)) = (self.sources.answered(now, peer, id, with_chunk), &mut self.pass)
+        else {
+            return;
+        };
+        let bytes = borsh::object_length(&answer).unwrap_or(0);
+        self.progress.received_bytes += bytes as u64;
+        self.pace.charge(now, bytes);
+        let (seal, claim) = match (subject, answer) {
+            (Subject::Chunk(index), Answer::Chunk { chunk, seal, state_bytes }) => {
+                self.progress.total_bytes = state_bytes;
+                (seal, Claim::Chunk { index, held: pass.plan.held(index), chunk })
+            }
+            (Subject::Effects, Answer::Effects { effects, seal, frontier }) => {
+                let after = pass.trail.as_ref().map(|trail| trail.end().0.statement.effects_hash);
+                (seal, Claim::Effects { after, effects, frontier })
+            }
+            (Subject::Effects, Answer::Gone) => {
+                pass.lost.get_or_insert(now);
+                return self.failed(now, id, REST_BUSY);
+            }
+            (_, Answer::NotNow) => return self.failed(now, id, REST_BUSY),
+            _ => return self.failed(now, id, REST_LIAR),
+        };
+        self.actions.push(CopyAction::Work(CopyJob { id, trust: trust.clone(), now, seal, claim }));
+    }
+
+    pub fn worked(&mut self, now: Time, CopyWorked { id, verdict }: CopyWorked) {
+        let Some(pass) = &mut self.pass else { return };
+        let base = pass.trail.as_ref().map_or(pass.floor, Trail::base);
+        match verdict {
+            Ok(Proved::Chunk(chunk, position)) if position >= base => {
+                if let Some(Subject::Chunk(index)) = self.sources.close(now, id, Duration::ZERO) {
+                    self.copied(index, chunk, position);
+                }
+            }
+            Ok(Proved::Effects(effects, tip, seal)) if tip.statement.position >= base => {
+                if self.sources.close(now, id, Duration::ZERO).is_some() {
+                    (pass.polling, pass.lost) = (false, None);
+                    match &mut pass.trail {
+                        Some(trail) => trail.extend(effects, *tip, seal),
+                        None => pass.trail = Some(Trail::new(*tip, seal)),
+                    }
+                }
+            }
+            Err(Distrust::Invalid(_)) => self.failed(now, id, REST_LIAR),
+            // An honest server that was asked for old effects may end them at a seal that is now too old.
+            Err(Distrust::Retired { .. }) => {
+                if self.sources.subject(id) == Some(Subject::Effects) {
+                    pass.lost.get_or_insert(now);
+                }
+                self.failed(now, id, REST_BUSY);
+            }
+            // One of us is behind.
+            Ok(_) | Err(_) => self.failed(now, id, REST_BUSY),
+        }
+    }
+
+    pub fn stored(&mut self, now: Time, stored: CopyStored) {
+        // The lane keeps its order, so all reports of one pass come before the next has begun.
+        match (stored, &mut self.pass) {
+            (CopyStored::Begun(file, floor), _) => self.pass = Some(Pass::new(now, floor, Plan::new(file))),
+            (CopyStored::Hashed(chunk, held), Some(pass)) => pass.plan.hashed(chunk, held),
+            (CopyStored::Written, Some(pass)) => pass.writes -= 1,
+            (CopyStored::Applied, Some(pass)) => pass.applying = false,
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, now: Time) -> Vec<CopyAction> {
+        for subject in self.sources.expire(now) {
+            self.pass.iter_mut().for_each(|pass| pass.reopen(subject));
+        }
+        self.deadline = Time::NEVER;
+        if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|since| now >= since + TRAIL_LOST) {
+            self.begin_pass();
+        }
+        self.apply_effects();
+        self.ask_for_effects(now);
+        self.ask_for_chunks(now);
+        self.deadline = self.deadline.min(self.sources.deadline(now));
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn progress(&self, now: Time) -> CopyProgress {
+        let CopyProgress { done_bytes, total_bytes, .. } = self.progress;
+        let done_bytes = done_bytes.min(total_bytes);
+        let seconds_left = self.pass.as_ref().filter(|_| done_bytes > 0).map(|pass| {
+            ((now - pass.began).as_secs_f64() * (total_bytes - done_bytes) as f64 / done_bytes as f64) as u64
+        });
+        let elapsed_ms = (now - self.began.unwrap_or(now)).as_millis() as u64;
+        CopyProgress { done_bytes, elapsed_ms, seconds_left, ..self.progress }
+    }
+
+    fn failed(&mut self, now: Time, id: u64, rest: Duration) {
+        if let (Some(subject), Some(pass)) = (self.sources.close(now, id, rest), &mut self.pass) {
+            pass.reopen(subject);
+        }
+    }
+
+    fn copied(&mut self, index: ChunkIndex, chunk: ProvedChunk, position: Position) {
+        let Some(pass) = &mut self.pass else { return };
+        pass.plan.copied(index, &chunk);
+        pass.newest = pass.newest.max(position);
+        pass.writes += 1;
+        self.progress.done_bytes += CHUNK_BYTES as u64;
+        self.actions.push(CopyAction::Store(CopyTask::Write(chunk)));
+    }
+
+    /// Rolls the copied pages forward when enough effects have gathered, and at the end.
+    fn apply_effects(&mut self) {
+        let Some(Pass { plan, trail: Some(trail), newest, applying, .. }) = &mut self.pass else { return };
+        let (tip, seal) = trail.end();
+        let finish = (plan.is_done() && tip.statement.position >= *newest)
+            .then(|| CopyTask::Finish { tip: tip.clone(), seal: seal.clone() });
+        if finish.is_some() || (!*applying && trail.bytes() >= self.gathered_bytes) {
+            *applying = true;
+            self.actions
+                .push(CopyAction::Store(CopyTask::Apply { effects: trail.take(), except: plan.left() }));
+        }
+        if let Some(finish) = finish {
+            self.actions.push(CopyAction::Store(finish));
+            self.sources.forget_questions();
+            self.pass = None;
+        }
+    }
+
+    fn ask_for_effects(&mut self, now: Time) {
+        let Some(pass) = self.pass.as_mut().filter(|pass| !pass.polling) else { return };
+        // While the disk is behind, the servers' memory holds the trail and ours does not grow.
+        if pass.applying && pass.trail.as_ref().is_some_and(|trail| trail.bytes() >= self.gathered_bytes) {
+            return;
+        }
+        let due = pass.polled + if pass.plan.is_done() { LAST_POLL } else { POLL };
+        if now < due {
+            self.deadline = self.deadline.min(due);
+        } else if let Some((peer, id)) = self.sources.ask(now, Subject::Effects) {
+            let end = pass.trail.as_ref().map(|trail| trail.end().0.statement);
+            let at_least = end.map_or(pass.floor, |end| end.position);
+            let want = Want::Effects(end.map(|end| end.effects_hash));
+            (pass.polled, pass.polling) = (now, true);
+            self.actions.push(CopyAction::Send(peer, CopyMessage::Ask { id, at_least, want }));
+        }
+    }
+
+    fn ask_for_chunks(&mut self, now: Time) {
+        let Some(Pass { plan, trail: Some(trail), writes, .. }) = &mut self.pass else { return };
+        let unread = plan.take(WINDOW.saturating_sub(*writes));
+        self.actions.extend(unread.into_iter().map(|chunk| CopyAction::Store(CopyTask::Hash(chunk))));
+        while let Some(chunk) = plan.unasked() {
+            if now < self.pace.ready_at() {
+                self.deadline = self.deadline.min(self.pace.ready_at());
+                return;
+            }
+            let Some((peer, id)) = self.sources.ask(now, Subject::Chunk(chunk)) else { return };
+            self.began.get_or_insert(now);
+            plan.set_asked(chunk, true);
+            let want = Want::Chunk(chunk, plan.held(chunk));
+            self.actions.push(CopyAction::Send(peer, CopyMessage::Ask { id, at_least: trail.base(), want }));
+        }
+    }
+}
+
+impl Pass {
+    fn new(began: Time, floor: Position, plan: Plan) -> Self {
+        Self {
+            began,
+            floor,
+            plan,
+            trail: None,
+            polled: Time(0),
+            polling: false,
+            lost: None,
+            newest: Position(0),
+            writes: 0,
+            applying: false,
+        }
+    }
+
+    /// Lets the question be put to someone else, at once.
+    fn reopen(&mut self, subject: Subject) {
+        match subject {
+            Subject::Chunk(chunk) => self.plan.set_asked(chunk, false),
+            Subject::Effects => (self.polled, self.polling) = (Time(0), false),
+        }
+    }
+}

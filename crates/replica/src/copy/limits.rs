@@ -1,0 +1,64 @@
+//! What bounds a copy, on both sides.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Chunks that a copier has in hand at once, from reading its own pages to writing the new ones.
+pub const WINDOW: usize = 16;
+/// Questions that one peer may have waiting at another.
+pub const ASKS_PER_PEER: usize = 2;
+/// Questions of each kind that wait at a server. Any more are told to go elsewhere.
+pub const MAX_WAITING: usize = 16;
+/// Chunks that a server has on its disk's lane at once.
+pub const MAX_READS: usize = 2;
+/// What any question counts for against a server's pace, since even a small answer takes time.
+pub const LEAST_COST_BYTES: usize = 16 << 10;
+/// The effects in one answer.
+pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+
+/// How often a copier asks for new effects, and how soon once nothing else is missing.
+pub const POLL: Duration = Duration::from_millis(200);
+pub const LAST_POLL: Duration = Duration::from_millis(10);
+/// How long a copier looks for effects that one peer no longer has, before it starts another pass.
+pub const TRAIL_LOST: Duration = Duration::from_secs(8);
+/// The least and the most time that an answer is waited for.
+pub const PATIENCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+/// How long a peer is left alone after it was busy, silent, or caught lying.
+pub const REST_BUSY: Duration = Duration::from_millis(50);
+pub const REST_SILENT: Duration = Duration::from_secs(3);
+pub const REST_LIAR: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CopyTuning {
+    /// How fast this node copies the state from all its peers together.
+    pub fetch_mib_per_second: u32,
+    /// How fast this node serves the state to all its peers together.
+    pub serve_mib_per_second: u32,
+    /// The latest effects that are kept for peers who copy.
+    pub served_effects_bytes: usize,
+    /// The effects that a copier gathers before it visits their pages.
+    pub gathered_effects_bytes: usize,
+    /// A node that is fewer entries behind than this replays them, however small its state.
+    pub always_replay_entries: u64,
+}
+
+impl Default for CopyTuning {
+    fn default() -> Self {
+        Self {
+            fetch_mib_per_second: 200,
+            serve_mib_per_second: 48,
+            served_effects_bytes: 8 << 20,
+            gathered_effects_bytes: 16 << 20,
+            always_replay_entries: 500_000,
+        }
+    }
+}
+
+impl CopyTuning {
+    /// Replaying an entry takes about as long as copying a KiB.
+    pub(crate) fn prefers_copy(&self, entries_behind: u64, state_bytes: u64) -> bool {
+        entries_behind > self.always_replay_entries.max(state_bytes >> 10)
+    }
+}

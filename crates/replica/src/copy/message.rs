@@ -1,0 +1,39 @@
+//! What a copier and a server say to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_ledger::{Chunk, ChunkIndex, Effects, Held};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{Hash, Position, Seal};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CopyMessage {
+    /// Only an answer as of `at_least` or later is of use.
+    Ask {
+        id: u64,
+        at_least: Position,
+        want: Want,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    Chunk(ChunkIndex, Held),
+    /// The effects that follow this running hash. With none, just a tip to start from.
+    Effects(Option<Hash>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// The size of the whole state is not proved, and serves only to show progress.
+    Chunk { chunk: Chunk, seal: Seal, state_bytes: u64 },
+    /// The effects lead to the sealed statement, whose log has this frontier.
+    Effects { effects: Vec<Effects>, seal: Seal, frontier: Frontier },
+    /// The server is busy, or behind.
+    NotNow,
+    /// The server does not have effects that old.
+    Gone,
+}

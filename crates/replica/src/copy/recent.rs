@@ -1,0 +1,91 @@
+//! The latest effects, which a server keeps for those who copy.
+
+use std::collections::VecDeque;
+
+use epochal_ledger::{Effects, Tip};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{Hash, Seal};
+
+use super::limits::MAX_ANSWER_BYTES;
+use super::message::Answer;
+
+pub struct Recent {
+    /// The running hash before the oldest block.
+    start: Hash,
+    blocks: VecDeque<Block>,
+    bytes: usize,
+    max_bytes: usize,
+    unmarked_bytes: usize,
+}
+
+struct Block {
+    effects: Effects,
+    /// The running hash after it.
+    hash: Hash,
+    /// Lets an answer end here, when all up to the tip would be too much.
+    mark: Option<Box<(Seal, Frontier)>>,
+}
+
+impl Block {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.effects.bytes()
+    }
+}
+
+impl Recent {
+    pub fn new(start: Hash, max_bytes: usize) -> Self {
+        Self { start, blocks: VecDeque::new(), bytes: 0, max_bytes, unmarked_bytes: 0 }
+    }
+
+    pub fn begin_at(&mut self, start: Hash) {
+        *self = Self::new(start, self.max_bytes);
+    }
+
+    /// Notes a committed block, with the running hash after it.
+    pub fn push(&mut self, effects: Effects, hash: Hash) {
+        if effects.is_empty() {
+            return;
+        }
+        let block = Block { effects, hash, mark: None };
+        self.bytes += block.bytes();
+        self.unmarked_bytes += block.bytes();
+        self.blocks.push_back(block);
+        while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > self.max_bytes) {
+            self.start = oldest.hash;
+            self.bytes -= oldest.bytes();
+        }
+    }
+
+    /// Notes the seal on the tip, now and then.
+    pub fn mark(&mut self, tip: &Tip, seal: &Seal) {
+        if self.unmarked_bytes >= MAX_ANSWER_BYTES / 4
+            && let Some(newest) = self.blocks.back_mut().filter(|b| b.hash == tip.statement.effects_hash)
+        {
+            newest.mark = Some(Box::new((seal.clone(), tip.frontier.clone())));
+            self.unmarked_bytes = 0;
+        }
+    }
+
+    /// The effects from a running hash to the sealed tip, or to a mark on the way.
+    pub fn after(&self, hash: Hash, tip: &Tip, seal: &Seal) -> Answer {
+        let to_tip =
+            |effects| Answer::Effects { effects, seal: seal.clone(), frontier: tip.frontier.clone() };
+        if hash == tip.statement.effects_hash {
+            return to_tip(Vec::new());
+        }
+        let next = self.blocks.iter().rposition(|block| block.hash == hash).map(|at| at + 1);
+        let Some(next) = next.or((hash == self.start).then_some(0)) else { return Answer::Gone };
+        let (mut effects, mut bytes, mut marked) = (Vec::new(), 0, None);
+        for block in self.blocks.range(next..) {
+            bytes += block.bytes();
+            if bytes > MAX_ANSWER_BYTES {
+                let Some((count, (seal, frontier))) = marked else { return Answer::Gone };
+                effects.truncate(count);
+                return Answer::Effects { effects, seal, frontier };
+            }
+            effects.push(block.effects.clone());
+            marked = block.mark.as_deref().map(|mark| (effects.len(), mark.clone())).or(marked);
+        }
+        to_tip(effects)
+    }
+}

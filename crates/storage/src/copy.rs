@@ -1,0 +1,45 @@
+//! The disk's part in copying the state.
+//!
+//! Nothing records how far a copy has got. From its first task to its last the file is marked as no state
+//! at all, and whatever a crash leaves in it is hashed afresh and held against the peers' pages.
+
+use std::ops::Range;
+
+use epochal_ledger::{
+    ChunkIndex, Effects, Held, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex, ProvedChunk, page_hashes,
+};
+
+use crate::error::Result;
+use crate::state_file::{StateFile, WORDS_AT_ONCE};
+
+/// Gives the ranges outside which the file holds only zeros.
+pub fn begin(state: &mut StateFile) -> Result<Vec<Range<PageIndex>>> {
+    state.set_redo_from(None)?;
+    state.pages.forget_hashes()?;
+    state.pages.extents()
+}
+
+pub fn hash(state: &StateFile, chunk: ChunkIndex) -> Result<Held> {
+    let mut pages = vec![[0; PAGE_BYTES]; PAGES_PER_CHUNK];
+    state.pages.read_run(chunk.first_page(), &mut pages)?;
+    let hashes = page_hashes(&pages);
+    state.pages.save_hashes(chunk.first_page(), &hashes)?;
+    Ok(Held::new(hashes))
+}
+
+pub fn write(state: &mut StateFile, chunk: &ProvedChunk) -> Result<()> {
+    state.write(chunk.pages())?;
+    state.settle(None)
+}
+
+pub fn apply(state: &mut StateFile, effects: &[Effects], except: &[Range<PageIndex>]) -> Result<()> {
+    let is_excepted = |page: PageIndex| {
+        except.get(except.partition_point(|range| range.end <= page)).is_some_and(|range| range.start <= page)
+    };
+    let mut words =
+        effects.iter().flat_map(Effects::words).filter(|&(page, ..)| !is_excepted(page)).peekable();
+    while words.peek().is_some() {
+        state.apply(&mut words.by_ref().take(WORDS_AT_ONCE).collect())?;
+    }
+    Ok(())
+}
