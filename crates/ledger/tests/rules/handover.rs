@@ -198,3 +198,17 @@ fn an_answer_rewrites_only_its_own_member() {
     let answer = signed(&key(node(7)), node(7), 0, &offer(Epoch(1), voting_secret(7, 1).public(), 1));
     assert!(net.block(&[answer]).effects.words().count() <= 20);
 }
+
+#[test]
+fn a_member_that_returns_is_asked_afresh_whether_it_holds_the_history() {
+    let mut net = Net::new(&[10; 5]);
+    net.does(operator(4), Leave);
+    net.hand_over_without(&[]);
+    let (epoch, through) = net.ledger.history_wanted(MemberId(0)).unwrap();
+    net.does(node(0), HoldHistory { epoch, through });
+    for change in [Leave, set_stake(10, 0)] {
+        net.does(operator(0), change);
+        net.hand_over_without(&[]);
+    }
+    net.does(node(0), HoldHistory { epoch: net.epoch, through });
+}

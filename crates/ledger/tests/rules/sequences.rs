@@ -94,3 +94,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn spare_rings_keep_nothing_of_the_list_that_linked_them() {
+    let mut net = Net::new(&[10; 4]);
+    for id in [0, 2] {
+        let both = |sequence| [void(client(id), sequence), void(client(id + 1), sequence)];
+        net.block(&both(300));
+        assert!(net.block(&(0..300).rev().flat_map(both).collect::<Vec<_>>()).skipped.is_empty());
+    }
+}
