@@ -40,6 +40,7 @@ pub use credential::Credential;
 pub use driver::Machine;
 pub use error::{Error, Result};
 pub use home::Home;
+pub use import::Import;
 pub use key_file::{read_key, write_key};
 pub use run::{run, run_with};
 

@@ -1,0 +1,170 @@
+//! Executes the log's requests again, block by block, and holds the result against what was certified.
+
+use std::sync::Arc;
+
+use epochal_ledger::{Damage, Ledger, MemoryPages, Tip};
+use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{
+    CertifiedCheckpoint, Checkpoint, Committee, Entropy, Entry, Epoch, Hash, Position, Request, Seal,
+};
+
+use super::transcript::Item;
+use crate::keygen::entropy;
+use crate::output::entry_line;
+
+const CACHE_BYTES: usize = 256 << 20;
+/// No request is shorter than its key and its signature.
+const MAX_BLOCK_ENTRIES: usize = MAX_PAYLOAD_BYTES / 96;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Wrong {
+    #[error("the log is WRONG at position {0}: {1}")]
+    At(Position, String),
+    /// Each entry follows from those before, so some were left out, reordered or never committed.
+    #[error("the log is WRONG somewhere from position {0} to {1}: {2}")]
+    Between(Position, Position, String),
+    #[error(transparent)]
+    Damage(#[from] Damage),
+}
+
+#[derive(serde::Serialize)]
+pub struct Findings {
+    pub epoch: Epoch,
+    pub position: Position,
+    pub requests: u64,
+    pub checkpoints: u64,
+    pub digest: Hash,
+}
+
+pub struct Replay {
+    ledger: Ledger,
+    checkpoint: Checkpoint,
+    committee: Committee,
+    /// Entries that share a time, and so a block, waiting for the rest of it.
+    block: Vec<Entry>,
+    /// How far a quorum's signatures have been seen to reach.
+    certified: Position,
+    is_sealed: bool,
+    requests: u64,
+    entropy: Entropy,
+}
+
+impl Replay {
+    pub fn new(genesis: Checkpoint, pages: MemoryPages) -> anyhow::Result<Self> {
+        let (hashes, tip) =
+            (pages.hashes(), Tip { statement: genesis.statement, frontier: Frontier::default() });
+        Ok(Self {
+            ledger: Ledger::open(Arc::new(pages), hashes, tip, CACHE_BYTES)?,
+            committee: genesis.next_committee()?,
+            checkpoint: genesis,
+            block: Vec::new(),
+            certified: Position(0),
+            is_sealed: false,
+            requests: 0,
+            entropy: entropy(),
+        })
+    }
+
+    pub fn take(&mut self, item: Item) -> Result<(), Wrong> {
+        let continues_block =
+            matches!((&item, self.block.last()), (Item::Entry(entry), Some(last)) if entry.time == last.time);
+        if !continues_block || self.block.len() == MAX_BLOCK_ENTRIES {
+            self.execute_block()?;
+        }
+        self.is_sealed = matches!(item, Item::Seal(_));
+        match item {
+            Item::Entry(entry) => self.block.push(entry),
+            Item::Checkpoint(checkpoint) => self.pass_checkpoint(*checkpoint)?,
+            Item::Seal(seal) => self.check_seal(seal)?,
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Findings, Wrong> {
+        self.execute_block()?;
+        if !self.is_sealed {
+            return Err(self.uncertified("it ends without a certificate"));
+        }
+        let Self { checkpoint, committee, certified, requests, .. } = self;
+        let (checkpoints, digest) = (checkpoint.epoch().0, checkpoint.digest());
+        Ok(Findings { epoch: committee.epoch(), position: certified, requests, checkpoints, digest })
+    }
+
+    fn execute_block(&mut self) -> Result<(), Wrong> {
+        let block = std::mem::take(&mut self.block);
+        let Some(&Entry { epoch, time, .. }) = block.first() else { return Ok(()) };
+        let before = self.ledger.tip().statement;
+        let wrong =
+            |nth: usize, why: String| Err(Wrong::At(Position(before.position.0 + 1 + nth as u64), why));
+        if epoch != self.committee.epoch() {
+            return wrong(0, format!("it claims epoch {epoch}, in epoch {}", self.committee.epoch()));
+        }
+        if time <= before.time {
+            return wrong(0, "its time is not after that of the block before".into());
+        }
+
+        let requests: Vec<_> = block.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
+        let execution = self.ledger.execute(epoch, time, &requests)?;
+        self.requests += requests.len() as u64;
+        let mut signed =
+            Request::verify_each(requests, self.committee.network(), &mut self.entropy).into_iter();
+        for nth in 0..block.len().max(execution.entries.len()) {
+            let (logged, due) = (block.get(nth), execution.entries.get(nth));
+            if logged.and_then(Entry::request).is_some()
+                && signed.next().is_some_and(|request| request.is_err())
+            {
+                return wrong(
+                    nth,
+                    "the request's signature or proof is false, or this is another network's genesis".into(),
+                );
+            }
+            if logged != due {
+                let line = |entry: Option<&Entry>| entry.map_or("nothing in this block".into(), entry_line);
+                return wrong(
+                    nth,
+                    format!("\n  it holds       {}\n  the rules give {}", line(logged), line(due)),
+                );
+            }
+        }
+        Ok(self.ledger.commit()?)
+    }
+
+    fn pass_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), Wrong> {
+        let certified = certified.verify(&self.committee);
+        let certified =
+            certified.map_err(|why| self.uncertified(&format!("the checkpoint is false: {why}")))?;
+        let checkpoint = certified.into_inner().checkpoint;
+        if self.ledger.checkpoint(self.committee.network(), self.checkpoint.digest()).as_ref()
+            != Some(&checkpoint)
+        {
+            return Err(
+                self.uncertified("the checkpoint has other roots, or another committee, than the log gives")
+            );
+        }
+        self.committee = checkpoint.next_committee().map_err(|why| self.uncertified(&why.to_string()))?;
+        self.certified = checkpoint.statement.position;
+        self.checkpoint = checkpoint;
+        Ok(())
+    }
+
+    fn check_seal(&mut self, seal: Seal) -> Result<(), Wrong> {
+        let statement =
+            *seal.statement().ok_or_else(|| self.uncertified("the certificate commits nothing"))?;
+        let is_certified = statement == self.checkpoint.statement
+            || matches!(seal, Seal::Commit(qc) if qc.as_ref().clone().verify(&self.committee).is_ok());
+        if !is_certified {
+            return Err(self.uncertified("the last certificate is false"));
+        }
+        if !self.ledger.adopt(statement) {
+            return Err(self.uncertified("the last certificate has other roots than the log gives"));
+        }
+        self.certified = statement.position;
+        Ok(())
+    }
+
+    fn uncertified(&self, why: &str) -> Wrong {
+        let tip = self.ledger.tip().statement.position;
+        Wrong::Between(self.certified.next().min(tip), tip, why.into())
+    }
+}

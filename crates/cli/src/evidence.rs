@@ -1,0 +1,82 @@
+//! `epochal evidence`. Checking it takes no network and no trust.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochal_protocol::{Conflict, Evidence, NetworkId, Offence, codec};
+use serde_json::json;
+
+use crate::files;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Check two votes, two blocks or two checkpoints, and name who signed both
+    Verify {
+        /// A conflict that this command saved, or one validator's offence in hexadecimal, as an `accuse` entry of
+        /// `epochal log --json` has it
+        file: PathBuf,
+        /// The network's id, which `epochal trust show` prints
+        #[arg(long, value_name = "ID")]
+        network: NetworkId,
+    },
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> Result<()> {
+        let Self::Verify { file, network } = self;
+        let text = String::from_utf8_lossy(&files::read(&file)?).trim().to_owned();
+        let verified = match text.starts_with('{') {
+            true => verify_conflict(codec::decode(&files::read_field(&file, "conflict")?)?, network, output),
+            false => verify_offence(&text.trim_matches('"').parse()?, network, output),
+        };
+        verified.context("the evidence does NOT hold")
+    }
+}
+
+pub fn save_conflict(conflict: &Conflict, folder: &Path) -> Result<PathBuf> {
+    let path = folder.join(format!("conflict-{:.8}.json", conflict.rival.checkpoint.digest()));
+    let bytes = files::to_field(&codec::encode(conflict));
+    files::write_json(&path, &json!({ "network": conflict.parent.network, "conflict": bytes }))?;
+    Ok(path)
+}
+
+fn verify_offence(evidence: &Evidence, network: NetworkId, output: Output) -> Result<()> {
+    evidence.verify(network)?;
+    let offence = match evidence.offence {
+        Offence::TwoVotes(_) => "two votes",
+        Offence::TwoBlocks(_) => "two blocks",
+        Offence::TwoCheckpoints(..) => "two checkpoints",
+    };
+    let (key, epoch) = (evidence.key, evidence.epoch());
+    output.show(
+        json!({ "offence": offence, "epoch": epoch, "voting_key": key }),
+        format!(
+            "The evidence holds: in epoch {epoch}, {offence} were signed with the voting key {}",
+            key.bls
+        ),
+    )
+}
+
+fn verify_conflict(
+    Conflict { parent, ours, rival }: Conflict,
+    network: NetworkId,
+    output: Output,
+) -> Result<()> {
+    ensure!(parent.network == network, "it is of another network");
+    ensure!(ours.checkpoint != rival.checkpoint, "the two checkpoints are the same");
+    let committee = parent.next_committee()?;
+    let (ours, rival) = (ours.verify(&committee)?, rival.verify(&committee)?);
+    let signed_ours: BTreeSet<_> = ours.quorum.signers().collect();
+    let both = rival.quorum.signers().filter(|seat| signed_ours.contains(seat));
+    let members: Vec<_> = both.map(|seat| committee[seat].member.0).collect();
+    let (epoch, seated_by) = (committee.epoch(), parent.digest());
+    output.show(
+        json!({ "offence": "two certified checkpoints", "epoch": epoch, "seated_by": seated_by, "members": members }),
+        format!(
+            "The evidence holds, if {seated_by} is a true checkpoint: the committee that it seated certified two \
+             for epoch {epoch}.\nThe keys of members {members:?} signed both."
+        ),
+    )
+}

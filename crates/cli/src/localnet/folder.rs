@@ -1,0 +1,125 @@
+//! A localnet's folder: the genesis, a profile, everyone's keys, and a home for each validator.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochal_ledger::{AccountRun, Genesis, GenesisClient, Rules};
+use epochal_node::{Config, Home, write_key};
+use epochal_protocol::{ClientId, MemberId, PublicKey, Stake, VotingSecret};
+
+use crate::profile::{self, Profile};
+use crate::{files, founding, keygen};
+
+pub const ACCOUNTS: u64 = 10;
+const BALANCE: u64 = 1_000_000;
+const STAKE: Stake = Stake(1_000);
+/// A localnet should resume however long it was left.
+const TRUSTING_SECONDS: u64 = 10 * 365 * 86_400;
+
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Written last, so a folder that has one is complete.
+    pub fn profile(&self) -> PathBuf {
+        self.0.join(profile::FILE_NAME)
+    }
+
+    pub fn genesis(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    pub fn governor_key(&self) -> PathBuf {
+        self.0.join("governor.key")
+    }
+
+    pub fn home(&self, validator: usize) -> Home {
+        Home::at(self.0.join(format!("validator-{validator}")))
+    }
+
+    pub fn found(&self, validators: usize, epoch_length: Duration, first: SocketAddr) -> Result<()> {
+        let is_empty = fs::read_dir(&self.0).map_or(true, |mut files| files.next().is_none());
+        ensure!(
+            is_empty,
+            "{} is neither empty nor a whole localnet; delete it, or give another --dir",
+            self.0.display()
+        );
+        let rules = Rules {
+            epoch_seconds: epoch_length.as_secs(),
+            trusting_seconds: TRUSTING_SECONDS,
+            unbonding_seconds: TRUSTING_SECONDS + 1,
+            ..Rules::default()
+        };
+        ensure!(
+            (1..TRUSTING_SECONDS).contains(&rules.epoch_seconds),
+            "an epoch lasts from a second to ten years"
+        );
+        let addresses = free_addresses(first, 3 * validators)?;
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
+
+        let (mut founders, mut voting_keys) = (Vec::new(), Vec::new());
+        for nth in 0..validators {
+            let [api, peer, admin] = [0, 1, 2].map(|kind| addresses[kind * validators + nth]);
+            let (node_key, voting) = (keygen::generate(), VotingSecret::generate(&mut keygen::entropy()));
+            let config = Config {
+                admin_listen: Some(admin),
+                localnet: true,
+                threads: Some(2),
+                ..Config::new(peer, api)
+            };
+            self.home(nth).create(&config, &node_key)?;
+            let operator = new_key(&self.0.join(format!("operator-{nth}.key")))?;
+            founders.push(founding::founder(
+                format!("bank-{nth}"),
+                peer.to_string(),
+                STAKE,
+                operator,
+                node_key.public(),
+                &voting,
+            ));
+            voting_keys.push(voting);
+        }
+        let (currency, first_owner) = (rules.stake_currency, ClientId(0));
+        let genesis = Genesis {
+            name: "localnet".into(),
+            time: epochal_client::now(),
+            rules,
+            governors: vec![new_key(&self.governor_key())?],
+            governor_threshold: 1,
+            founders,
+            clients: vec![GenesisClient { member: MemberId(0), key: new_key(&self.0.join("client.key"))? }],
+            accounts: vec![AccountRun {
+                count: ACCOUNTS,
+                balance: BALANCE,
+                currency,
+                first_owner,
+                owners: 1,
+            }],
+        };
+        files::write_json(&self.genesis(), &genesis)?;
+
+        let mut profile =
+            Profile { client: Some(first_owner), key: Some("client.key".into()), ..Profile::default() };
+        for (nth, voting) in voting_keys.into_iter().enumerate() {
+            profile.digest = Some(self.home(nth).found(&genesis, None, voting)?.digest());
+            profile.endpoints.push(format!("http://{}", addresses[nth]));
+        }
+        Ok(fs::write(self.profile(), toml::to_string(&profile)?)?)
+    }
+}
+
+fn new_key(path: &Path) -> Result<PublicKey> {
+    let key = keygen::generate();
+    write_key(path, &key)?;
+    Ok(key.public())
+}
+
+/// The first free ports from that one on.
+fn free_addresses(first: SocketAddr, count: usize) -> Result<Vec<SocketAddr>> {
+    let all = (first.port().max(1)..=u16::MAX).map(|port| SocketAddr::new(first.ip(), port));
+    let free: Vec<_> = all.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect();
+    ensure!(free.len() == count, "there are not {count} free ports from {first} on; give another --listen");
+    Ok(free)
+}

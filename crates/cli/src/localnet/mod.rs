@@ -1,0 +1,165 @@
+//! `epochal localnet`: a whole network on this machine, each validator a process of its own.
+
+mod folder;
+mod validators;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use epochal_client::Saved;
+use epochal_ledger::Genesis;
+use epochal_node::read_key;
+use epochal_protocol::{AccountId, ClientId, Operation, Sender, Transfer, Trust};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::Output;
+use crate::paying::random_reference;
+use crate::profile::Profile;
+use crate::sending::Draft;
+use crate::session::Session;
+use crate::{files, receipt};
+use folder::Folder;
+use validators::Validators;
+
+const DEFAULT_DIR: &str = "localnet";
+const DEFAULT_VALIDATORS: u8 = 4;
+const DEFAULT_EPOCH: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many validators [default: 4]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    validators: Option<u8>,
+    /// Where it keeps everything. If a localnet is there already, it resumes
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// How long an epoch lasts, such as 10s or 1h [default: 1m]
+    #[arg(long, value_name = "TIME", value_parser = parse_length)]
+    epoch_length: Option<Duration>,
+    /// The first client API's address. Other listeners take the next free ports
+    #[arg(long, default_value = "127.0.0.1:7200", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Stop after the first transfer
+    #[arg(long)]
+    once: bool,
+}
+
+/// A bare number is in seconds.
+fn parse_length(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+}
+
+impl Args {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (folder, mut validators) = (Folder(self.dir.clone()), Validators::default());
+        let result = tokio::select! {
+            result = self.serve(&folder, &mut validators, output) => result,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        };
+        validators.stop().await;
+        result.inspect(|()| {
+            output.remark(format_args!("Stopped. The network is kept in {}.", self.dir.display()))
+        })
+    }
+
+    async fn serve(&self, folder: &Folder, validators: &mut Validators, output: Output) -> Result<()> {
+        let (mut started, mut lines) = (Vec::new(), String::new());
+        for nth in 0..self.found_or_resume(folder, output)? {
+            let (home, config) = (folder.home(nth), folder.home(nth).config()?);
+            let (pid, api) = (validators.start(&home)?, format!("http://{}", config.api_listen));
+            let console = config.admin_listen.map_or("none".into(), |address| format!("http://{address}"));
+            lines += &format!("  validator {nth}   api {api}   console {console}   pid {pid}\n");
+            started.push(json!({ "api": api, "console": console, "pid": pid }));
+        }
+        output.show(json!({ "validators": started }), lines)?;
+
+        let saved = tokio::select! {
+            saved = first_transfer(folder) => saved.context("the first transfer did not settle")?,
+            casualty = validators.casualty() => bail!(casualty),
+        };
+        receipt::show(&saved.receipt, output)?;
+        output.remark(self.suggestions(folder, &saved));
+        if self.once {
+            return Ok(());
+        }
+        while !validators.is_empty() {
+            output.remark(validators.casualty().await);
+        }
+        bail!("every validator has stopped")
+    }
+
+    /// Returns how many validators it has.
+    fn found_or_resume(&self, folder: &Folder, output: Output) -> Result<usize> {
+        let dir = self.dir.display();
+        if !folder.profile().exists() {
+            let count = self.validators.unwrap_or(DEFAULT_VALIDATORS).into();
+            folder.found(count, self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.listen)?;
+            output.remark(format_args!("Founded a network of {count} validators in {dir}.\n"));
+            return Ok(count);
+        }
+        let genesis: Genesis = files::read_json(&folder.genesis())?;
+        let (count, epoch) = (genesis.founders.len(), genesis.rules.epoch());
+        ensure!(
+            self.validators.is_none_or(|asked| usize::from(asked) == count)
+                && self.epoch_length.is_none_or(|asked| asked.as_secs() == epoch.as_secs()),
+            "{dir} holds a localnet with {count} validators and epochs of {}; delete it, or give another --dir",
+            humantime::format_duration(epoch),
+        );
+        output.remark(format_args!("Resuming the network of {count} validators in {dir}.\n"));
+        Ok(count)
+    }
+
+    fn suggestions(&self, folder: &Folder, saved: &Saved) -> String {
+        let program = std::env::args().next().unwrap_or_else(|| "epochal".into());
+        let mut text = String::from(match self.once {
+            true => "\nRun it again without --once, and try these in another terminal:\n",
+            false => "\nIt runs until Ctrl-C. Try these in another terminal:\n",
+        });
+        if self.dir != Path::new(DEFAULT_DIR) {
+            text += &format!("  export EPOCHAL_PROFILE={}\n", folder.profile().display());
+        }
+        for command in [
+            "transfer --from 0 --to 1 --amount 250".into(),
+            "balance 1".into(),
+            "log --follow".into(),
+            "status".into(),
+            format!(
+                "governor close {} --as 0 --key {}",
+                saved.entry.position,
+                folder.governor_key().display()
+            ),
+            format!("audit {}", folder.genesis().display()),
+        ] {
+            text += &format!("  {program} {command}\n");
+        }
+        text + &format!(
+            "Client 0 owns accounts 0 to {}. Kill one validator of four, and transfers still settle.",
+            folder::ACCOUNTS - 1
+        )
+    }
+}
+
+async fn first_transfer(folder: &Folder) -> Result<Saved> {
+    let profile = Profile::read(&folder.profile())?;
+    // Genesis is at hand, so trust need not wait for a validator to listen.
+    if let Some(path) = profile.trust_file.as_deref().filter(|path| !path.exists()) {
+        epochal_client::trust_file::save(&Trust::new(folder.home(0).trusted()?.checkpoint)?, path)?;
+    }
+    let transfer =
+        Transfer { from: AccountId(0), to: AccountId(1), amount: 100, reference: random_reference() };
+    let draft = Draft {
+        sender: Sender::Client(ClientId(0)),
+        key: read_key(profile.key.as_deref().context("the profile names no key")?)?,
+        operation: Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] },
+    };
+    let session = Session::open(profile, START_TIMEOUT).await?;
+    let saved = draft.settle(&session).await;
+    session.close(saved)
+}

@@ -1,0 +1,78 @@
+//! A localnet's processes.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use epochal_node::Home;
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How long they get to stop cleanly.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const WATCH_GAP: Duration = Duration::from_millis(100);
+
+/// Each stops when its standard input ends, so none outlives this process, however that dies.
+#[derive(Default)]
+pub struct Validators(Vec<Running>);
+
+struct Running {
+    child: Child,
+    home: PathBuf,
+    log: PathBuf,
+}
+
+impl Validators {
+    /// Returns the process id.
+    pub fn start(&mut self, home: &Home) -> Result<u32> {
+        let log = home.path().with_extension("log");
+        let file = File::options().create(true).append(true).open(&log)?;
+        let child = Command::new(std::env::current_exe()?)
+            .args(["node", "--stop-with-stdin", "--home"])
+            .arg(home.path())
+            .stdin(Stdio::piped())
+            .stdout(file.try_clone()?)
+            .stderr(file)
+            // Ctrl-C reaches this process alone, which can then tell a stop from a crash.
+            .process_group(0)
+            .kill_on_drop(true)
+            .spawn()
+            .context("cannot start a validator")?;
+        let id = child.id().unwrap_or_default();
+        self.0.push(Running { child, home: home.path().into(), log });
+        Ok(id)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Waits for one to stop of its own accord, and says why it did.
+    pub async fn casualty(&mut self) -> String {
+        loop {
+            for (nth, running) in self.0.iter_mut().enumerate() {
+                if let Ok(Some(status)) = running.child.try_wait() {
+                    let Running { home, log, .. } = self.0.remove(nth);
+                    let text = fs::read_to_string(&log).unwrap_or_default();
+                    let (home, log, last) =
+                        (home.display(), log.display(), text.lines().last().unwrap_or_default());
+                    return format!("{home} has stopped ({status}). The last line of {log} is:\n  {last}");
+                }
+            }
+            sleep(WATCH_GAP).await;
+        }
+    }
+
+    pub async fn stop(mut self) {
+        self.0.iter_mut().for_each(|running| drop(running.child.stdin.take()));
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for Running { child, .. } in &mut self.0 {
+            if timeout_at(deadline, child.wait()).await.is_err() {
+                // It fails only if the child has ended after all.
+                let _ = child.kill().await;
+            }
+        }
+    }
+}

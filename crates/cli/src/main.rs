@@ -1,0 +1,158 @@
+//! The `epochal` command. Each subcommand's options stand beside its code.
+
+mod audit;
+mod evidence;
+mod files;
+mod founding;
+mod home;
+mod join;
+mod keygen;
+mod localnet;
+mod membership;
+mod output;
+mod paying;
+mod profile;
+mod reading;
+mod receipt;
+mod sending;
+mod session;
+mod status;
+mod trust;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::output::Output;
+use crate::sending::Unsettled;
+
+/// A settlement log kept by a changing committee of validators, some of which may crash or lie.
+#[derive(Parser)]
+#[command(name = "epochal", version, max_term_width = 110, after_help = AFTER_HELP)]
+struct Cli {
+    /// Print JSON, one value to a line
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+const AFTER_HELP: &str = "\
+Start with `epochal localnet`.
+
+Exit status: 0 done; 1 failed; 2 bad usage; 3 the ledger refused, with a receipt; 4 unknown, safe to resend.";
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole network on this machine, and settle a first transfer
+    Localnet(localnet::Args),
+
+    /// Move money, and wait for a verified receipt
+    Transfer(paying::TransferArgs),
+    /// Open accounts
+    #[command(subcommand)]
+    Account(paying::AccountCommand),
+    /// Read an account, with a proof
+    Balance(reading::BalanceArgs),
+    /// Fetch or verify a receipt
+    #[command(subcommand)]
+    Receipt(receipt::Command),
+    /// Send a request that was signed earlier, or elsewhere
+    Submit(sending::SubmitArgs),
+    /// Use up a sequence, to fill a gap or to call off a request that is in doubt
+    Void(sending::VoidArgs),
+    /// Print, follow or export the verified log
+    Log(reading::LogArgs),
+    /// Show a node's view of the network, its members and what their changes wait for
+    Status(status::Args),
+    /// Show or renew the checkpoint that is trusted
+    #[command(subcommand)]
+    Trust(trust::Command),
+
+    /// Make a secret key, and print its public half
+    Keygen(keygen::Args),
+    /// Found a network from each bank's public file
+    #[command(subcommand)]
+    Genesis(founding::Command),
+    /// Run a validator or an observer
+    Node(home::NodeArgs),
+    /// Turn an empty folder into a running observer
+    Join(join::Args),
+    /// Let a caller use a node's client API
+    Credential(home::CredentialArgs),
+    /// A bank's clients and its operator key
+    #[command(subcommand)]
+    Member(membership::MemberCommand),
+    /// A bank's seat, stake and nodes
+    #[command(subcommand)]
+    Validator(membership::ValidatorCommand),
+    /// Approve a motion, as one of the governors
+    #[command(subcommand)]
+    Governor(membership::GovernorCommand),
+
+    /// Replay the log from genesis, checking every signature, outcome, root and committee
+    Audit(audit::Args),
+    /// Check proof that a validator or a committee signed twice
+    #[command(subcommand)]
+    Evidence(evidence::Command),
+    /// Print a shell's completions for this command
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let Cli { json, command } = Cli::parse();
+    let output = Output { json };
+    match run(command, output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            output.fail(&error);
+            ExitCode::from(match error.downcast_ref() {
+                Some(Unsettled::Refused) => 3,
+                Some(Unsettled::Unknown(_)) => 4,
+                None => 1,
+            })
+        }
+    }
+}
+
+fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Localnet(args) => block_on(args.run(output)),
+        Command::Transfer(args) => block_on(args.run(output)),
+        Command::Account(command) => block_on(command.run(output)),
+        Command::Balance(args) => block_on(args.run(output)),
+        Command::Receipt(command) => block_on(command.run(output)),
+        Command::Submit(args) => block_on(args.run(output)),
+        Command::Void(args) => block_on(args.run(output)),
+        Command::Log(args) => block_on(args.run(output)),
+        Command::Status(args) => block_on(args.run(output)),
+        Command::Trust(command) => block_on(command.run(output)),
+        Command::Keygen(args) => args.run(output),
+        Command::Genesis(command) => command.run(output),
+        Command::Node(args) => args.run(),
+        Command::Join(args) => block_on(args.prepare(output))?.run(),
+        Command::Credential(args) => args.run(output),
+        Command::Member(command) => block_on(command.run(output)),
+        Command::Validator(command) => block_on(command.run(output)),
+        Command::Governor(command) => block_on(command.run(output)),
+        Command::Audit(args) => block_on(args.run(output)),
+        Command::Evidence(command) => command.run(output),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "epochal", &mut script);
+            output::print(String::from_utf8(script)?)
+        }
+    }
+}
+
+/// A node has runtimes of its own, so none is started until a command needs it.
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+#[test]
+fn the_options_of_every_command_are_consistent() {
+    Cli::command().debug_assert();
+}

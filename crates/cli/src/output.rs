@@ -1,0 +1,128 @@
+//! What is printed: sentences for people, or JSON for scripts. Results go to stdout, remarks to stderr.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use epochal_protocol::{Content, Entry, Motion, Operation, Outcome, Request, Time};
+use serde::Serialize;
+use serde_json::json;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    pub fn show(self, value: impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { print(serde_json::to_string(&value)?) } else { print(text) }
+    }
+
+    pub fn remark(self, text: impl Display) {
+        self.aside("remark", text, "");
+    }
+
+    pub fn fail(self, error: &anyhow::Error) {
+        self.aside("error", format_args!("{error:#}"), "error: ");
+    }
+
+    fn aside(self, field: &str, text: impl Display, prefix: &str) {
+        let line = if self.json {
+            json!({ field: text.to_string() }).to_string()
+        } else {
+            format!("{prefix}{text}")
+        };
+        // There is nowhere left to report that this failed.
+        let _ = writeln!(io::stderr(), "{line}");
+    }
+}
+
+pub fn print(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// As when the output goes to `head`.
+pub fn is_closed_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
+pub fn date(time: Time) -> String {
+    const END_OF_YEAR_9999: u64 = 253_402_300_799_000_000;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0.min(END_OF_YEAR_9999)))
+        .to_string()
+}
+
+pub fn entry_line(entry: &Entry) -> String {
+    let content = match &entry.content {
+        Content::Request { request, outcome: result } => {
+            format!("{}: {}", summary(request), outcome(request, result))
+        }
+        Content::RollCall => "the roll call opens".into(),
+        Content::Close { next, .. } => {
+            format!("the epoch closes; the next committee has {} seats", next.len())
+        }
+    };
+    format!("{:>9}  epoch {}  {}  {content}", entry.position, entry.epoch, date(entry.time))
+}
+
+pub fn summary(request: &Request) -> String {
+    format!("{} #{} {}", request.id().sender, request.id().sequence, operation(&request.operation()))
+}
+
+fn operation(operation: &Operation) -> String {
+    use Operation::*;
+    match operation {
+        Void => "voids the sequence".into(),
+        Transfers { transfers, all_or_nothing } => match &transfers[..] {
+            [lone] => format!("pays {} from account {} to account {}", lone.amount, lone.from, lone.to),
+            _ => format!(
+                "makes {} transfers{}",
+                transfers.len(),
+                if *all_or_nothing { ", all or none" } else { "" }
+            ),
+        },
+        OpenAccount { currency } => format!("opens an account in {currency}"),
+        RegisterClient { key } => format!("registers a client with key {key}"),
+        RotateClient { client, key } => format!("gives client {client} the key {key}"),
+        RevokeClient { client } => format!("revokes client {client}"),
+        SetStake { stake, account } => format!("asks for a seat with stake {stake}, from account {account}"),
+        Leave => "asks to leave".into(),
+        Withdraw { account } => format!("withdraws unbonded stake to account {account}"),
+        SetAddress { address } => format!("moves its validator to {address}"),
+        RotateOperatorKey { key } => format!("changes its operator key to {key}"),
+        RotateNodeKey { key } => format!("changes its node key to {key}"),
+        AddObserver { key } => format!("adds the observer {key}"),
+        RemoveObserver { key } => format!("removes the observer {key}"),
+        Approve(Motion::Admit { name, address, operator_key, node_key }) => {
+            format!(
+                "approves admitting {name} at {address}, operator key {operator_key}, node key {node_key}"
+            )
+        }
+        Approve(Motion::Remove { member }) => format!("approves removing member {member}"),
+        Approve(Motion::EarlyClose { call }) => format!("approves early close {call}"),
+        Answer { .. } => "answers the roll call".into(),
+        Close { .. } => "says close".into(),
+        HoldHistory { through, .. } => format!("holds the history through position {through}"),
+        Accuse(evidence) => format!("gives evidence of double signing in epoch {}", evidence.epoch()),
+    }
+}
+
+pub fn outcome(request: &Request, outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Done => "done".into(),
+        Outcome::Created(id) => match request.operation() {
+            Operation::OpenAccount { .. } => format!("done; it is account {id}"),
+            Operation::RegisterClient { .. } => format!("done; it is client {id}"),
+            _ => format!("done; it is member {id}"),
+        },
+        Outcome::Approvals(count) => format!("{count} approval(s) so far, and more are needed"),
+        Outcome::Refused(refusal) => format!("refused: {refusal}"),
+        Outcome::BatchRefused(index, refusal) => format!("all refused, for transfer {index}: {refusal}"),
+        Outcome::PartlyRefused(refused) => {
+            let each: Vec<_> =
+                refused.iter().map(|(index, refusal)| format!("transfer {index}: {refusal}")).collect();
+            format!("done, except {}", each.join("; "))
+        }
+    }
+}

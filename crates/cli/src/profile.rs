@@ -1,0 +1,108 @@
+//! Which network a command talks to: `epochal.toml`, and the options that override it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochal_client::Options;
+use epochal_protocol::{ClientId, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+pub const FILE_NAME: &str = "epochal.toml";
+/// Where a profile is looked for, in order.
+const FOLDERS: [&str; 2] = [".", "localnet"];
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+#[group(skip)]
+pub struct NetworkArgs {
+    /// A file with these options [default: epochal.toml, or else localnet/epochal.toml]
+    #[arg(long, env = "EPOCHAL_PROFILE", value_name = "FILE")]
+    profile: Option<PathBuf>,
+    /// A node's client API, as http://host:port or https://host:port. Give several: the first is preferred
+    #[arg(long = "endpoint", visible_alias = "peer", value_name = "URL", value_delimiter = ',')]
+    endpoints: Vec<String>,
+    /// The digest of a checkpoint, from a source that you trust. It is used in place of the trust file
+    #[arg(long)]
+    pub digest: Option<Hash>,
+    /// Where trust is kept between commands [default: beside the profile]
+    #[arg(long, value_name = "FILE")]
+    trust_file: Option<PathBuf>,
+    /// A file with the credential for the client API
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// PEM certificates to accept for https, in place of the system's
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// How long to wait for each answer
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+}
+
+/// Relative paths start from the profile's folder.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Profile {
+    pub endpoints: Vec<String>,
+    /// Where trust starts, while there is no trust file.
+    pub digest: Option<Hash>,
+    pub trust_file: Option<PathBuf>,
+    pub token_file: Option<PathBuf>,
+    pub ca_file: Option<PathBuf>,
+    /// Who pays, unless a command says otherwise.
+    pub client: Option<ClientId>,
+    pub key: Option<PathBuf>,
+}
+
+impl NetworkArgs {
+    pub fn profile(&self) -> Result<Profile> {
+        let usual =
+            || FOLDERS.iter().map(|folder| Path::new(folder).join(FILE_NAME)).find(|path| path.exists());
+        let mut profile = match self.profile.clone().or_else(usual) {
+            Some(path) => Profile::read(&path)?,
+            None => Profile::default(),
+        };
+        if !self.endpoints.is_empty() {
+            profile.endpoints = self.endpoints.clone();
+        }
+        if self.digest.is_some() {
+            (profile.digest, profile.trust_file) = (self.digest, None);
+        }
+        profile.trust_file = self.trust_file.clone().or(profile.trust_file);
+        profile.token_file = self.token_file.clone().or(profile.token_file);
+        profile.ca_file = self.ca_file.clone().or(profile.ca_file);
+        Ok(profile)
+    }
+}
+
+impl Profile {
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut profile: Self = toml::from_slice(&files::read(path)?)
+            .with_context(|| format!("cannot understand {}", path.display()))?;
+        let folder = path.parent().unwrap_or(path);
+        for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file, &mut profile.key]
+        {
+            *file = file.take().map(|file| folder.join(file));
+        }
+        profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
+        Ok(profile)
+    }
+
+    pub fn endpoints(&self) -> Result<Vec<String>> {
+        ensure!(
+            !self.endpoints.is_empty(),
+            "no node to ask; give --endpoint, write an {FILE_NAME}, or start `epochal localnet` in this folder"
+        );
+        Ok(self.endpoints.clone())
+    }
+
+    pub fn options(&self) -> Result<Options> {
+        let token = self.token_file.as_deref().map(files::read).transpose()?;
+        Ok(Options {
+            token: token.map(|token| String::from_utf8_lossy(&token).trim().to_owned()),
+            ca_pem: self.ca_file.as_deref().map(files::read).transpose()?,
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! `epochal receipt`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use epochal_client::{Error, now};
+use epochal_protocol::{Distrust, Receipt, RequestId, Seal, Sender, Sequence, Trust, codec};
+use serde_json::{Value, json};
+
+use crate::files;
+use crate::output::{self, Output};
+use crate::profile::NetworkArgs;
+use crate::session::{NO_TRUST, Session, saved_trust};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Fetch and verify the receipt of a request, in whatever epoch it was made
+    Get {
+        /// client:7, operator:2 or governor:0
+        sender: Sender,
+        sequence: Sequence,
+        /// Also keep it in a file
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
+    /// Verify a receipt in a file
+    ///
+    /// A retired committee's signatures prove nothing, since its keys may have leaked. So the entry in a
+    /// receipt from an earlier epoch is looked up again, under the present committee's certificate.
+    Verify {
+        /// From `receipt get --out`, from any command's --json, or from the JSON API
+        file: PathBuf,
+        /// Ask no node, and judge by the trust file as it stands
+        #[arg(long)]
+        offline: bool,
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let receipt = match self {
+            Self::Get { sender, sequence, out, network } => {
+                let id = RequestId { sender, sequence };
+                let saved = network
+                    .session(async |session| Ok(session.client.receipt(id, session.timeout).await?))
+                    .await?;
+                let missing = || format!("no entry for {sender} #{sequence} was found; it may still get one");
+                let receipt = saved.with_context(missing)?.receipt;
+                out.map(|path| files::write_json(&path, &to_json(&receipt))).transpose()?;
+                receipt
+            }
+            Self::Verify { file, offline, network } => {
+                let receipt = codec::decode(&files::read_field(&file, "receipt")?)?;
+                let verified = match offline {
+                    true => verify(receipt, &saved_trust(&network.profile()?)?.context(NO_TRUST)?),
+                    false => {
+                        network.session(async |session| verify_online(receipt, session, output).await).await
+                    }
+                };
+                verified.context("the receipt is NOT verified")?
+            }
+        };
+        show(&receipt, output)
+    }
+}
+
+fn verify(receipt: Receipt, trust: &Trust) -> Result<Receipt> {
+    receipt.verify(&trust.open(&receipt.seal, now())?)?;
+    Ok(receipt)
+}
+
+async fn verify_online(receipt: Receipt, session: &Session, output: Output) -> Result<Receipt> {
+    match session.client.refresh(session.timeout).await {
+        Err(Error::Unknown { .. }) => output.remark("No node answered, so a later close would go unnoticed."),
+        refreshed => refreshed?,
+    }
+    let trust = session.client.network().trust();
+    let Err(Distrust::Retired { sealed }) = trust.open(&receipt.seal, now()) else {
+        return verify(receipt, &trust);
+    };
+    let position = receipt.entry.position;
+    let Some((request, _)) = receipt.entry.request() else { bail!("its entry is not a request's") };
+    let renewed = session.client.receipt(request.id(), session.timeout).await?;
+    let renewed = renewed
+        .with_context(|| format!("epoch {sealed} has closed, and no entry for that request was found"))?;
+    ensure!(
+        renewed.entry == receipt.entry,
+        "it is forged: the log does not hold that entry at position {position}"
+    );
+    Ok(renewed.receipt)
+}
+
+pub fn show(receipt: &Receipt, output: Output) -> Result<()> {
+    output.show(to_json(receipt), describe(receipt))
+}
+
+pub fn to_json(receipt: &Receipt) -> Value {
+    let (entry, logged) = (&receipt.entry, receipt.entry.request());
+    json!({
+        "epoch": entry.epoch,
+        "position": entry.position,
+        "time": entry.time,
+        "request": logged.map(|(request, _)| request),
+        "outcome": logged.map(|(_, outcome)| outcome),
+        "receipt": files::to_field(&codec::encode(receipt)),
+    })
+}
+
+pub fn describe(Receipt { entry, seal, .. }: &Receipt) -> String {
+    let (request, outcome) = match entry.request() {
+        Some((request, outcome)) => (output::summary(request), output::outcome(request, outcome)),
+        None => ("none; the entry is the ledger's own".into(), "done".into()),
+    };
+    let proof = match seal {
+        Seal::Commit(qc) => format!(
+            "a commit certificate of epoch {}, from {} validators",
+            qc.ballot.epoch,
+            qc.quorum.signers().count()
+        ),
+        Seal::Checkpoint(statement) => format!("the certified checkpoint of epoch {}", statement.epoch),
+    };
+    let (epoch, position, time) = (entry.epoch, entry.position, output::date(entry.time));
+    format!(
+        "Verified receipt: epoch {epoch}, position {position}\n  \
+         request  {request}\n  outcome  {outcome}\n  time     {time}\n  proof    {proof}"
+    )
+}

@@ -1,0 +1,103 @@
+//! One command's use of a network. What it learns is kept beside the trust file, so that neither trust nor
+//! reads go backwards from one command to the next.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use epochal_client::{Client, Network, trust_file};
+use epochal_protocol::{Distrust, NetworkId, Position, Time, Trust};
+
+use crate::profile::{NetworkArgs, Profile};
+use crate::{evidence, files};
+
+pub struct Session {
+    pub client: Client,
+    pub timeout: Duration,
+    trust_file: Option<PathBuf>,
+}
+
+impl NetworkArgs {
+    pub async fn session<T>(&self, work: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
+        let session = Session::open(self.profile()?, self.timeout).await?;
+        let result = work(&session).await;
+        session.close(result)
+    }
+}
+
+impl Session {
+    pub async fn open(profile: Profile, timeout: Duration) -> Result<Self> {
+        let (endpoints, options) = (profile.endpoints()?, profile.options()?);
+        let network = match saved_trust(&profile)? {
+            Some(trust) => Network::new(trust),
+            None => Network::discover_with(profile.digest.context(NO_TRUST)?, &endpoints, &options).await?,
+        };
+        let session = Self {
+            client: Client::new(network, endpoints, options),
+            timeout,
+            trust_file: profile.trust_file,
+        };
+        session.client.has_seen(session.seen_before());
+        Ok(session)
+    }
+
+    /// Where files that outlive the command belong.
+    pub fn folder(&self) -> &Path {
+        self.trust_file.as_deref().and_then(Path::parent).unwrap_or(Path::new("."))
+    }
+
+    /// Keeps what was learned, whatever came of the work.
+    pub fn close<T>(self, result: Result<T>) -> Result<T> {
+        let trust = self.client.network().trust();
+        let kept = self.keep(&trust);
+        if let Err(Distrust::Conflict(conflict)) = trust.check(Time(0)) {
+            let path = evidence::save_conflict(&conflict, self.folder())?;
+            let advice = format!(
+                "stopped, with evidence in {}; go on with `epochal trust renew DIGEST`",
+                path.display()
+            );
+            return Err(Distrust::Conflict(conflict)).context(advice);
+        }
+        match trust.check(epochal_client::now()) {
+            Err(expired) if result.is_err() => Err(expired).context(EXPIRED),
+            _ => result.and_then(|value| kept.map(|()| value)),
+        }
+    }
+
+    fn keep(&self, trust: &Trust) -> Result<()> {
+        let Some(path) = &self.trust_file else { return Ok(()) };
+        // Another command may have learned more meanwhile, or renewed the trust.
+        let progress =
+            |trust: &Trust| (trust.pinned().epoch(), trust.check(Time(0)).is_err(), trust.latest().epoch());
+        if trust_file::load(path).ok().is_none_or(|saved| progress(&saved) < progress(trust)) {
+            trust_file::save(trust, path).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if self.client.seen() > self.seen_before() {
+            files::write_json(&seen_file(path), &(self.client.network().id(), self.client.seen()))?;
+        }
+        Ok(())
+    }
+
+    fn seen_before(&self) -> Position {
+        let bytes = self.trust_file.as_deref().and_then(|path| fs::read(seen_file(path)).ok());
+        match bytes.and_then(|bytes| serde_json::from_slice::<(NetworkId, Position)>(&bytes).ok()) {
+            Some((network, position)) if network == self.client.network().id() => position,
+            _ => Position(0),
+        }
+    }
+}
+
+pub const NO_TRUST: &str = "nothing is trusted yet; get the digest of a recent checkpoint from a source that you \
+                            trust, and give it as --digest or to `epochal trust renew`";
+const EXPIRED: &str = "trust has expired; renew it with `epochal trust renew DIGEST`";
+
+pub fn saved_trust(profile: &Profile) -> Result<Option<Trust>> {
+    let path = profile.trust_file.as_deref().filter(|path| path.exists());
+    path.map(|path| trust_file::load(path).with_context(|| format!("cannot use {}", path.display())))
+        .transpose()
+}
+
+pub fn seen_file(trust_file: &Path) -> PathBuf {
+    trust_file.with_extension("seen")
+}

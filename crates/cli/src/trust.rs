@@ -1,0 +1,105 @@
+//! `epochal trust`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochal_client::trust_file;
+use epochal_node::Home;
+use epochal_protocol::{CertifiedCheckpoint, Hash, Trust};
+use serde_json::json;
+
+use crate::output::{Output, date};
+use crate::profile::{NetworkArgs, Profile};
+use crate::session::{Session, saved_trust, seen_file};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Bring trust up to date, and print the latest checkpoint's digest, to hand to others
+    Show {
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
+    /// Start again from a recent checkpoint: at first, after trust has expired, or after a conflict
+    Renew {
+        /// Get it from a source that you trust, and compare it with another's
+        #[arg(value_name = "DIGEST")]
+        recent: Hash,
+        /// Renew this node's trust, from its next start, and not the trust file
+        #[arg(long, value_name = "DIR")]
+        home: Option<PathBuf>,
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let trust = match self {
+            Self::Show { network } => {
+                let refresh = async |session: &Session| {
+                    session.client.refresh(session.timeout).await?;
+                    Ok(session.client.network().trust())
+                };
+                network.session(refresh).await?
+            }
+            Self::Renew { recent, home: Some(path), network } => {
+                let home = Home::at(path);
+                home.config()?;
+                let (checkpoint, trust) = fetch(recent, network.profile()?, network.timeout).await?;
+                home.trust(&checkpoint)?;
+                trust
+            }
+            Self::Renew { recent, home: None, network } => {
+                let profile = network.profile()?;
+                let path = profile
+                    .trust_file
+                    .clone()
+                    .context("say where to keep it, with --trust-file or --profile")?;
+                let old = saved_trust(&profile).ok().flatten();
+                let (_, trust) = fetch(recent, profile, network.timeout).await?;
+                let is_same = old.is_none_or(|old| old.latest().network == trust.latest().network);
+                ensure!(is_same, "that checkpoint is of another network than {}", path.display());
+                trust_file::save(&trust, &path)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+                // What was seen may have been part of a rival history.
+                let _ = std::fs::remove_file(seen_file(&path));
+                trust
+            }
+        };
+        show(&trust, output)
+    }
+}
+
+/// The checkpoint with this digest, and the trust that follows from it, up to date.
+pub async fn fetch(
+    digest: Hash,
+    profile: Profile,
+    timeout: Duration,
+) -> Result<(CertifiedCheckpoint, Trust)> {
+    let session =
+        Session::open(Profile { digest: Some(digest), trust_file: None, ..profile }, timeout).await?;
+    let fetch = async {
+        let client = &session.client;
+        client.refresh(timeout).await?;
+        let page = client.checkpoints(client.network().trust().pinned().epoch(), timeout).await?;
+        Ok((page.into_iter().next().context("the checkpoint is no longer served")?, client.network().trust()))
+    };
+    let fetched = fetch.await;
+    session.close(fetched)
+}
+
+fn show(trust: &Trust, output: Output) -> Result<()> {
+    let latest = trust.latest();
+    let (network, epoch, digest) = (latest.network, latest.epoch(), latest.digest());
+    let expires = latest.statement.time + Duration::from_secs(latest.trusting_seconds);
+    output.show(
+        json!({ "network": network, "epoch": epoch, "digest": digest, "expires": expires, "committee": latest.next }),
+        format!(
+            "network     {network}\ncheckpoint  {digest}\n            closed epoch {epoch}, and seated {} validators\n\
+             expires     {}, unless a later one is heard",
+            latest.next.len(),
+            date(expires),
+        ),
+    )
+}

@@ -1,0 +1,55 @@
+//! Pays one invoice exactly once, however often it is run or killed. With a localnet running:
+//!
+//! ```sh
+//! cargo run -p epochal-client --example pay -- ENDPOINT DIGEST localnet/client.key invoice-17
+//! ```
+//!
+//! The endpoint and the digest are in `localnet/epochal.toml`. The last argument names the file in which the
+//! signed request is kept; a service would use a row of its database.
+
+use std::error::Error;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use epochal_client::{Client, Network, Options, Signer};
+use epochal_protocol::{AccountId, ClientId, Reference, Request, SecretKey, Sender, Transfer};
+
+const ME: Sender = Sender::Client(ClientId(0));
+const DEADLINE: Duration = Duration::from_secs(30);
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [endpoint, digest, key_file, invoice] = &arguments[..] else {
+        return Err("usage: pay ENDPOINT DIGEST KEY_FILE INVOICE".into());
+    };
+    let endpoints = vec![endpoint.clone()];
+    let network = Network::discover(digest.parse()?, &endpoints).await?;
+    let client = Client::new(network.clone(), endpoints, Options::default());
+
+    if !fs::exists(invoice)? {
+        let key = SecretKey::from_seed(&hex::FromHex::from_hex(fs::read_to_string(key_file)?.trim())?);
+        let signer = Signer::new(network.id(), key, ME, client.sequences(ME, DEADLINE).await?.next);
+        let reference = Reference(blake3::hash(invoice.as_bytes()).as_bytes()[..16].try_into()?);
+        let request =
+            signer.transfer(Transfer { from: AccountId(0), to: AccountId(1), amount: 100, reference })?;
+        store(Path::new(invoice), &request)?;
+    }
+    // Only what has been stored is ever sent, so a second run sends the same bytes.
+    let saved = client.submit(&Request::parse(fs::read(invoice)?.into())?, DEADLINE).await?;
+    println!("{:?} in epoch {}, at position {}", saved.outcome(), saved.entry.epoch, saved.entry.position);
+    Ok(())
+}
+
+/// All or nothing, and on the disk before it returns.
+fn store(path: &Path, request: &Request) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(request.bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(&path)?;
+    File::open(folder)?.sync_all()
+}
