@@ -64,8 +64,10 @@ pub struct Desk {
 impl Desk {
     pub async fn open(plan: &Plan) -> Result<Arc<Self>> {
         let address = (plan.layout.listen_on, plan.layout.hosts[plan.layout.gatherer()].desk_port);
-        let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))?;
-        let (desk, fingerprint, hosts) = (Arc::new(Self::default()), plan.fingerprint(), plan.layout.hosts.len());
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))?;
+        let (desk, fingerprint, hosts) =
+            (Arc::new(Self::default()), plan.fingerprint(), plan.layout.hosts.len());
         let shared = desk.clone();
         tokio::spawn(async move {
             loop {
@@ -149,7 +151,9 @@ impl Line {
         loop {
             match self.exchange(&bytes).await {
                 Ok(Some(answer)) => return Ok(answer),
-                Ok(None) => bail!("{} is in another run; give every host the same flags and files", self.address),
+                Ok(None) => {
+                    bail!("{} is in another run; give every host the same flags and files", self.address)
+                }
                 Err(_) => sleep(RETRY).await,
             }
         }

@@ -63,7 +63,9 @@ impl Director {
         let (mut lanes, mut marks) = (Lanes::default(), Vec::new());
         for (index, event) in self.plan.workload.events.iter().enumerate() {
             let action = event.action;
-            if index < missed && matches!(action, Action::Wipe { .. } | Action::Backup | Action::Restore { .. }) {
+            if index < missed
+                && matches!(action, Action::Wipe { .. } | Action::Backup | Action::Restore { .. })
+            {
                 continue;
             }
             self.clock.reach(event.at_us).await;
@@ -103,7 +105,9 @@ impl Director {
         match action {
             Action::Isolate => {
                 self.proxy.isolate(validators);
-                self.note_once(Fault::Isolated(validators.iter().map(|&cut| self.plan.node_key(cut)).collect()));
+                self.note_once(Fault::Isolated(
+                    validators.iter().map(|&cut| self.plan.node_key(cut)).collect(),
+                ));
             }
             Action::Heal => {
                 self.proxy.heal();
@@ -126,7 +130,8 @@ impl Director {
             lanes.requests.insert(validator, step);
         }
         if self.fleet.holds(validator) {
-            let step = self.after(lanes.processes.remove(&validator), name, self.clone().handle(validator, action));
+            let step =
+                self.after(lanes.processes.remove(&validator), name, self.clone().handle(validator, action));
             lanes.processes.insert(validator, step);
         }
     }
@@ -186,7 +191,9 @@ impl Director {
                     _ => fleet.on_homes(move |homes| homes.restore(validator, keys)).await,
                 }
             }
-            Action::Leave | Action::Stake { .. } | Action::Isolate | Action::Heal | Action::CloseEpoch => Ok(()),
+            Action::Leave | Action::Stake { .. } | Action::Isolate | Action::Heal | Action::CloseEpoch => {
+                Ok(())
+            }
         }
     }
 
@@ -197,7 +204,8 @@ impl Director {
         let known = network.trust().committee().epoch();
         self.client.checkpoints(known, limit).await.context("no validator gave its checkpoints")?;
         let trust = network.trust();
-        let genesis = || CertifiedCheckpoint { checkpoint: trust.pinned().clone(), quorum: QuorumSignature::NONE };
+        let genesis =
+            || CertifiedCheckpoint { checkpoint: trust.pinned().clone(), quorum: QuorumSignature::NONE };
         let latest = trust.heard().last().map_or_else(genesis, |heard| heard.as_ref().clone());
         self.fleet.on_homes(move |homes| homes.welcome(newcomer, &latest)).await?;
         self.fleet.start(newcomer)?;

@@ -62,7 +62,9 @@ pub async fn checkpoints(probes: &Probes, validators: &[u32], epoch: Epoch) -> V
     let mut chain = Vec::new();
     let next = |chain: &Vec<_>| Epoch(chain.len() as u64 + 1);
     for &validator in validators {
-        while let Some(page) = probes.of(validator).checkpoints(next(&chain)).await.filter(|page| !page.is_empty()) {
+        while let Some(page) =
+            probes.of(validator).checkpoints(next(&chain)).await.filter(|page| !page.is_empty())
+        {
             chain.extend(page);
         }
         if next(&chain) >= epoch {

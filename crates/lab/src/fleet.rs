@@ -55,7 +55,8 @@ impl Slot {
 
 impl Fleet {
     pub fn new(plan: Arc<Plan>, homes: Homes, host: usize, out: &Path) -> Self {
-        let slots = plan.layout.validators_on(host).into_iter().map(|validator| (validator, Mutex::default()));
+        let slots =
+            plan.layout.validators_on(host).into_iter().map(|validator| (validator, Mutex::default()));
         Self { slots: slots.collect(), plan, homes, logs: out.join("logs"), faults: Mutex::default() }
     }
 

@@ -103,7 +103,8 @@ impl Governance {
     }
 
     async fn send(&self, holder: Holder, sender: Sender, operation: Operation) -> Result<Outcome> {
-        let sequence = Sequence(*self.sequences.lock().entry(sender).and_modify(|last| *last += 1).or_default());
+        let sequence =
+            Sequence(*self.sequences.lock().entry(sender).and_modify(|last| *last += 1).or_default());
         let id = RequestId { sender, sequence };
         let request = Request::sign(self.client.network().id(), &self.plan.key(holder), id, &operation)?;
         let saved = self.client.submit(&request, self.clock.until(self.plan.deadline_us())).await?;

@@ -37,7 +37,11 @@ impl Homes {
         let local = plan.layout.validators_on(host).len();
         let beside = || std::env::current_exe().map(|lab| lab.with_file_name("epochal"));
         let binary = machine.epochal.clone().map_or_else(beside, Ok)?;
-        ensure!(local == 0 || binary.is_file(), "there is no {}; build it, or give --epochal", binary.display());
+        ensure!(
+            local == 0 || binary.is_file(),
+            "there is no {}; build it, or give --epochal",
+            binary.display()
+        );
 
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
@@ -99,7 +103,8 @@ impl Homes {
     }
 
     fn create(&self, validator: u32) -> Result<Home> {
-        let (home, place, ip) = (self.of(validator), self.plan.layout.place(validator), self.plan.layout.listen_on);
+        let (home, place, ip) =
+            (self.of(validator), self.plan.layout.place(validator), self.plan.layout.listen_on);
         let config = Config {
             peer_listen: (ip, place.peer_port).into(),
             api_listen: (ip, place.api_port).into(),

@@ -71,7 +71,8 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
         fleet.homes.remove_all()?;
         let _ = std::fs::remove_dir_all(fleet.logs());
     }
-    std::fs::create_dir_all(fleet.logs()).with_context(|| format!("cannot write to {}", machine.out.display()))?;
+    std::fs::create_dir_all(fleet.logs())
+        .with_context(|| format!("cannot write to {}", machine.out.display()))?;
 
     let threads = machine.load_threads.map_or_else(|| load::threads_for(&plan), usize::from);
     let (clients, wires) = (pool("clients", threads)?, pool("wires", process::cores().div_ceil(2))?);
@@ -87,7 +88,8 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
         proxy,
     };
     let outcome = main.block_on(async {
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             outcome = host.take_part(resume) => outcome,
             _ = interrupt.recv() => bail!("interrupted"),
@@ -114,7 +116,8 @@ fn pool(name: &str, threads: usize) -> Result<Runtime> {
 
 fn check_file_limit(plan: &Plan, index: usize, proxy: &Proxy) -> Result<()> {
     let loaders = &plan.layout.loaders;
-    let clients = if loaders.contains(&index) { plan.population().clients as usize / loaders.len() } else { 0 };
+    let clients =
+        if loaders.contains(&index) { plan.population().clients as usize / loaders.len() } else { 0 };
     // A client may fail over. A pair of validators has two connections, and the proxy two ends of each.
     let needed = 2 * clients + 4 * proxy.pairs() + 3 * plan.layout.places.len() + 100;
     let limit = process::raise_file_limit()?;
@@ -175,7 +178,9 @@ impl Host {
             exports,
             failures: director.failures.lock().clone(),
         };
-        timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record))).await.context("handing in the records")??;
+        timeout(EXPORT_LIMIT, self.line.tell(&Note::Record(record)))
+            .await
+            .context("handing in the records")??;
         match desk {
             Some(desk) => self.gather(&desk, &client, genesis, zero, marks, through).await.map(Some),
             None => {
@@ -188,7 +193,8 @@ impl Host {
     /// Founds and starts this host's validators, and signs and connects its clients.
     async fn set_up(&self, resumed: bool) -> Result<(Checkpoint, Network, Option<Arc<Load>>)> {
         let (plan, index) = (self.plan.clone(), self.index);
-        let founders: Vec<_> = self.fleet.validators().filter(|&validator| plan.is_founder(validator)).collect();
+        let founders: Vec<_> =
+            self.fleet.validators().filter(|&validator| plan.is_founder(validator)).collect();
         eprintln!("seed {}: founding {} validators", plan.scenario.seed.unwrap_or_default(), founders.len());
         let local = founders.clone();
         let genesis = self.fleet.on_homes(move |homes| homes.found(&local)).await?;
@@ -204,14 +210,16 @@ impl Host {
             return Ok((genesis, network, None));
         }
         let (shared, shards) = (network.clone(), self.clients.metrics().num_workers());
-        let load = Arc::new(self.clients.spawn_blocking(move || Load::prepare(plan, index, shared, shards)).await?);
+        let load =
+            Arc::new(self.clients.spawn_blocking(move || Load::prepare(plan, index, shared, shards)).await?);
         self.await_ready((0..self.plan.population().validators).collect()).await?;
         self.clients.spawn(load.clone().connect()).await?.context("a client cannot connect")?;
         Ok((genesis, network, Some(load)))
     }
 
     async fn await_ready(&self, mut waiting: Vec<u32>) -> Result<()> {
-        let give_up = Instant::now() + if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
+        let give_up =
+            Instant::now() + if self.plan.layout.hosts.len() > 1 { SETUP_LIMIT } else { READY_LIMIT };
         let logs = self.fleet.logs().display();
         while let Some(&validator) = waiting.last() {
             if self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
@@ -229,7 +237,9 @@ impl Host {
 
     /// Waits until every host is ready, and returns the time at which the clock starts.
     async fn meet(&self, desk: Option<&Desk>) -> Result<Time> {
-        timeout(SETUP_LIMIT, self.line.tell(&Note::Ready)).await.context("the host that gathers is not there")??;
+        timeout(SETUP_LIMIT, self.line.tell(&Note::Ready))
+            .await
+            .context("the host that gathers is not there")??;
         if let Some(desk) = desk {
             let hosts = self.plan.layout.hosts.len();
             if timeout(SETUP_LIMIT, desk.until(|board| board.ready.len() == hosts)).await.is_err() {
@@ -249,7 +259,13 @@ impl Host {
     }
 
     /// Waits until every host's load and events have ended, and returns the highest position known to any.
-    async fn drain(&self, desk: Option<&Desk>, client: &Client, seen: Position, clock: Clock) -> Result<Position> {
+    async fn drain(
+        &self,
+        desk: Option<&Desk>,
+        client: &Client,
+        seen: Position,
+        clock: Clock,
+    ) -> Result<Position> {
         if desk.is_some() {
             let _ = timeout(CLOSE_LIMIT, self.await_closes(client)).await;
         }
@@ -258,9 +274,12 @@ impl Host {
         let highest = statuses.iter().flatten().map(|status| Position(status.position)).fold(seen, Ord::max);
 
         let limit = clock.until(self.plan.deadline_us()) + STRAGGLER_LIMIT;
-        timeout(limit, self.line.tell(&Note::Drained(highest))).await.context("the host that gathers has gone")??;
+        timeout(limit, self.line.tell(&Note::Drained(highest)))
+            .await
+            .context("the host that gathers has gone")??;
         if let Some(desk) = desk {
-            let _ = timeout(limit, desk.until(|board| board.drained.len() == self.plan.layout.hosts.len())).await;
+            let _ =
+                timeout(limit, desk.until(|board| board.drained.len() == self.plan.layout.hosts.len())).await;
             let through = desk.board().drained.values().copied().fold(highest, Ord::max);
             desk.post(Fact::Through, through.0);
         }
@@ -269,7 +288,8 @@ impl Host {
     }
 
     async fn await_closes(&self, client: &Client) {
-        let calls = self.plan.workload.events.iter().filter(|event| event.action == Action::CloseEpoch).count();
+        let calls =
+            self.plan.workload.events.iter().filter(|event| event.action == Action::CloseEpoch).count();
         let epoch = || client.network().trust().committee().epoch();
         while epoch().0 <= calls as u64 {
             let _ = client.checkpoints(epoch(), CLOSE_LIMIT).await;
@@ -294,7 +314,9 @@ impl Host {
         let export = |validator| {
             let patience = if seated.contains(&validator) { export::PATIENCE } else { UNSEATED_PATIENCE };
             let probes = self.probes.clone();
-            self.wires.spawn(async move { export::digests(validator, probes.of(validator), through, patience).await })
+            self.wires.spawn(async move {
+                export::digests(validator, probes.of(validator), through, patience).await
+            })
         };
         let alive = self.fleet.validators().filter(|&validator| self.fleet.is_alive(validator));
         join_all(alive.map(export)).await.into_iter().flatten().collect()
@@ -314,7 +336,12 @@ impl Host {
         let mut sources = self.plan.validators_in(client.network().trust().committee().seats());
         sources.extend(self.plan.layout.validators());
         let log = export::full_copy(&self.probes, &sources, client.seen()).await;
-        let epoch = client.network().trust().committee().epoch().max(log.last().map_or(genesis.epoch(), |entry| entry.epoch));
+        let epoch = client
+            .network()
+            .trust()
+            .committee()
+            .epoch()
+            .max(log.last().map_or(genesis.epoch(), |entry| entry.epoch));
         let checkpoints = export::checkpoints(&self.probes, &sources, epoch).await;
 
         let all_in = desk.until(|board| board.drained.keys().all(|host| board.recorded.contains(host)));
@@ -329,7 +356,9 @@ impl Host {
             outside_faults: self.plan.scenario.outside_faults,
             population: self.plan.population().clone(),
             length_us: self.plan.workload.length_us,
-            failures: lost.map(|loader| format!("what the clients on {} saw is lost", name(loader))).collect(),
+            failures: lost
+                .map(|loader| format!("what the clients on {} saw is lost", name(loader)))
+                .collect(),
             silent_hosts: self.hosts_not_in(&hosts.keys().copied().collect()),
             hosts: hosts.into_values().collect(),
             zero,
@@ -345,14 +374,20 @@ impl Host {
     /// Reads back the treasuries, and both accounts of a sample of the transfers.
     async fn audit(&self, client: &Client) -> Vec<Reading> {
         let trace = &self.plan.workload.trace;
-        let mut accounts: BTreeSet<_> = (self.plan.treasury(0).1.0..=self.plan.fund().1.0).map(AccountId).collect();
+        let mut accounts: BTreeSet<_> =
+            (self.plan.treasury(0).1.0..=self.plan.fund().1.0).map(AccountId).collect();
         for step in trace.iter().step_by(trace.len().div_ceil(AUDITED_TRANSFERS).max(1)) {
             if let Call::Transfer { from, to, .. } = step.call {
                 accounts.extend([from, to]);
             }
         }
         let readings = stream::iter(accounts).map(|account| load::read(client, account, AUDIT_LIMIT));
-        readings.buffer_unordered(32).take_until(sleep(AUDIT_LIMIT)).filter_map(std::future::ready).collect().await
+        readings
+            .buffer_unordered(32)
+            .take_until(sleep(AUDIT_LIMIT))
+            .filter_map(std::future::ready)
+            .collect()
+            .await
     }
 }
 
@@ -364,7 +399,9 @@ async fn show_progress(load: Arc<Load>, client: Client, clock: Clock) {
         let ((sent, saved), epoch) = (load.progress(), client.network().trust().committee().epoch());
         let (offered, settled, waiting) = (sent - before.0, saved - before.1, sent.saturating_sub(saved));
         if sent > 0 {
-            eprintln!("{second:4}.0 s  offered {offered:7}  settled {settled:7}  waiting {waiting:7}  epoch {epoch}");
+            eprintln!(
+                "{second:4}.0 s  offered {offered:7}  settled {settled:7}  waiting {waiting:7}  epoch {epoch}"
+            );
         }
         before = (sent, saved);
     }

@@ -77,7 +77,13 @@ impl Layout {
     }
 
     /// Deals the validators over `serving` in turn. No two share a port, so hosts may share a machine.
-    pub fn split(serving: &[HostName], loading: &[HostName], validators: u32, sites: u32, port: u16) -> Result<Self> {
+    pub fn split(
+        serving: &[HostName],
+        loading: &[HostName],
+        validators: u32,
+        sites: u32,
+        port: u16,
+    ) -> Result<Self> {
         let count = serving.len() + loading.len();
         let end = usize::from(port) + PORTS_PER_HOST * count + PORTS_PER_VALIDATOR * validators as usize;
         ensure!(end <= LOCAL_PORTS.end.into(), "the run's ports would reach {end}; lower --port");
@@ -92,7 +98,8 @@ impl Layout {
             })
             .collect();
         let place = |validator: usize| {
-            let (host, first) = (validator % serving.len(), PORTS_PER_HOST * count + PORTS_PER_VALIDATOR * validator);
+            let (host, first) =
+                (validator % serving.len(), PORTS_PER_HOST * count + PORTS_PER_VALIDATOR * validator);
             Place::new(host, hosts[host].site.unwrap_or_default(), |nth| nth_port(first + nth))
         };
         let places = (0..validators as usize).map(place).collect();

@@ -64,7 +64,8 @@ impl Load {
     /// Signs this host's share of the trace, on every core.
     pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, shards: usize) -> Self {
         let is_ours = |client| plan.layout.host_of_client(client) == host;
-        let ours: Vec<_> = (0..plan.population().clients).map(ClientId).filter(|&client| is_ours(client)).collect();
+        let ours: Vec<_> =
+            (0..plan.population().clients).map(ClientId).filter(|&client| is_ours(client)).collect();
         let keys: BTreeMap<_, _> = ours.par_iter().map(|&id| (id, plan.key(Holder::Client(id)))).collect();
         let mut steps = vec![Vec::new(); shards];
         for step in plan.workload.trace.iter().filter(|step| is_ours(step.client)) {
@@ -90,19 +91,22 @@ impl Load {
             let home = *homes.entry(id).or_insert_with(|| {
                 let site = layout.site_of_client(id);
                 let is_far = |validator| self.plan.has_distance() && layout.place(validator).site != site;
-                let nearest = seated.iter().min_by_key(|&&validator| (is_far(validator), guests[validator as usize]));
+                let nearest =
+                    seated.iter().min_by_key(|&&validator| (is_far(validator), guests[validator as usize]));
                 let home = *nearest.expect("a committee has a seat");
                 guests[home as usize] += 1;
                 home
             });
-            let in_order = std::iter::once(&home).chain(seated.iter().filter(|&&validator| validator != home));
+            let in_order =
+                std::iter::once(&home).chain(seated.iter().filter(|&&validator| validator != home));
             client.set_endpoints(in_order.map(|&validator| layout.endpoint(validator)).collect());
         }
     }
 
     /// Opens every client's connection, so that no first transfer pays for one.
     pub async fn connect(self: Arc<Self>) -> Result<()> {
-        let calls = self.clients.values().cloned().map(|client| async move { client.status(CONNECT_LIMIT).await });
+        let calls =
+            self.clients.values().cloned().map(|client| async move { client.status(CONNECT_LIMIT).await });
         let mut answers = stream::iter(calls.collect::<Vec<_>>()).buffer_unordered(CONNECTING_AT_ONCE);
         while let Some(answer) = answers.next().await {
             answer?;
@@ -112,7 +116,9 @@ impl Load {
 
     /// Transfers sent, and transfers saved.
     pub fn progress(&self) -> (u64, u64) {
-        let sum = |count: fn(&Shard) -> &AtomicU64| self.shards.iter().map(|shard| count(shard).load(Relaxed)).sum();
+        let sum = |count: fn(&Shard) -> &AtomicU64| {
+            self.shards.iter().map(|shard| count(shard).load(Relaxed)).sum()
+        };
         (sum(|shard| &shard.sent), sum(|shard| &shard.saved))
     }
 
@@ -123,7 +129,8 @@ impl Load {
     /// Ends when every step has its answer, or at the plan's deadline.
     pub async fn offer(self: Arc<Self>, clock: Clock) -> LoadRecord {
         let following = tokio::spawn(self.clone().follow_committee());
-        let pacers: JoinSet<_> = (0..self.shards.len()).map(|shard| self.clone().pace(shard, clock)).collect();
+        let pacers: JoinSet<_> =
+            (0..self.shards.len()).map(|shard| self.clone().pace(shard, clock)).collect();
         pacers.join_all().await;
         following.abort();
         let mut all = LoadRecord { end_us: clock.now(), ..LoadRecord::default() };
@@ -178,7 +185,9 @@ impl Load {
                 let (client, sequence, due_us) = (step.client, request.id().sequence, step.at_us);
                 let mut record = shard.record.lock();
                 record.transfers.push(Offer { client, sequence, from, to, amount, due_us, retries, fate });
-                record.lags_us.extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
+                record
+                    .lags_us
+                    .extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
             }
             (Call::Resend, Some(request)) => match Box::pin(client.resend_elsewhere(request, limit)).await {
                 Ok(saved) => {
@@ -211,12 +220,16 @@ impl Shard {
 
         let network = network.id();
         let sign = |(sequence, step): (Sequence, Step)| {
-            let Call::Transfer { from, to, amount } = step.call else { return Prepared { step, request: None } };
-            let reference = Reference((u128::from(step.client.0) << 64 | u128::from(sequence.0)).to_le_bytes());
+            let Call::Transfer { from, to, amount } = step.call else {
+                return Prepared { step, request: None };
+            };
+            let reference =
+                Reference((u128::from(step.client.0) << 64 | u128::from(sequence.0)).to_le_bytes());
             let transfers = vec![Transfer { from, to, amount, reference }];
             let id = RequestId { sender: Sender::Client(step.client), sequence };
             let operation = Operation::Transfers { all_or_nothing: false, transfers };
-            let request = Request::sign(network, &keys[&step.client], id, &operation).expect("one transfer is valid");
+            let request =
+                Request::sign(network, &keys[&step.client], id, &operation).expect("one transfer is valid");
             Prepared { step, request: Some(request) }
         };
         let mut steps: Vec<_> = numbered.into_par_iter().map(sign).collect();
@@ -225,7 +238,9 @@ impl Shard {
         for nth in 0..steps.len() {
             match steps[nth].step {
                 Step { client, call: Call::Transfer { .. }, .. } => _ = latest.insert(client, nth),
-                Step { client, call: Call::Resend, .. } => steps[nth].request = steps[latest[&client]].request.clone(),
+                Step { client, call: Call::Resend, .. } => {
+                    steps[nth].request = steps[latest[&client]].request.clone()
+                }
                 Step { call: Call::Read(_), .. } => {}
             }
         }

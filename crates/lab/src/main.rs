@@ -121,7 +121,7 @@ impl Command {
             Self::Run { machine, mut scenario } => {
                 let now = clock::wall_time();
                 let seed = *scenario.seed.get_or_insert(now.0 % 1_000_000_000);
-let workload = Workload::new(&scenario, seed)?;
+                let workload = Workload::new(&scenario, seed)?;
                 let layout = Layout::local(workload.everyone(), scenario.sites)?;
                 let plan = Plan::new(scenario, workload, layout, now, now);
                 let records = host::run(plan, 0, &machine, false)?.context("the only host gathers")?;

@@ -103,7 +103,9 @@ impl Meter {
     async fn snapshot(&self) -> Snapshot {
         let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
         let running = gauges.iter().filter(|(_, gauge)| gauge.running);
-        let ask = |(&validator, _)| async move { Some((validator, traffic_in(&self.probes.of(validator).status().await?)?)) };
+        let ask = |(&validator, _)| async move {
+            Some((validator, traffic_in(&self.probes.of(validator).status().await?)?))
+        };
         let traffic = join_all(running.map(ask)).await.into_iter().flatten().collect();
         Snapshot { gauges, traffic, lab_cpu }
     }
@@ -128,7 +130,8 @@ impl Meter {
         loop {
             sleep(JOIN_POLL).await;
             if let Some(status) = self.probes.of(validator).status().await.filter(|status| status.ready) {
-                let bytes = traffic_in(&status).map_or(0, |traffic| traffic.sum(|flows| flows.received.bytes));
+                let bytes =
+                    traffic_in(&status).map_or(0, |traffic| traffic.sum(|flows| flows.received.bytes));
                 let seconds = started.elapsed().as_millis() as f64 / 1e3;
                 return self.joins.lock().push(Join { validator, bytes, seconds });
             }

@@ -51,7 +51,8 @@ impl Plan {
     pub fn new(scenario: Scenario, workload: Workload, layout: Layout, founded: Time, start: Time) -> Self {
         let layout = Arc::new(layout);
         let mut plan = Self { scenario, workload, layout, founded, start, by_node_key: BTreeMap::new() };
-        plan.by_node_key = plan.layout.validators().map(|validator| (plan.node_key(validator), validator)).collect();
+        plan.by_node_key =
+            plan.layout.validators().map(|validator| (plan.node_key(validator), validator)).collect();
         plan
     }
 
@@ -77,7 +78,8 @@ impl Plan {
     pub fn fingerprint(&self) -> u64 {
         let Workload { population, trace, events, .. } = &self.workload;
         let Self { scenario, layout, start, .. } = self;
-        let shape = (scenario, population, trace.len(), trace.last(), events, &layout.hosts, &layout.places, start);
+        let shape =
+            (scenario, population, trace.len(), trace.last(), events, &layout.hosts, &layout.places, start);
         u64::from_le_bytes(self.derive(&shape))
     }
 
@@ -168,7 +170,9 @@ impl Plan {
             }
         };
         let client = |client: u32| GenesisClient {
-            member: MemberId(client.checked_sub(population.clients).unwrap_or(client) % population.validators),
+            member: MemberId(
+                client.checked_sub(population.clients).unwrap_or(client) % population.validators,
+            ),
             key: self.key(Holder::Client(ClientId(client))).public(),
         };
         let run = |Accounts { count, balance, first_owner, owners }| AccountRun {
@@ -200,7 +204,12 @@ pub fn opening(population: &Population) -> Vec<Accounts> {
     let Population { validators, clients, accounts, balance, .. } = *population;
     vec![
         Accounts { count: accounts, balance, first_owner: ClientId(0), owners: clients },
-        Accounts { count: validators.into(), balance: TREASURY, first_owner: ClientId(clients), owners: validators },
+        Accounts {
+            count: validators.into(),
+            balance: TREASURY,
+            first_owner: ClientId(clients),
+            owners: validators,
+        },
         Accounts { count: 1, balance: FUND, first_owner: ClientId(clients + validators), owners: 1 },
     ]
 }

@@ -64,7 +64,8 @@ impl Probes {
     pub fn new(plan: Arc<Plan>, runtime: &Handle) -> Result<Self> {
         let _inside = runtime.enter();
         let probe = |validator| -> Result<_> {
-            let endpoint = Endpoint::from_shared(plan.layout.endpoint(validator))?.connect_timeout(STATUS_LIMIT);
+            let endpoint =
+                Endpoint::from_shared(plan.layout.endpoint(validator))?.connect_timeout(STATUS_LIMIT);
             Ok(Probe(LedgerClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_ANSWER_BYTES)))
         };
         Ok(Self { probes: plan.layout.validators().map(probe).collect::<Result<_>>()?, plan })
@@ -83,13 +84,16 @@ impl Probes {
             let some = seated.iter().cycle().skip(asked).take(ASKED.min(seated.len()));
             let answers: FuturesUnordered<_> = some.map(|&validator| self.of(validator).status()).collect();
             let answers = answers.filter_map(std::future::ready).take(HEARD).take_until(sleep(LEADER_ROUND));
-            let latest = answers.collect::<Vec<_>>().await.into_iter().max_by_key(|said| (said.epoch, said.view));
-            let seat = latest.and_then(|said| committee.seats().iter().find(|seat| seat.member.0 == said.leader));
+            let latest =
+                answers.collect::<Vec<_>>().await.into_iter().max_by_key(|said| (said.epoch, said.view));
+            let seat =
+                latest.and_then(|said| committee.seats().iter().find(|seat| seat.member.0 == said.leader));
             if let Some(leader) = seat.and_then(|seat| self.plan.validator_in(seat)) {
                 return leader;
             }
             asked += ASKED;
-            let _ = tokio::join!(client.checkpoints(committee.epoch(), LEADER_ROUND), sleep(LEADER_ROUND / 4));
+            let _ =
+                tokio::join!(client.checkpoints(committee.epoch(), LEADER_ROUND), sleep(LEADER_ROUND / 4));
         }
     }
 }

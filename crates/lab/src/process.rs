@@ -13,7 +13,8 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 /// Starts `command` by way of [`become_tied`], with its output appended to `log`.
 /// Call it on the main thread: the child dies with the thread that started it.
 pub fn spawn_tied(command: &[OsString], log: &Path) -> Result<Child> {
-    let log = File::options().create(true).append(true).open(log).with_context(|| log.display().to_string())?;
+    let log =
+        File::options().create(true).append(true).open(log).with_context(|| log.display().to_string())?;
     // This name still works after a new build has replaced the file.
     let mut child = Command::new("/proc/self/exe");
     child.args(["tied", &std::process::id().to_string(), "--"]).args(command).env("NO_COLOR", "1");

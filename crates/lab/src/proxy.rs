@@ -102,7 +102,9 @@ impl Proxy {
         for to in self.layout.validators() {
             let address = self.stand_in(to);
             let listener = std::net::TcpListener::bind(address)
-                .and_then(|listener| listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener)))
+                .and_then(|listener| {
+                    listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener))
+                })
                 .with_context(|| format!("the proxy cannot listen on {address}"))?;
             tokio::spawn(self.clone().accept(listener, to));
         }
@@ -144,12 +146,21 @@ impl Proxy {
         dialler.set_nodelay(true)?;
         peer.set_nodelay(true)?;
         let ((from_dialler, to_dialler), (from_peer, to_peer)) = (dialler.into_split(), peer.into_split());
-        tokio::try_join!(self.carry(from_dialler, to_peer, from, to), self.carry(from_peer, to_dialler, to, from))?;
+        tokio::try_join!(
+            self.carry(from_dialler, to_peer, from, to),
+            self.carry(from_peer, to_dialler, to, from)
+        )?;
         Ok(())
     }
 
     /// A cut holds bytes back in silence, as a real one does, and they flow again when it heals.
-    async fn carry(&self, source: OwnedReadHalf, mut sink: OwnedWriteHalf, from: u32, to: u32) -> io::Result<()> {
+    async fn carry(
+        &self,
+        source: OwnedReadHalf,
+        mut sink: OwnedWriteHalf,
+        from: u32,
+        to: u32,
+    ) -> io::Result<()> {
         let delay = self.delay(from, to);
         let (wire, mut arrivals) = mpsc::channel(CHUNKS_IN_FLIGHT);
         let send = async move {
@@ -214,7 +225,8 @@ mod tests {
         let listener = TcpListener::bind(layout.peer_address(1)).await.unwrap();
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((proxy.dial_from(0).unwrap(), 0).into()).unwrap();
-        let mut near = socket.connect(proxy.routes(0)[&layout.peer_address(1)].parse().unwrap()).await.unwrap();
+        let mut near =
+            socket.connect(proxy.routes(0)[&layout.peer_address(1)].parse().unwrap()).await.unwrap();
         let (mut far, _) = listener.accept().await.unwrap();
 
         let sent = Instant::now();

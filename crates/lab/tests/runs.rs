@@ -24,7 +24,11 @@ fn lab(folder: &Path, arguments: &str) -> Command {
         }
     });
     let mut command = Command::new(LAB);
-    command.current_dir(folder).args(arguments.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+        .current_dir(folder)
+        .args(arguments.split_whitespace())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     command
 }
 
@@ -52,7 +56,8 @@ fn column(path: &Path, nth: usize) -> Vec<String> {
 fn a_workload_is_replayed_through_faults_and_a_close_and_leaves_its_records() {
     let folder = tempfile::tempdir().unwrap();
     let (folder, out) = (folder.path(), folder.path().join("out"));
-    let network = json!({"validators": 4, "stakes": [5, 5, 5, 5], "clients": 2, "accounts": 4, "balance": 10});
+    let network =
+        json!({"validators": 4, "stakes": [5, 5, 5, 5], "clients": 2, "accounts": 4, "balance": 10});
     fs::write(folder.join("network.json"), network.to_string()).unwrap();
     let trace = "at_us,client,op,from,to,amount\n0,0,transfer,0,1,7\n500000,1,transfer,3,2,11\n\
                  1000000,0,resend,,,\n1500000,1,transfer,2,3,1\n2000000,1,read,3,,\n";
@@ -74,11 +79,15 @@ fn a_split_run_is_gathered_on_one_host_and_merged_there() {
     let folder = folder.path();
     write_events(folder, "500,kill,leader,\n");
     // Listening on the port below a range keeps other runs of this test out of it.
-    let claim = (11_000..16_000).step_by(50).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
-    let (port, now) = (claim.local_addr().unwrap().port() + 1, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let claim =
+        (11_000..16_000).step_by(50).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+    let (port, now) =
+        (claim.local_addr().unwrap().port() + 1, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
     let host = |index| {
-        let split = format!("--hosts 127.0.0.1,127.0.0.1 --load-hosts 127.0.0.1 --port {port} --start-at {now}");
-        let flags = format!("host {split} --index {index} --out {index} --seconds 2 --events events.csv {SMALL}");
+        let split =
+            format!("--hosts 127.0.0.1,127.0.0.1 --load-hosts 127.0.0.1 --port {port} --start-at {now}");
+        let flags =
+            format!("host {split} --index {index} --out {index} --seconds 2 --events events.csv {SMALL}");
         lab(folder, &flags).spawn().unwrap()
     };
     for host in [0, 1, 2].map(host) {
@@ -107,7 +116,9 @@ fn validators_die_with_a_lab_that_is_killed() {
     let folder = tempfile::tempdir().unwrap();
     let out = folder.path().join("out").display().to_string();
     let validators = || {
-        let commands = fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
+        let commands = fs::read_dir("/proc")
+            .unwrap()
+            .filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
         commands.filter(|command| String::from_utf8_lossy(command).contains(&format!("{out}/homes"))).count()
     };
     let wait_for = |count| {

@@ -25,7 +25,8 @@ pub fn render(summary: &Summary, waits: &Waits) -> String {
     let ticks = waits.timeline(step_us);
     let seconds = ticks[0].at_us as f64 / 1e6..(ticks[ticks.len() - 1].at_us + step_us) as f64 / 1e6;
     let chart = Chart { summary, ticks: &ticks, seconds, step: step_us as f64 / 1e6 };
-    let rates: [Series; 2] = [("offered", "c", |at| at.offered_per_s), ("settled", "a", |at| at.settled_per_s)];
+    let rates: [Series; 2] =
+        [("offered", "c", |at| at.offered_per_s), ("settled", "a", |at| at.settled_per_s)];
     let spans: [Series; 3] =
         [("max", "c", |at| at.waits.max), ("p99", "b", |at| at.waits.p99), ("p50", "a", |at| at.waits.p50)];
     let (class, verdict) = if summary.passed { ("good", "every promise kept") } else { ("bad", "failed") };
@@ -38,9 +39,13 @@ pub fn render(summary: &Summary, waits: &Waits) -> String {
         chart.draw("Wait in ms, by when the transfer was due", &spans, true),
         tables(summary),
     ];
-    let head = "<meta charset=utf-8><meta name=viewport content='width=device-width'><title>Epochal lab</title>";
+    let head =
+        "<meta charset=utf-8><meta name=viewport content='width=device-width'><title>Epochal lab</title>";
     let style = include_str!("report.css");
-    format!("<!doctype html>\n<html lang=en>{head}\n<style>\n{style}</style>\n{}\n</html>\n", parts.join("\n"))
+    format!(
+        "<!doctype html>\n<html lang=en>{head}\n<style>\n{style}</style>\n{}\n</html>\n",
+        parts.join("\n")
+    )
 }
 
 fn scope(summary: &Summary) -> String {
@@ -65,7 +70,8 @@ fn figures(summary: &Summary) -> String {
         ("Longest wait", summary.max_ms, "ms"),
         ("Memory, largest validator", summary.max_rss_mib, "MiB"),
     ];
-    let tiles = figures.map(|(name, value, unit)| format!("<div><dt>{name}<dd>{} {unit}</div>", number(value)));
+    let tiles =
+        figures.map(|(name, value, unit)| format!("<div><dt>{name}<dd>{} {unit}</div>", number(value)));
     format!("<dl>{}</dl>", tiles.concat())
 }
 
@@ -73,11 +79,23 @@ fn tables(summary: &Summary) -> String {
     let at = |ms: i64| format!("{:.2} s", ms as f64 / 1e3);
     let handovers = summary.handovers.iter().map(|it| {
         let (epoch, pause) = (it.epoch.to_string(), format!("{} ms", number(it.pause_ms)));
-        [epoch, at(it.roll_call_at_ms), at(it.closed_at_ms), it.joined.to_string(), it.left.to_string(), pause]
+        [
+            epoch,
+            at(it.roll_call_at_ms),
+            at(it.closed_at_ms),
+            it.joined.to_string(),
+            it.left.to_string(),
+            pause,
+        ]
     });
     let joins = summary.joins.iter().map(|join| {
         let megabytes = join.bytes as f64 / 1e6;
-        [join.validator.to_string(), number(megabytes), number(join.seconds), number(megabytes / join.seconds)]
+        [
+            join.validator.to_string(),
+            number(megabytes),
+            number(join.seconds),
+            number(megabytes / join.seconds),
+        ]
     });
     let events = summary.events.iter().map(|mark| {
         let validators: Vec<_> = mark.validators.iter().map(u32::to_string).collect();
@@ -97,8 +115,13 @@ fn tables(summary: &Summary) -> String {
 }
 
 fn table<const N: usize>(title: &str, header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    let rows: String = rows.map(|row| format!("<tr><td>{}\n", row.map(|cell| escape(&cell)).join("<td>"))).collect();
-    if rows.is_empty() { rows } else { format!("<h2>{title}</h2><table><tr><th>{}\n{rows}</table>", header.join("<th>")) }
+    let rows: String =
+        rows.map(|row| format!("<tr><td>{}\n", row.map(|cell| escape(&cell)).join("<td>"))).collect();
+    if rows.is_empty() {
+        rows
+    } else {
+        format!("<h2>{title}</h2><table><tr><th>{}\n{rows}</table>", header.join("<th>"))
+    }
 }
 
 struct Chart<'a> {
@@ -134,9 +157,14 @@ impl Chart<'_> {
             let points: Vec<_> = self.ticks.iter().filter(|tick| !value(tick).is_nan()).map(point).collect();
             svg += &format!("<polyline class='series {class}' points='{}'/>\n", points.join(" "));
         }
-        let key: String = series.iter().map(|(name, class, _)| format!("<span class='key {class}'>━ {name}</span>")).collect();
+        let key: String = series
+            .iter()
+            .map(|(name, class, _)| format!("<span class='key {class}'>━ {name}</span>"))
+            .collect();
         let height = TOP + PLOT_HEIGHT + 25.0;
-        format!("<h2>{title}{key}</h2><svg viewBox='0 0 {WIDTH} {height}' role=img aria-label='{title}'>{svg}</svg>")
+        format!(
+            "<h2>{title}{key}</h2><svg viewBox='0 0 {WIDTH} {height}' role=img aria-label='{title}'>{svg}</svg>"
+        )
     }
 
     /// The time axis, the warm-up, the handovers and the events.
@@ -147,7 +175,8 @@ impl Chart<'_> {
         };
         let (mut svg, mut labels) = (band("warm-up", self.seconds.start, 0.0), Vec::new());
         let every = round_up(self.seconds.end / 12.0).max(1.0);
-        for second in (0..).map(|nth| f64::from(nth) * every).take_while(|&second| second <= self.seconds.end) {
+        for second in (0..).map(|nth| f64::from(nth) * every).take_while(|&second| second <= self.seconds.end)
+        {
             let (x, y) = (self.x(second), TOP + PLOT_HEIGHT + 18.0);
             svg += &format!("<text x={x:.1} y={y} text-anchor=middle>{second} s</text>");
         }
@@ -175,7 +204,10 @@ impl Chart<'_> {
             let x = x.min(WIDTH - width);
             if let Some(row) = free_from.iter().position(|&free| free <= x) {
                 free_from[row] = x + width;
-                svg += &format!("<text class={class} x={x:.1} y={}>{text}</text>", TOP - 6.0 - LABEL_HEIGHT * row as f64);
+                svg += &format!(
+                    "<text class={class} x={x:.1} y={}>{text}</text>",
+                    TOP - 6.0 - LABEL_HEIGHT * row as f64
+                );
             }
         }
         svg
@@ -187,7 +219,9 @@ fn rules(values: impl Iterator<Item = f64> + Clone, logarithmic: bool) -> Vec<f6
     let highest = values.clone().fold(5.0, f64::max);
     if logarithmic {
         let lowest = values.fold(highest / 2.0, f64::min).max(1.0);
-        (lowest.log10().floor() as i32..=highest.log10().ceil() as i32).map(|power| 10f64.powi(power)).collect()
+        (lowest.log10().floor() as i32..=highest.log10().ceil() as i32)
+            .map(|power| 10f64.powi(power))
+            .collect()
     } else {
         let every = round_up(highest / 5.0);
         (0..=(highest / every).ceil() as u32).map(|nth| f64::from(nth) * every).collect()
@@ -197,7 +231,11 @@ fn rules(values: impl Iterator<Item = f64> + Clone, logarithmic: bool) -> Vec<f6
 /// To 1, 2 or 5 times a power of ten.
 fn round_up(value: f64) -> f64 {
     let power = 10f64.powf(value.log10().floor());
-    [1.0, 2.0, 5.0].into_iter().map(|digit| digit * power).find(|&round| round >= value).unwrap_or(10.0 * power)
+    [1.0, 2.0, 5.0]
+        .into_iter()
+        .map(|digit| digit * power)
+        .find(|&round| round >= value)
+        .unwrap_or(10.0 * power)
 }
 
 fn number(value: f64) -> String {

@@ -100,7 +100,8 @@ impl Summary {
         let usage: Vec<_> = hosts.iter().flat_map(|host| &host.usage).collect();
         let per_validator = PerValidator::new(&usage, length);
         let lag = Percentiles::of(load.lags_us.drain(..).map(i64::from).collect());
-        let failures: Vec<_> = records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
+        let failures: Vec<_> =
+            records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
         let mut joins: Vec<_> = hosts.iter().flat_map(|host| host.joins.clone()).collect();
         joins.sort_by_key(|join| join.validator);
         Ok(Self {
@@ -118,7 +119,10 @@ impl Summary {
             handovers: handovers(history, waits),
             joins,
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
-            max_rss_mib: round(usage.iter().map(|used| used.peak_anonymous_kib).max().unwrap_or(0) as f64 / 1024.0, 1),
+            max_rss_mib: round(
+                usage.iter().map(|used| used.peak_anonymous_kib).max().unwrap_or(0) as f64 / 1024.0,
+                1,
+            ),
             per_validator,
             generator: Generator {
                 fell_behind: lag.p99 > LATE_MS,
@@ -196,7 +200,8 @@ fn handovers(history: &History, waits: &Waits) -> Vec<Handover> {
         return Vec::new();
     }
     let roll_calls = history.log.entries().filter(|entry| entry.content == Content::RollCall);
-    let roll_calls: BTreeMap<_, _> = roll_calls.map(|entry| (entry.epoch, history.micros(entry.time))).collect();
+    let roll_calls: BTreeMap<_, _> =
+        roll_calls.map(|entry| (entry.epoch, history.micros(entry.time))).collect();
     let mut first_receipts = BTreeMap::new();
     for receipt in history.transfers.iter().filter_map(|offer| offer.receipt()) {
         let first = first_receipts.entry(receipt.epoch).or_insert(receipt.done_us);

@@ -40,7 +40,8 @@ pub fn write_calls(history: &History, out: &Path) -> Result<()> {
         let Some(Certified { done_us, epoch, position, outcome }) = offer.receipt() else {
             return writeln!(file, ",,,unresolved,{retries}");
         };
-        let refusal = if let Outcome::Refused(refusal) = outcome { serde_json::to_value(refusal)? } else { ().into() };
+        let refusal =
+            if let Outcome::Refused(refusal) = outcome { serde_json::to_value(refusal)? } else { ().into() };
         writeln!(file, "{done_us},{epoch},{position},{},{retries}", refusal.as_str().unwrap_or("settled"))
     })?;
     let header = "client,account,sent_us,done_us,epoch,position,balance";

@@ -72,7 +72,8 @@ impl Waits {
 
     /// The highest p99 of any ten seconds that start on a whole second.
     pub fn worst_window_p99(&self) -> f64 {
-        let starts = (0..=(self.length_us - WINDOW_US).max(0) / SECOND).into_par_iter().map(|start| start * SECOND);
+        let starts =
+            (0..=(self.length_us - WINDOW_US).max(0) / SECOND).into_par_iter().map(|start| start * SECOND);
         starts.map(|start| self.percentiles(start..start + WINDOW_US + 1).p99).reduce(|| f64::NAN, f64::max)
     }
 
@@ -87,7 +88,8 @@ impl Waits {
     }
 
     fn tick(&self, span: Range<i64>) -> Tick {
-        let per_second = |times| (within(times, &span).len() as f64 * 1e6 / (span.end - span.start) as f64).round();
+        let per_second =
+            |times| (within(times, &span).len() as f64 * 1e6 / (span.end - span.start) as f64).round();
         let (offered_per_s, settled_per_s) = (per_second(&self.due), per_second(&self.receipts));
         Tick { at_us: span.start, offered_per_s, settled_per_s, waits: self.percentiles(span) }
     }
@@ -122,7 +124,8 @@ mod tests {
 
     /// A minute of 100 transfers a second, each saved after 5 ms unless `done` says otherwise.
     fn minute(done: impl Fn(i64) -> Option<i64> + Clone) -> Waits {
-        let transfers = (-100..6000).map(|nth| nth * 10_000).map(move |due| (due, done(due).map(|at| at + 5000)));
+        let transfers =
+            (-100..6000).map(|nth| nth * 10_000).map(move |due| (due, done(due).map(|at| at + 5000)));
         Waits::of(transfers, 60 * SECOND, 90 * SECOND)
     }
 

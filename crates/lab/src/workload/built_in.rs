@@ -50,7 +50,8 @@ pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Ste
     // Arrivals have no memory, so each second can start afresh at its own rate.
     for second in -i64::from(scenario.warm_up)..scenario.seconds.into() {
         let mut bursts = scenario.bursts.iter();
-        let burst = bursts.rfind(|burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s))));
+        let burst =
+            bursts.rfind(|burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s))));
         let transfers = f64::from(burst.map_or(scenario.rate, |burst| burst.rate));
         let rate = transfers + transfers / f64::from(TRANSFERS_PER_READ);
         let mut at = entropy.sample::<f64, _>(Exp1) / rate;
@@ -121,7 +122,10 @@ impl Scatter {
             if b == 0 { a } else { gcd(b, a % b) }
         }
         let golden = (count as f64 * 0.618_033_988_75) as u64;
-        Self { count, stride: (golden..).find(|&stride| gcd(stride, count) == 1).expect("1 or count + 1 will do") }
+        Self {
+            count,
+            stride: (golden..).find(|&stride| gcd(stride, count) == 1).expect("1 or count + 1 will do"),
+        }
     }
 
     fn at(&self, index: u64) -> u64 {

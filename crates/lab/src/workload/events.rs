@@ -62,7 +62,9 @@ pub fn parse(text: &str, founders: u32) -> Result<Vec<Event>> {
             _ if matches!(action, Action::Heal | Action::CloseEpoch) => Whom::Listed(Vec::new()),
             "" => bail!("`{action}` needs validators: numbers with spaces between, or `leader`"),
             "leader" => Whom::Leader,
-            _ => Whom::Listed(validators.split_whitespace().map(|n| number("validators", n)).collect::<Result<_>>()?),
+            _ => Whom::Listed(
+                validators.split_whitespace().map(|n| number("validators", n)).collect::<Result<_>>()?,
+            ),
         };
         let event = Event { at_us, action, whom };
         cast.follow(&event)?;
@@ -87,7 +89,9 @@ impl Cast {
             match action {
                 Action::Kill => self.maybe_dead.clone_from(&self.known),
                 Action::Backup => self.maybe_backed_up.clone_from(&self.known),
-                Action::Wipe { .. } | Action::Restore { .. } => bail!("`{action}` is for a killed validator, by number"),
+                Action::Wipe { .. } | Action::Restore { .. } => {
+                    bail!("`{action}` is for a killed validator, by number")
+                }
                 _ => {}
             }
             return Ok(());
@@ -97,7 +101,10 @@ impl Cast {
             if matches!(action, Action::Join { .. }) {
                 self.known.insert(validator);
             }
-            ensure!(self.known.contains(&validator), "validator {validator} is no founder, and has not joined");
+            ensure!(
+                self.known.contains(&validator),
+                "validator {validator} is no founder, and has not joined"
+            );
             match action {
                 Action::Kill => drop(self.maybe_dead.insert(validator)),
                 Action::Start | Action::Join { .. } => drop(self.maybe_dead.remove(&validator)),

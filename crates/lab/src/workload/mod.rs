@@ -48,15 +48,15 @@ impl Workload {
         };
         let in_workload = scenario.workload.as_ref().map(|folder| folder.join("events.csv"));
         let events = match scenario.events.clone().or(in_workload.filter(|path| path.exists())) {
-            Some(path) => {
-                events::parse(&read(&path)?, population.validators).with_context(|| path.display().to_string())?
-            }
+            Some(path) => events::parse(&read(&path)?, population.validators)
+                .with_context(|| path.display().to_string())?,
             None => Vec::new(),
         };
         let (trace, seconds) = match &scenario.workload {
             Some(folder) => {
                 let path = folder.join("trace.csv");
-                let trace = trace::parse(&read(&path)?, &population).with_context(|| path.display().to_string())?;
+                let trace =
+                    trace::parse(&read(&path)?, &population).with_context(|| path.display().to_string())?;
                 let seconds = trace.last().map_or(0, |step| (step.at_us + SECOND - 1) / SECOND);
                 (trace, seconds.max(1))
             }
@@ -101,10 +101,18 @@ impl Population {
         let rules = [
             ((1..=MAX_SEATS).contains(&(self.validators as usize)), "validators", "must be from 1 to 1024"),
             (self.stakes.len() == self.validators as usize, "stakes", "must have one for each validator"),
-            (self.stakes.iter().all(|stake| (1..=Self::MAX_STAKE).contains(stake)), "stakes", "must be from 1 to 2^44"),
+            (
+                self.stakes.iter().all(|stake| (1..=Self::MAX_STAKE).contains(stake)),
+                "stakes",
+                "must be from 1 to 2^44",
+            ),
             (self.clients > 0, "clients", "must be at least 1"),
             (self.accounts > 0, "accounts", "must be at least 1"),
-            (money.is_some_and(|sum| sum <= Self::MAX_MONEY), "balance", "times `accounts` must fit in 63 bits"),
+            (
+                money.is_some_and(|sum| sum <= Self::MAX_MONEY),
+                "balance",
+                "times `accounts` must fit in 63 bits",
+            ),
         ];
         rules.into_iter().find(|rule| !rule.0).map(|(_, field, flaw)| (field, flaw))
     }

@@ -12,7 +12,9 @@ pub fn rows<const N: usize>(
     mut row: impl FnMut([&str; N]) -> Result<()>,
 ) -> Result<()> {
     let lines = text.lines().map(str::trim).zip(1..);
-    for (nth, (line, number)) in lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).enumerate() {
+    for (nth, (line, number)) in
+        lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).enumerate()
+    {
         let mut cells = line.split(',').map(str::trim);
         let fields: [&str; N] = std::array::from_fn(|_| cells.next().unwrap_or_default());
         let mut read = || {

@@ -38,25 +38,32 @@ pub fn parse(text: &str, population: &Population) -> Result<Vec<Step>> {
         Ok(AccountId(account))
     };
     let (mut steps, mut have_sent) = (Vec::<Step>::new(), HashSet::new());
-    rows(text, ["at_us", "client", "op", "from", "to", "amount"], |[at_us, client, op, from, to, amount]| {
-        let (at_us, client) = (number("at_us", at_us)?, number("client", client)?);
-        ensure!((-MAX_US..MAX_US).contains(&at_us), "`at_us` counts from the start of the run, not from 1970");
-        ensure!(steps.last().is_none_or(|last| last.at_us <= at_us), "the rows must be in time order");
-        ensure!(client < clients, "there is no client {client}; network.json has {clients}");
-        let call = match op {
-            "transfer" => {
-                have_sent.insert(client);
-                let (from, to) = (account("from", from)?, account("to", to)?);
-                Call::Transfer { from, to, amount: number("amount", amount)? }
-            }
-            "read" => Call::Read(account("from", from)?),
-            "resend" if have_sent.contains(&client) => Call::Resend,
-            "resend" => bail!("client {client} has sent no transfer yet, so it has none to resend"),
-            _ => bail!("`{op}` is not an op; use transfer, read or resend"),
-        };
-        steps.push(Step { at_us, client: ClientId(client), call });
-        Ok(())
-    })?;
+    rows(
+        text,
+        ["at_us", "client", "op", "from", "to", "amount"],
+        |[at_us, client, op, from, to, amount]| {
+            let (at_us, client) = (number("at_us", at_us)?, number("client", client)?);
+            ensure!(
+                (-MAX_US..MAX_US).contains(&at_us),
+                "`at_us` counts from the start of the run, not from 1970"
+            );
+            ensure!(steps.last().is_none_or(|last| last.at_us <= at_us), "the rows must be in time order");
+            ensure!(client < clients, "there is no client {client}; network.json has {clients}");
+            let call = match op {
+                "transfer" => {
+                    have_sent.insert(client);
+                    let (from, to) = (account("from", from)?, account("to", to)?);
+                    Call::Transfer { from, to, amount: number("amount", amount)? }
+                }
+                "read" => Call::Read(account("from", from)?),
+                "resend" if have_sent.contains(&client) => Call::Resend,
+                "resend" => bail!("client {client} has sent no transfer yet, so it has none to resend"),
+                _ => bail!("`{op}` is not an op; use transfer, read or resend"),
+            };
+            steps.push(Step { at_us, client: ClientId(client), call });
+            Ok(())
+        },
+    )?;
     Ok(steps)
 }
 
