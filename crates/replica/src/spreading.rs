@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use epochal_protocol::{
     Block, BlockRef, Header, Height, Invalid, Offence, Payload, Proposal, PublicKey, Rank, Time, Verified,
+    View,
 };
 
 use crate::job::{Verdict, Work};
@@ -14,8 +15,7 @@ use crate::{Message, Milestone, Replica, Stripe, Task, limits};
 #[derive(Debug, Default)]
 pub(crate) struct Arrivals {
     pub blocks: BTreeMap<BlockRef, Arrival>,
-    /// The highest uncertified block that its leader has offered, and every place that leader has filled.
-    pub newest: Option<(Rank, BlockRef)>,
+    /// Every place that the present leader, or the next, has filled.
     offered: BTreeMap<Rank, BlockRef>,
     relayed: Rank,
     pub fetch: Option<crate::fetching::Fetch>,
@@ -66,6 +66,12 @@ impl Arrivals {
                 Verdict::Garbled => Body::Garbled,
             };
         }
+    }
+
+    /// The highest block that the leader of this view has offered.
+    pub fn newest(&self, view: View) -> Option<BlockRef> {
+        let term = Rank { view, height: Height(0) }..=Rank { view, height: Height(u64::MAX) };
+        self.offered.range(term).next_back().map(|(_, block)| *block)
     }
 
     /// The block and its ancestors, newest first, down to the first that has not arrived.
@@ -119,7 +125,7 @@ impl Replica {
         // We pass on the header that we verified: the leader could have spoiled the signature in this copy.
         let arrival = self.arrivals.blocks.get(&at).map(|arrival| &*arrival.proposal);
         let verified = arrival.or_else(|| self.ordering.chain.get(at).map(|link| &link.block.proposal));
-        if relay && verified == Some(&stripe.proposal) {
+        if relay && header.view <= self.safety.view() && verified == Some(&stripe.proposal) {
             stripe.verify()?;
             self.arrivals.relayed = header.rank();
             let mut others = self.peers.connected();
@@ -180,9 +186,7 @@ impl Replica {
             self.arrivals.offered.pop_first();
         }
         let first = *self.arrivals.offered.entry(proposal.header.rank()).or_insert(at);
-        if first == at {
-            self.arrivals.newest = self.arrivals.newest.max(Some((proposal.header.rank(), at)));
-        } else if let Some(rival) = self.proposal_at(first).cloned() {
+        if let Some(rival) = self.proposal_at(first).filter(|_| first != at).cloned() {
             self.accuse(
                 self.committee.leader(*view),
                 Offence::TwoBlocks(Box::new([rival, proposal.clone()])),
@@ -196,7 +200,8 @@ impl Replica {
         linked.or_else(|| self.arrivals.blocks.get(&block).map(|arrival| &*arrival.proposal))
     }
 
-    /// Has complete blocks checked, and links the valid ones whose parents are linked.
+    /// Has complete blocks checked, and links the valid ones whose parents are linked. A block of the next
+    /// view waits for that view, or its leader could draw the head away from the present one.
     pub(crate) fn assemble_blocks(&mut self) {
         let root = self.ordering.chain.root().height;
         while self.arrivals.blocks.first_key_value().is_some_and(|(at, _)| at.height <= root) {
@@ -205,7 +210,7 @@ impl Replica {
         if !self.is_anchored() {
             return;
         }
-        let mut work = Vec::new();
+        let (view, mut work) = (self.safety.view(), Vec::new());
         self.arrivals.blocks.retain(|&at, arrival| {
             if arrival.is_incomplete() {
                 return true;
@@ -219,7 +224,8 @@ impl Replica {
                     work.push(Work::Payload(at, payload))
                 }
                 Body::Unchecked(payload) | Body::Valid(payload)
-                    if self.ordering.chain.holds(arrival.parent()) =>
+                    if self.ordering.chain.holds(arrival.parent())
+                        && arrival.proposal.header.view <= view =>
                 {
                     let block = Block { proposal: Proposal::clone(&arrival.proposal), payload };
                     if self.ordering.chain.link(at, block.clone()) {
