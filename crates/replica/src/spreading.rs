@@ -162,8 +162,9 @@ impl Replica {
         }
         if !self.arrivals.blocks.contains_key(&at) {
             let proposal = proposal.clone().verify(&self.committee)?;
-            self.verify_qc(&proposal.header.justify)?;
+            self.learn_from(&proposal.header.justify)?;
             if self.is_offer(at, &proposal) || self.is_wanted(at) {
+                self.verify_qc(&proposal.header.justify)?;
                 let body = Body::Gathering(BTreeMap::new());
                 self.arrivals.insert(at, Arrival { proposal, since: self.out.now, body, stored: false });
             }
