@@ -18,6 +18,9 @@ const MIN_RELAYS: usize = 6;
 #[derive(Debug)]
 pub(crate) struct Term {
     ends: Time,
+    /// The justify until one of our own blocks is certified. A QC of an earlier view that comes late is off
+    /// our branch, and may even stand higher than the block that would carry it.
+    base: Qc,
     /// Our latest block, its time, and the height of its justify.
     tip: BlockRef,
     tip_time: Time,
@@ -84,6 +87,7 @@ impl Replica {
         }
         self.ordering.term = Some(Term {
             ends: self.ordering.pacemaker.entered() + self.patience().term,
+            base: Qc::clone(self.safety.high_qc()),
             tip: base,
             tip_time: self.ordering.chain.time_of(base),
             justified: base.height,
@@ -125,7 +129,8 @@ impl Replica {
         let stripes = (!relays.is_empty()).then(|| Stripes::cut(payload.bytes(), relays.len()));
         let (now, view) = (self.out.now, self.safety.view());
         let term = self.ordering.term.as_mut().expect("leading");
-        let justify = Qc::clone(self.safety.high_qc());
+        let high_qc = self.safety.high_qc();
+        let justify = if high_qc.ballot.view == view { Qc::clone(high_qc) } else { term.base.clone() };
         let header = Header {
             epoch: self.committee.epoch(),
             view,
