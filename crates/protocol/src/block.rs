@@ -78,8 +78,10 @@ impl Proposal {
             header.payload_len as usize <= limits::MAX_PAYLOAD_BYTES,
             Invalid::Shape("too large a block"),
         )?;
-        let sane =
-            |s: &Striping| 0 < s.needed && s.needed < s.total && usize::from(s.total) <= limits::MAX_STRIPES;
+        // A decoder makes room for every stripe, so all of them together must stay near the payload's size.
+        let sane = |s: &Striping| {
+            (s.total.div_ceil(2)..s.total).contains(&s.needed) && usize::from(s.total) <= limits::MAX_STRIPES
+        };
         require(header.striping.as_ref().is_none_or(sane), Invalid::Shape("impossible stripes"))?;
         let leader = committee[committee.leader(header.view)].voting_key.ed25519;
         require(self.is_signed_by(committee.network(), leader), Invalid::Signature)?;
