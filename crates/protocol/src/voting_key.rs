@@ -2,7 +2,7 @@
 
 use blst::min_sig;
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -65,9 +65,11 @@ pub struct VotingSecret {
 }
 
 impl VotingSecret {
+    /// Rekeys `entropy`, which could otherwise be wound back to give this key again after it is erased.
     pub fn generate(entropy: &mut Entropy) -> Self {
         let mut seed = Zeroizing::new([0; 64]);
         entropy.fill_bytes(&mut *seed);
+        *entropy = Entropy::from_rng(entropy);
         Self::from_seed(&seed)
     }
 
