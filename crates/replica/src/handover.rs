@@ -241,7 +241,8 @@ impl Replica {
         self.safety.begin_epoch(certified.clone(), self.committee.clone());
         self.out.store(Task::Keep(Arc::new(certified)));
         self.ordering = Ordering::new(&self.safety, None, self.out.now);
-        (self.arrivals, self.attendance, self.replay) = Default::default();
+        (self.arrivals, self.replay) = Default::default();
+        self.attendance.begin_epoch();
         let early = std::mem::take(&mut self.handover).early;
         if self.books.as_ref().is_some_and(|books| books.ledger.tip().statement == statement) {
             self.log(Committed { executions: Vec::new(), seal: Some(Seal::Checkpoint(Arc::new(statement))) });

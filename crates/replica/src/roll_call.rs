@@ -47,6 +47,15 @@ enum Grace {
     SaidClose,
 }
 
+impl Attendance {
+    /// Only accusations outlive their epoch. One of signing two checkpoints is always made after the close.
+    pub fn begin_epoch(&mut self) {
+        let mut unsaid = std::mem::take(&mut self.unsaid);
+        unsaid.retain(|request| matches!(request.operation(), Operation::Accuse(_)));
+        *self = Self { unsaid, ..Self::default() };
+    }
+}
+
 impl Replica {
     pub(crate) fn read_roll_call(&mut self) {
         let Some(books) = &self.books else { return };
