@@ -24,6 +24,9 @@ pub(crate) struct Backlog {
     origins: BTreeMap<PublicKey, Origin>,
     /// Who was served last.
     turn: Option<PublicKey>,
+    costly_turn: Option<PublicKey>,
+    /// One from each peer at most. No `close` is said until they are on the log, so none is ever dropped.
+    answers: VecDeque<Request>,
     unchecked: usize,
     unchecked_bytes: usize,
     /// When the oldest unchecked request came.
@@ -69,8 +72,14 @@ impl Backlog {
         }
     }
 
+    pub fn push_answer(&mut self, answer: Request, now: Time) {
+        self.since = self.since.or(Some(now));
+        self.answers.push_back(answer);
+    }
+
     pub fn clear(&mut self) {
-        *self = Self { jobs: self.jobs, costly_job: self.costly_job, ..Self::default() };
+        let Self { jobs, costly_job, costly_turn, .. } = *self;
+        *self = Self { jobs, costly_job, costly_turn, ..Self::default() };
     }
 
     pub fn has_ready(&self) -> bool {
@@ -101,6 +110,16 @@ impl Backlog {
             self.jobs -= 1;
             self.ready.extend(valid.inspect(|request| self.ready_bytes += request.bytes().len()));
         }
+    }
+
+    /// The answers first, and then one accusation from each peer in turn.
+    fn take_costly(&mut self) -> Option<Request> {
+        self.answers.pop_front().or_else(|| {
+            let waiting = self.origins.iter_mut().filter(|(_, origin)| !origin.costly.is_empty());
+            let (key, origin) = waiting.min_by_key(|(key, _)| Some(**key) <= self.costly_turn)?;
+            self.costly_turn = Some(*key);
+            origin.costly.pop_front()
+        })
     }
 
     /// A few requests from each peer in turn.
@@ -157,15 +176,11 @@ impl Replica {
             return Ok(());
         }
         let mut batch = Vec::new();
-        // The fullest queues go last, so a peer that keeps its own full delays nobody.
-        for most in [1, limits::COSTLY_PER_BLOCK] {
-            for origin in backlog.origins.values_mut().filter(|origin| origin.costly.len() <= most) {
-                if batch.len() < limits::COSTLY_PER_BLOCK
-                    && let Some(request) = origin.costly.pop_front()
-                    && books.ledger.standing(&request)?.is_none()
-                {
-                    batch.push(request);
-                }
+        while batch.len() < limits::COSTLY_PER_BLOCK
+            && let Some(request) = backlog.take_costly()
+        {
+            if books.ledger.standing(&request)?.is_none() {
+                batch.push(request);
             }
         }
         if !batch.is_empty() {

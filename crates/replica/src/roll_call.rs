@@ -108,8 +108,9 @@ impl Replica {
 
     /// The key is on disk. Every validator hears of it, so that no leader can quietly leave it out.
     pub(crate) fn send_answer(&mut self, answer: Request) {
-        self.attendance.heard.insert(self.me(), answer.clone());
-        self.keep_saying(answer);
+        if self.on_answer(self.me(), answer.clone()).is_ok() {
+            self.keep_saying(answer);
+        }
     }
 
     pub(crate) fn on_answer(&mut self, from: PublicKey, answer: Request) -> Result<(), Invalid> {
@@ -121,7 +122,7 @@ impl Replica {
             && !self.attendance.heard.contains_key(&from)
         {
             if self.is_leading() {
-                self.backlog.push(from, std::slice::from_ref(&answer), self.out.now);
+                self.backlog.push_answer(answer.clone(), self.out.now);
             }
             self.attendance.heard.insert(from, answer);
         }
@@ -130,8 +131,8 @@ impl Replica {
 
     /// A new leader offers every answer that it has heard.
     pub(crate) fn queue_answers(&mut self) {
-        for (from, answer) in &self.attendance.heard {
-            self.backlog.push(*from, std::slice::from_ref(answer), self.out.now);
+        for answer in self.attendance.heard.values() {
+            self.backlog.push_answer(answer.clone(), self.out.now);
         }
     }
 
@@ -198,13 +199,16 @@ impl Replica {
         }
         let (term, leader) = self.next_leader();
         let periodic = self.out.every(REPEAT_PERIOD, &mut self.attendance.next_repeat);
-        if self.attendance.said_to.replace(term) != Some(term) || periodic {
-            self.deliver(leader, Message::Forward(Payload::new(&self.attendance.unsaid)));
+        if self.attendance.said_to.replace(term) == Some(term) && !periodic {
+            return;
         }
-        let answer =
-            self.attendance.heard.get(&self.me()).filter(|answer| self.attendance.unsaid.contains(answer));
-        if let Some(answer) = answer.filter(|_| periodic) {
+        let is_answer = |request: &&Request| matches!(request.operation(), Operation::Answer { .. });
+        let (answers, others): (Vec<_>, Vec<_>) = self.attendance.unsaid.iter().partition(is_answer);
+        for answer in answers.into_iter().filter(|_| periodic) {
             self.out.send_all(self.connected_seats(), Message::Answer(answer.clone()));
+        }
+        if !others.is_empty() {
+            self.deliver(leader, Message::Forward(Payload::new(others)));
         }
     }
 }
