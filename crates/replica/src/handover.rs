@@ -211,9 +211,19 @@ impl Replica {
         }
     }
 
+    /// A peer that has had its turn waits until all could have had one, so false hints crowd out no true one.
     fn ask_for_checkpoints(&mut self, peer: PublicKey, from: Epoch) {
-        if self.out.now >= self.handover.next_ask && self.peers.may_nudge(&peer, self.out.now) {
-            self.handover.next_ask = self.out.now + ASK_PERIOD;
+        let (now, epoch) = (self.out.now, self.committee.epoch());
+        if now < self.handover.next_ask {
+            return;
+        }
+        let round = ASK_PERIOD * (self.peers.connected().len() as u32 + 4);
+        let has_turn = self.peers.update(&peer, |known| {
+            let waited = known.asked.is_none_or(|(asked_in, at)| asked_in < epoch || now - at >= round);
+            waited.then(|| known.asked = Some((epoch, now)))
+        });
+        if has_turn.flatten().is_some() {
+            self.handover.next_ask = now + ASK_PERIOD;
             self.out.send(peer, Message::FetchCheckpoints { from, limit: u8::MAX });
         }
     }

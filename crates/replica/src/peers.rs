@@ -15,7 +15,7 @@ const PING_PERIOD: Duration = Duration::from_millis(400);
 const LEADERS_WATCHED: u64 = 5;
 /// How long a peer is not listened to after it has made us verify something false.
 const SHUN: Duration = Duration::from_secs(1);
-/// The least time between two hints to one peer, or two requests for its checkpoints.
+/// The least time between two hints to one peer.
 const NUDGE_PERIOD: Duration = Duration::from_millis(250);
 /// A peer that measures farther than this is more likely slow than distant.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
@@ -40,6 +40,8 @@ pub(crate) struct Acquaintance {
     cannot_lead: Option<(Epoch, Time)>,
     shunned_until: Time,
     next_nudge: Time,
+    /// When we last asked for its checkpoints, and the epoch that we were in.
+    pub asked: Option<(Epoch, Time)>,
     /// Reads from our disk that are under way for it.
     pub reads: u8,
 }
