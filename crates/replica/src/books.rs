@@ -150,7 +150,9 @@ impl Replica {
             self.out.reached(Milestone::Committed(books.position()));
         }
         let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
-        committed.executions.iter().for_each(|(_, execution)| self.copy_server.committed(execution));
+        for (_, execution) in &committed.executions {
+            self.copy_server.committed(&execution.effects, execution.statement.effects_hash);
+        }
         self.out.store(Task::Commit(committed));
         self.out.wake_at(self.out.now);
         self.reads.stir();

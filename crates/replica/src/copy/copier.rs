@@ -60,8 +60,9 @@ struct Pass {
     /// When effects were last asked for, and whether that question is still open.
     polled: Time,
     polling: bool,
-    /// When a peer first said that the trail's next effects are gone.
-    lost: Option<Time>,
+    /// When a peer first said that the trail's next effects are gone, and how far the trail must get to show
+    /// otherwise. Any progress would not do, since a liar could dole it out for ever.
+    lost: Option<(Time, Position)>,
     /// The trail must reach the newest chunk.
     newest: Position,
     writes: usize,
@@ -119,7 +120,7 @@ impl Copier {
                 (seal, Claim::Effects { after, effects, frontier })
             }
             (Subject::Effects, Answer::Gone) => {
-                pass.lost.get_or_insert(now);
+                pass.lost.get_or_insert((now, pass.newest));
                 return self.failed(now, id, REST_BUSY);
             }
             (_, Answer::NotNow) => return self.failed(now, id, REST_BUSY),
@@ -139,7 +140,8 @@ impl Copier {
             }
             Ok(Proved::Effects(effects, tip, seal)) if tip.statement.position >= base => {
                 if self.sources.close(now, id, Duration::ZERO).is_some() {
-                    (pass.polling, pass.lost) = (false, None);
+                    pass.polling = false;
+                    pass.lost = pass.lost.filter(|&(_, needed)| tip.statement.position < needed);
                     match &mut pass.trail {
                         Some(trail) => trail.extend(effects, *tip, seal),
                         None => pass.trail = Some(Trail::new(*tip, seal)),
@@ -150,7 +152,7 @@ impl Copier {
             // An honest server that was asked for old effects may end them at a seal that is now too old.
             Err(Distrust::Retired { .. }) => {
                 if self.sources.subject(id) == Some(Subject::Effects) {
-                    pass.lost.get_or_insert(now);
+                    pass.lost.get_or_insert((now, pass.newest));
                 }
                 self.failed(now, id, REST_BUSY);
             }
@@ -175,7 +177,7 @@ impl Copier {
             self.pass.iter_mut().for_each(|pass| pass.reopen(subject));
         }
         self.deadline = Time::NEVER;
-        if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|since| now >= since + TRAIL_LOST) {
+        if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|(since, _)| now >= since + TRAIL_LOST) {
             self.begin_pass();
         }
         self.apply_effects();

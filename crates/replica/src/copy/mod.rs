@@ -17,6 +17,8 @@ mod plan;
 mod recent;
 mod server;
 mod sources;
+#[cfg(test)]
+mod tests;
 mod trail;
 mod work;
 

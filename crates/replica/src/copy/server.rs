@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use epochal_ledger::{Chunk, Damage, Execution, State, Tip};
+use epochal_ledger::{Chunk, Damage, Effects, State, Tip};
 use epochal_protocol::{Hash, Position, PublicKey, Seal, Time};
 
 use super::limits::{ASKS_PER_PEER, CopyTuning, LEAST_COST_BYTES, MAX_READS, MAX_WAITING};
@@ -46,8 +46,9 @@ impl CopyServer {
         self.recent.begin_at(effects_hash);
     }
 
-    pub fn committed(&mut self, execution: &Execution) {
-        self.recent.push(execution.effects.clone(), execution.statement.effects_hash);
+    /// Notes a committed block's effects, and the running hash after them.
+    pub fn committed(&mut self, effects: &Effects, effects_hash: Hash) {
+        self.recent.push(effects.clone(), effects_hash);
     }
 
     pub fn asked(&mut self, peer: PublicKey, id: u64, at_least: Position, want: Want) -> Option<CopyAction> {

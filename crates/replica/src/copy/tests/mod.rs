@@ -1,0 +1,184 @@
+mod rig;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_ledger::{CHUNK_BYTES, ChunkIndex, Held, MemoryPages, PAGE_BYTES, PageIndex};
+use epochal_protocol::{Epoch, Position, Qc, QuorumSignature, Seal, codec};
+
+use super::limits::{ASKS_PER_PEER, MAX_WAITING, TRAIL_LOST};
+use super::message::{Answer, Want};
+use super::{CopyProgress, CopyTuning};
+use rig::{Rig, STATE_BYTES, TICK, ballot, key, opening_pages};
+
+/// Slow enough that the state changes a good deal meanwhile.
+fn slow() -> CopyTuning {
+    CopyTuning { fetch_mib_per_second: 4, serve_mib_per_second: 1, ..CopyTuning::default() }
+}
+
+fn busy(tuning: CopyTuning) -> Rig {
+    let mut rig = Rig::new(tuning, MemoryPages::new());
+    rig.writes_per_block = 10;
+    rig
+}
+
+fn progress(rig: &Rig) -> CopyProgress {
+    rig.copier.progress(rig.now)
+}
+
+fn is_half_done(rig: &Rig) -> bool {
+    progress(rig).received_bytes > STATE_BYTES / 2
+}
+
+#[test]
+fn an_empty_disk_is_filled_from_every_peer_and_holes_cost_nothing() {
+    let mut rig = Rig::new(CopyTuning::default(), MemoryPages::new());
+    rig.finish();
+    assert!((STATE_BYTES..STATE_BYTES * 101 / 100).contains(&progress(&rig).received_bytes));
+    assert!(rig.servers.iter().all(|server| (2..12).contains(&server.asked)));
+}
+
+#[test]
+fn chunks_of_different_ages_are_rolled_forward_at_the_end_or_as_they_go() {
+    for gathered_effects_bytes in [1 << 20, 1] {
+        let mut rig = busy(CopyTuning { gathered_effects_bytes, ..slow() });
+        rig.finish();
+        assert_eq!(progress(&rig).passes, 1);
+        assert!(rig.copied.unwrap().0.statement.position > Position(50));
+    }
+}
+
+#[test]
+fn a_damaged_file_fetches_only_the_pages_that_differ() {
+    let file = opening_pages();
+    // One that is corrupt, and one where there should be a hole.
+    file.insert(PageIndex(7), &[0xee; PAGE_BYTES]);
+    file.insert(PageIndex(1 << 20), &[0xee; PAGE_BYTES]);
+    let mut rig = Rig::new(CopyTuning::default(), file);
+    rig.finish();
+    assert!(progress(&rig).received_bytes < STATE_BYTES / 100);
+}
+
+#[test]
+fn a_copy_resumes_after_a_crash() {
+    let mut rig = busy(slow());
+    rig.writes_per_block = 2;
+    rig.run_until(is_half_done);
+    rig.restart();
+    rig.finish();
+    assert!(progress(&rig).received_bytes < STATE_BYTES * 2 / 3, "{:?}", progress(&rig));
+}
+
+#[test]
+fn a_copy_goes_on_across_epochs() {
+    let mut rig = busy(slow());
+    for _ in 0..4 {
+        rig.run_for(15 * TICK);
+        rig.close_epoch();
+    }
+    rig.finish();
+    assert_eq!(progress(&rig).passes, 1);
+    assert_eq!(rig.copied.unwrap().0.statement.epoch, Epoch(5));
+}
+
+#[test]
+fn a_lost_trail_costs_another_pass_but_not_another_copy() {
+    let mut rig = busy(CopyTuning { served_effects_bytes: 10_000, ..slow() });
+    rig.writes_per_block = 1;
+    rig.run_until(is_half_done);
+    rig.servers.iter_mut().for_each(|server| server.tamper = |_| None);
+    rig.run_for(Duration::from_secs(4));
+    rig.servers.iter_mut().for_each(|server| server.tamper = Some);
+    rig.finish();
+    assert_eq!(progress(&rig).passes, 2);
+    assert!(progress(&rig).received_bytes < STATE_BYTES * 3 / 2, "{:?}", progress(&rig));
+}
+
+#[test]
+fn effects_too_many_for_one_answer_come_in_several() {
+    let mut rig = busy(slow());
+    rig.run_until(is_half_done);
+    rig.servers.iter_mut().for_each(|server| server.tamper = |_| None);
+    rig.writes_per_block = 4000;
+    rig.run_for(15 * TICK);
+    rig.writes_per_block = 0;
+    rig.servers.iter_mut().for_each(|server| server.tamper = Some);
+    rig.finish();
+    assert_eq!(progress(&rig).passes, 1);
+}
+
+#[test]
+fn a_server_that_alters_chunks_or_effects_is_dropped() {
+    let alter_chunk = |answer| match answer {
+        Answer::Chunk { chunk, seal, state_bytes } => {
+            let mut bytes = codec::encode(&chunk);
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+            Some(Answer::Chunk { chunk: codec::decode(&bytes).unwrap(), seal, state_bytes })
+        }
+        other => Some(other),
+    };
+    let omit_effects = |mut answer| {
+        if let Answer::Effects { effects, .. } = &mut answer {
+            effects.pop();
+        }
+        Some(answer)
+    };
+    for tamper in [alter_chunk, omit_effects] {
+        let mut rig = busy(slow());
+        rig.servers[0].tamper = tamper;
+        rig.run_until(is_half_done);
+        let asked = rig.servers[0].asked;
+        rig.finish();
+        assert_eq!(rig.servers[0].asked, asked);
+    }
+}
+
+#[test]
+fn a_true_chunk_that_is_older_than_the_trail_is_not_written() {
+    let mut rig = busy(CopyTuning { gathered_effects_bytes: 1, ..slow() });
+    rig.servers[0].stale = true;
+    rig.finish();
+}
+
+#[test]
+fn one_honest_server_is_enough_beside_a_silent_one_and_one_that_denies_all() {
+    let mut rig = busy(slow());
+    rig.servers[0].tamper = |_| None;
+    rig.servers[1].tamper =
+        |answer| Some(if let Answer::Chunk { .. } = answer { Answer::NotNow } else { Answer::Gone });
+    rig.finish();
+    assert!(progress(&rig).elapsed_ms > TRAIL_LOST.as_millis() as u64);
+    assert_eq!(progress(&rig).passes, 1);
+}
+
+#[test]
+fn a_forged_certificate_on_the_checkpoints_own_statement_is_not_kept() {
+    let mut rig = Rig::new(CopyTuning::default(), MemoryPages::new());
+    let forged = Qc { ballot: ballot(Epoch(1), rig.trust.latest().statement), quorum: QuorumSignature::NONE };
+    rig.servers.iter_mut().for_each(|server| server.sealed.1 = Seal::Commit(Arc::new(forged.clone())));
+    rig.finish();
+    assert!(matches!(rig.copied, Some((_, Seal::Checkpoint(_)))));
+}
+
+#[test]
+fn thirty_greedy_newcomers_get_no_more_than_the_servers_pace_and_wait_in_a_bounded_queue() {
+    let mut rig =
+        Rig::new(CopyTuning { serve_mib_per_second: 10, ..CopyTuning::default() }, MemoryPages::new());
+    let (server, mut now) = (&mut rig.servers[0], rig.now);
+    let accounts = ChunkIndex::FIRST.sibling(epochal_ledger::CHUNK_DEPTH - 1);
+    let (mut queued, mut served) = (0, 0);
+    for _ in 0..50 {
+        now = now + TICK;
+        for newcomer in (10..40).flat_map(|newcomer| [newcomer; ASKS_PER_PEER + 1]) {
+            let refusal =
+                server.serving.asked(key(newcomer), 0, Position(0), Want::Chunk(accounts, Held::default()));
+            queued += usize::from(refusal.is_none());
+        }
+        while let Some(action) = server.advance(now) {
+            served += usize::from(server.carry_out(action).is_some());
+        }
+        assert!(queued - served <= MAX_WAITING);
+    }
+    assert!((9 << 20..=11 << 20).contains(&(served * CHUNK_BYTES)), "{served} chunks in a second");
+}

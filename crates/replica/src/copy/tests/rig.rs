@@ -1,0 +1,307 @@
+//! A state that keeps changing, servers that each lag it by a little, and one copier with a file in memory.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_ledger::{
+    Held, MemoryPages, PAGE_BYTES, PageIndex, PageSource, RECORDS_PER_PAGE, State, Tip, page_hashes,
+    state_root,
+};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::state_tree::FIRST_ACCOUNT;
+use epochal_protocol::*;
+use rand::{RngExt, SeedableRng};
+
+use crate::copy::message::Answer;
+use crate::copy::{Copier, CopyAction, CopyMessage, CopyServer, CopyStored, CopyTask, CopyTuning};
+
+pub const TICK: Duration = Duration::from_millis(20);
+/// Accounts numbered above 2^32, with a hole below them.
+const FAR_ACCOUNT: u64 = FIRST_ACCOUNT + (5 << 32);
+/// The first address and the number of pages of each part of the state.
+const PARTS: [(u64, u64); 3] = [(0, 40), (FIRST_ACCOUNT, 2000), (FAR_ACCOUNT, 300)];
+pub const STATE_BYTES: u64 = 2340 * PAGE_BYTES as u64;
+
+type Writes = Vec<(u64, [u8; 32])>;
+
+pub struct Server {
+    pub key: PublicKey,
+    pub serving: CopyServer,
+    pub state: State,
+    pub sealed: (Tip, Seal),
+    file: Arc<MemoryPages>,
+    unexecuted: VecDeque<(Writes, (Tip, Seal))>,
+    /// What it does to its answers.
+    pub tamper: fn(Answer) -> Option<Answer>,
+    /// It stays at genesis, and answers however recent a state is asked for.
+    pub stale: bool,
+    pub asked: usize,
+}
+
+pub struct Rig {
+    pub now: Time,
+    pub servers: Vec<Server>,
+    pub copier: Copier,
+    pub file: MemoryPages,
+    pub trust: Trust,
+    pub writes_per_block: usize,
+    pub copied: Option<(Tip, Seal)>,
+    tuning: CopyTuning,
+    /// Runs ahead of the servers, to say what is sealed.
+    state: State,
+    tip: Tip,
+    entropy: Entropy,
+    answers: Vec<(PublicKey, u64, Answer)>,
+}
+
+pub fn key(number: u8) -> PublicKey {
+    SecretKey::from_seed(&[number; 32]).public()
+}
+
+pub fn opening_pages() -> MemoryPages {
+    let pages = MemoryPages::new();
+    for (address, count) in PARTS {
+        let first = PageIndex::of(address).0;
+        (first..first + count).for_each(|page| pages.insert(PageIndex(page), &[page as u8 | 1; PAGE_BYTES]));
+    }
+    pages
+}
+
+fn open(file: &Arc<MemoryPages>) -> State {
+    State::open(file.clone(), file.hashes(), 1 << 20, Position(0))
+}
+
+/// Each epoch has a committee of one, with a key of its own.
+fn voting_key(epoch: Epoch) -> VotingSecret {
+    VotingSecret::from_seed(&[epoch.0 as u8; 64])
+}
+
+fn checkpoint(statement: Statement, previous: Hash) -> Checkpoint {
+    let voting_key = voting_key(statement.epoch.next()).public();
+    let seat =
+        Seat { member: MemberId(0), stake: Stake(1), voting_key, node_key: key(0), address: "a:1".into() };
+    Checkpoint {
+        network: NetworkId::ZERO,
+        statement,
+        next: vec![seat],
+        next_version: 1,
+        trusting_seconds: 3600,
+        previous,
+    }
+}
+
+fn certify<T: Certifiable>(subject: T, committee: &Committee) -> T::Certificate {
+    let share = voting_key(committee.epoch()).share(&subject.message(committee));
+    Tally::new(subject).add(committee, SeatIndex(0), &share, &mut BTreeSet::new()).unwrap().into_inner()
+}
+
+pub fn ballot(epoch: Epoch, statement: Statement) -> Ballot {
+    let block = BlockRef { height: Height(1), id: BlockId::ZERO };
+    Ballot { epoch, view: View(1), block, last: false, commits: Some(Commit { block, statement }) }
+}
+
+impl Rig {
+    pub fn new(tuning: CopyTuning, file: MemoryPages) -> Self {
+        let (now, state) = (Time(1_000_000), open(&Arc::new(opening_pages())));
+        let statement = Statement {
+            epoch: Epoch(0),
+            position: Position(0),
+            time: now,
+            log_root: Hash::ZERO,
+            state_root: state.committed_root(),
+            effects_hash: Hash::ZERO,
+        };
+        let tip = Tip { statement, frontier: Frontier::default() };
+        let server = |number| {
+            let file = Arc::new(opening_pages());
+            Server {
+                key: key(number),
+                serving: CopyServer::new(&tuning),
+                state: open(&file),
+                sealed: (tip.clone(), Seal::Checkpoint(Arc::new(statement))),
+                file,
+                unexecuted: VecDeque::new(),
+                tamper: Some,
+                stale: false,
+                asked: 0,
+            }
+        };
+        let mut rig = Self {
+            now,
+            servers: (0..3).map(server).collect(),
+            copier: Copier::new(key(9), &tuning, now),
+            file,
+            trust: Trust::new(checkpoint(statement, Hash::ZERO)).unwrap(),
+            writes_per_block: 0,
+            copied: None,
+            tuning,
+            state,
+            tip,
+            entropy: Entropy::seed_from_u64(1),
+            answers: Vec::new(),
+        };
+        rig.restart();
+        rig
+    }
+
+    /// The copier loses all but its file.
+    pub fn restart(&mut self) {
+        self.copier = Copier::new(key(9), &self.tuning, self.now);
+        self.servers.iter().for_each(|server| self.copier.connected(server.key));
+    }
+
+    pub fn close_epoch(&mut self) {
+        let closing = checkpoint(self.tip.statement, self.trust.latest().digest());
+        assert_eq!(self.trust.hear(certify(closing, self.trust.committee()), self.now), Ok(true));
+    }
+
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let limit = self.now + Duration::from_secs(30);
+        while !condition(self) {
+            assert!(self.now < limit, "stuck at {:?}", self.copier.progress(self.now));
+            self.tick();
+        }
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        self.run_until(|rig| rig.now >= end);
+    }
+
+    /// Ends with a file that has the sealed root, or panics.
+    pub fn finish(&mut self) {
+        self.run_until(|rig| rig.copied.is_some());
+    }
+
+    fn tick(&mut self) {
+        self.now = self.now + TICK;
+        if self.writes_per_block > 0 {
+            self.make_block();
+        }
+        for (peer, id, answer) in std::mem::take(&mut self.answers) {
+            self.copier.answered(self.now, peer, id, answer, &self.trust);
+        }
+        for action in self.copier.advance(self.now) {
+            match action {
+                CopyAction::Send(peer, CopyMessage::Ask { id, at_least, want }) => {
+                    let server = self.servers.iter_mut().find(|server| server.key == peer).unwrap();
+                    server.asked += 1;
+                    let at_least = if server.stale { Position(0) } else { at_least };
+                    let refusal = server.serving.asked(key(9), id, at_least, want);
+                    self.answers.extend(refusal.and_then(|refusal| server.carry_out(refusal)));
+                }
+                CopyAction::Send(_, message) => panic!("a copier sent {message:?}"),
+                CopyAction::Work(job) => self.copier.worked(self.now, job.run()),
+                CopyAction::Store(task) => self.store(task),
+            }
+        }
+        for (lag, server) in self.servers.iter_mut().enumerate() {
+            server.catch_up(if self.writes_per_block > 0 { 2 * lag } else { 0 }, self.now);
+            while let Some(action) = server.advance(self.now) {
+                self.answers.extend(server.carry_out(action));
+            }
+        }
+    }
+
+    /// Some writes go to chunks that were empty.
+    fn make_block(&mut self) {
+        let mut write = |_| {
+            let (first, pages) = PARTS[self.entropy.random_range(0..PARTS.len())];
+            (first + self.entropy.random_range(0..(pages + 300) * RECORDS_PER_PAGE), self.entropy.random())
+        };
+        let writes: Writes = (0..self.writes_per_block).map(&mut write).collect();
+        writes.iter().for_each(|&(address, record)| self.state.put(address, record).unwrap());
+        let (effects, state_root) = self.state.end_block();
+        let Tip { statement, frontier } = &mut self.tip;
+        frontier.push(state_root, |_, _| ());
+        *statement = Statement {
+            epoch: self.trust.committee().epoch(),
+            position: statement.position.next(),
+            time: self.now,
+            log_root: frontier.root(),
+            state_root,
+            effects_hash: effects.extend_hash(&statement.effects_hash),
+        };
+        self.state.commit(statement.position);
+        let seal =
+            Seal::Commit(Arc::new(certify(ballot(statement.epoch, *statement), self.trust.committee())));
+        for server in &mut self.servers {
+            server.unexecuted.push_back((writes.clone(), (self.tip.clone(), seal.clone())));
+        }
+    }
+
+    fn store(&mut self, task: CopyTask) {
+        let read = |index| {
+            let mut page = [0; PAGE_BYTES];
+            self.file.read(index, &mut page).unwrap();
+            page
+        };
+        let stored = match task {
+            CopyTask::Begin => {
+                let pages = self.file.hashes().into_iter().map(|(page, _)| page..PageIndex(page.0 + 1));
+                CopyStored::Begun(pages.collect(), Position(0))
+            }
+            CopyTask::Hash(chunk) => {
+                let pages = chunk.pages(0);
+                let pages: Vec<_> = (pages.start.0..pages.end.0).map(PageIndex).map(read).collect();
+                CopyStored::Hashed(chunk, Held::new(page_hashes(&pages)))
+            }
+            CopyTask::Write(chunk) => {
+                chunk.pages().for_each(|(index, page, _)| self.file.insert(index, page));
+                CopyStored::Written
+            }
+            CopyTask::Apply { effects, except } => {
+                for (index, offset, word) in effects.iter().flat_map(|effects| effects.words()) {
+                    if !except.iter().any(|pages| pages.contains(&index)) {
+                        let mut page = read(index);
+                        page[offset..][..word.len()].copy_from_slice(&word);
+                        self.file.insert(index, &page);
+                    }
+                }
+                CopyStored::Applied
+            }
+            CopyTask::Finish { tip, seal } => {
+                assert_eq!(state_root(self.file.hashes()), tip.statement.state_root);
+                assert_eq!(self.trust.open(&seal, self.now), Ok(tip.statement));
+                self.copied = Some((tip, seal));
+                return;
+            }
+            CopyTask::Serve(..) => panic!("a copier served"),
+        };
+        self.copier.stored(self.now, stored);
+    }
+}
+
+impl Server {
+    fn catch_up(&mut self, lag: usize, now: Time) {
+        while self.unexecuted.len() > lag && !self.stale {
+            let (writes, sealed) = self.unexecuted.pop_front().unwrap();
+            writes.into_iter().for_each(|(address, record)| self.state.put(address, record).unwrap());
+            self.serving.committed(&self.state.end_block().0, sealed.0.statement.effects_hash);
+            self.state.commit(sealed.0.statement.position);
+            self.sealed = sealed;
+        }
+        while let Some(flush) = self.state.flush(now) {
+            self.file.write(&flush);
+            self.state.flushed(flush.done());
+        }
+    }
+
+    pub fn advance(&mut self, now: Time) -> Option<CopyAction> {
+        self.serving.advance(now, Some((&self.state, &self.sealed.0, &self.sealed.1)))
+    }
+
+    pub fn carry_out(&mut self, action: CopyAction) -> Option<(PublicKey, u64, Answer)> {
+        match action {
+            CopyAction::Send(_, CopyMessage::Answer { id, answer }) => {
+                Some((self.key, id, (self.tamper)(answer)?))
+            }
+            CopyAction::Store(CopyTask::Serve(draft, delivery)) => {
+                let answer = self.serving.served(draft.finish(), delivery).unwrap();
+                self.carry_out(answer)
+            }
+            other => panic!("a server asked for {other:?}"),
+        }
+    }
+}
