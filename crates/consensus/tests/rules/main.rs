@@ -1,0 +1,6 @@
+//! Each safety rule, shown refusing what it is there to refuse.
+
+mod keys;
+mod pacing;
+mod safety;
+mod stage;

@@ -1,0 +1,169 @@
+use epochal_consensus::{Abstain, Pledge};
+use epochal_protocol::*;
+
+use crate::stage::{Stage, checkpoint, secret};
+
+#[test]
+fn no_vote_outside_the_current_view() {
+    let mut stage = Stage::new();
+    let (now, later) = (stage.first_block(1), stage.first_block(2));
+    assert_eq!(stage.vote(later), Err(Abstain::OtherView));
+    stage.see_tc(1, Rank::default(), &stage.root());
+    assert_eq!(stage.vote(now), Err(Abstain::OtherView));
+    assert!(stage.vote(later).is_ok());
+}
+
+#[test]
+fn no_vote_after_a_timeout_even_across_a_restart() {
+    let mut stage = Stage::new();
+    let block = stage.first_block(1);
+    stage.time_out();
+    assert_eq!(stage.vote(block), Err(Abstain::TimedOut));
+    stage.restart();
+    assert_eq!(stage.vote(block), Err(Abstain::TimedOut));
+}
+
+#[test]
+fn no_vote_off_the_branch_of_the_last_even_across_a_restart() {
+    let mut stage = Stage::new();
+    let (block, rival, root) = (stage.first_block(1), stage.first_block(1), stage.root());
+    let (child, rivals_child) = (stage.block(1, block, &root), stage.block(1, rival, &root));
+    stage.vote(block).unwrap();
+    stage.restart();
+    for refused in [block, rival, rivals_child] {
+        assert_eq!(stage.vote(refused), Err(Abstain::ForsakesLastVote));
+    }
+    assert!(stage.vote(child).is_ok());
+}
+
+#[test]
+fn no_vote_after_the_last_block_of_a_term() {
+    let mut stage = Stage::new();
+    let first = stage.first_block(1);
+    let qc = stage.seen_qc(first);
+    let header = Header { last: true, ..stage.header(1, first, &qc) };
+    let last = stage.link(header);
+    let beyond = stage.block(1, last, &qc);
+    stage.vote(last).unwrap();
+    assert_eq!(stage.vote(beyond), Err(Abstain::ForsakesLastVote));
+}
+
+#[test]
+fn no_vote_on_a_justify_that_is_unverified_or_certifies_no_ancestor() {
+    let mut stage = Stage::new();
+    let (block, rival) = (stage.first_block(1), stage.first_block(1));
+    let qc = stage.qc(block);
+    let (child, stray) = (stage.block(1, block, &qc), stage.block(1, rival, &qc));
+    assert_eq!(stage.vote(child), Err(Abstain::StrayJustify));
+    stage.safety.observe_qc(&qc);
+    assert_eq!(stage.vote(stray), Err(Abstain::StrayJustify));
+    assert!(stage.vote(child).is_ok());
+}
+
+#[test]
+fn a_view_may_not_start_below_what_its_tc_reports() {
+    let mut stage = Stage::new();
+    let certified = stage.first_block(1);
+    let qc = stage.qc(certified);
+    stage.see_tc(1, qc.rank(), &qc);
+    let low = stage.first_block(2);
+    let (on_low, proper) = (stage.block(2, low, &stage.root()), stage.block(2, certified, &qc));
+    assert_eq!(stage.vote(low), Err(Abstain::ImproperStart));
+    assert_eq!(stage.vote(on_low), Err(Abstain::ImproperStart));
+    assert!(stage.vote(proper).is_ok());
+}
+
+#[test]
+fn a_qc_that_no_timeout_reports_does_not_bind_the_next_leader() {
+    let mut stage = Stage::new();
+    let certified = stage.first_block(1);
+    stage.see_tc(1, Rank::default(), &stage.qc(certified));
+    let block = stage.first_block(2);
+    assert!(stage.vote(block).is_ok());
+}
+
+#[test]
+fn a_tc_opens_only_the_view_after_its_own() {
+    let mut stage = Stage::new();
+    stage.see_tc(1, Rank::default(), &stage.root());
+    let certified = stage.first_block(2);
+    let qc = stage.qc(certified);
+    stage.see_tc(2, qc.rank(), &qc);
+    stage.see_tc(1, Rank::default(), &stage.root());
+    let low = stage.first_block(3);
+    assert_eq!(stage.vote(low), Err(Abstain::ImproperStart));
+}
+
+#[test]
+fn a_views_first_block_may_not_adopt_an_uncertified_one() {
+    let mut stage = Stage::new();
+    let orphan = stage.first_block(1);
+    stage.see_tc(1, Rank::default(), &stage.root());
+    let block = stage.block(2, orphan, &stage.root());
+    assert_eq!(stage.vote(block), Err(Abstain::ImproperStart));
+}
+
+#[test]
+fn without_a_tc_a_view_starts_only_on_the_last_block_of_the_one_before() {
+    let mut stage = Stage::new();
+    let first = stage.first_block(1);
+    let first_qc = stage.seen_qc(first);
+    assert_eq!(stage.safety.view(), View(1));
+    let header = Header { last: true, ..stage.header(1, first, &first_qc) };
+    let last = stage.link(header);
+    let last_qc = stage.seen_qc(last);
+    let (on_checkpoint, on_first) = (stage.first_block(2), stage.block(2, first, &first_qc));
+    assert_eq!(stage.vote(on_checkpoint), Err(Abstain::ImproperStart));
+    assert_eq!(stage.vote(on_first), Err(Abstain::ImproperStart));
+    let proper = stage.block(2, last, &last_qc);
+    assert_eq!(stage.vote(proper).unwrap().commits, None, "a justify of another view commits nothing");
+}
+
+#[test]
+fn a_vote_commits_the_justified_block_and_only_once_that_is_executed() {
+    let mut stage = Stage::new();
+    let header = stage.header(1, stage.chain.root(), &stage.root());
+    let first = stage.link(header);
+    let second = stage.block(1, first, &stage.root());
+    let qc = stage.seen_qc(first);
+    let third = stage.block(1, second, &qc);
+    assert_eq!(stage.vote(third), Err(Abstain::NotExecuted));
+    let statement = Statement { position: Position(77), ..stage.genesis.checkpoint.statement };
+    stage.chain.executed(first, statement);
+    assert_eq!(stage.vote(third).unwrap().commits, Some(Commit { block: first, statement }));
+}
+
+#[test]
+fn a_timeout_reports_the_justify_of_every_vote_even_across_a_restart() {
+    let mut stage = Stage::new();
+    stage.see_tc(4, Rank::default(), &stage.root());
+    let first = stage.first_block(5);
+    let qc = stage.seen_qc(first);
+    let second = stage.block(5, first, &qc);
+    stage.vote(second).unwrap();
+    stage.restart();
+    let timeout = stage.time_out();
+    assert_eq!((timeout.view, timeout.high), (View(5), qc.rank()));
+    stage.seen_qc(second);
+    assert_eq!(stage.time_out(), timeout);
+}
+
+#[test]
+fn one_block_for_a_height_and_one_checkpoint_for_an_epoch_even_across_a_restart() {
+    let mut stage = Stage::new();
+    let [header, rival_header] = [(); 2].map(|()| stage.header(1, stage.chain.root(), &stage.root()));
+    let [close, rival_close] = [0, 9].map(|key| checkpoint(1, secret(key).public()).checkpoint);
+    for pledge in [stage.safety.propose(header), stage.safety.sign_checkpoint(&close)] {
+        stage.redeem(pledge.unwrap());
+    }
+    stage.restart();
+    assert_eq!(stage.safety.propose(rival_header).err(), Some(Abstain::AlreadySigned));
+    assert_eq!(stage.safety.sign_checkpoint(&rival_close).err(), Some(Abstain::AlreadySigned));
+    assert!(stage.safety.sign_checkpoint(&close).is_ok());
+}
+
+#[test]
+fn no_signature_leaves_unless_the_record_is_saved() {
+    let pledge = Stage::new().safety.time_out().unwrap();
+    assert!(Pledge::redeem(vec![pledge], |_, _| Err("the disk is full")).is_err());
+}

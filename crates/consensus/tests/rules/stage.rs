@@ -1,0 +1,171 @@
+//! One honest validator, and a committee around it that will certify anything.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use epochal_consensus::{Abstain, Chain, Keyring, Pledge, Record, Safety, Signed};
+use epochal_protocol::*;
+
+pub struct Stage {
+    pub genesis: CertifiedCheckpoint,
+    pub committee: Arc<Committee>,
+    pub chain: Chain,
+    /// Seat 0's.
+    pub safety: Safety,
+    pub disk: (Keyring, Record),
+    clock: Time,
+}
+
+pub fn secret(seat: u16) -> VotingSecret {
+    VotingSecret::from_seed(&[seat as u8 + 1; 64])
+}
+
+pub fn node_key(seat: u16) -> SecretKey {
+    SecretKey::from_seed(&[seat as u8 + 100; 32])
+}
+
+/// Four equal seats, of which the first has this key.
+pub fn checkpoint(epoch: u64, first: VotingKey) -> CertifiedCheckpoint {
+    let (position, time, root) = (Position(0), Time(0), Hash::ZERO);
+    let statement = Statement {
+        epoch: Epoch(epoch),
+        position,
+        time,
+        log_root: root,
+        state_root: root,
+        effects_hash: root,
+    };
+    let next = (0..4).map(|seat| Seat {
+        member: MemberId(seat.into()),
+        stake: Stake(1),
+        voting_key: if seat == 0 { first } else { secret(seat).public() },
+        node_key: node_key(seat).public(),
+        address: "bank:1".into(),
+    });
+    let (network, next) = (NetworkId::ZERO, next.collect());
+    Checkpoint { network, statement, next, next_version: 1, trusting_seconds: 1, previous: root }
+        .certified_by(QuorumSignature::NONE)
+}
+
+fn resume(checkpoint: &CertifiedCheckpoint, (keyring, record): &(Keyring, Record)) -> Safety {
+    let saved = (Keyring::decode(&keyring.encode()).unwrap(), codec::decode(&codec::encode(record)).unwrap());
+    let committee = Arc::new(checkpoint.checkpoint.next_committee().unwrap());
+    Safety::resume(checkpoint.clone(), committee, node_key(0).public(), Some(saved))
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        let genesis = checkpoint(0, secret(0).public());
+        let disk = Keyring::founding(genesis.checkpoint.clone(), secret(0));
+        Self {
+            committee: Arc::new(genesis.checkpoint.next_committee().unwrap()),
+            chain: Chain::new(genesis.checkpoint.root(), genesis.checkpoint.statement),
+            safety: resume(&genesis, &disk),
+            genesis,
+            disk,
+            clock: Time(0),
+        }
+    }
+
+    pub fn root(&self) -> Verified<Qc> {
+        Qc::root(&self.committee)
+    }
+
+    pub fn header(&mut self, view: u64, parent: BlockRef, justify: &Qc) -> Header {
+        self.clock = self.clock.next();
+        Header {
+            epoch: Epoch(1),
+            view: View(view),
+            height: parent.height.next(),
+            parent: parent.id,
+            time: self.clock,
+            last: false,
+            justify: justify.clone(),
+            payload_hash: Hash::ZERO,
+            payload_len: 0,
+            striping: None,
+        }
+    }
+
+    /// Links a block, without executing it.
+    pub fn link(&mut self, header: Header) -> BlockRef {
+        let at = header.reference();
+        let proposal = Proposal { header, signature: Signature::ZERO };
+        assert!(self.chain.link(at, Block { proposal, payload: Payload::default() }));
+        at
+    }
+
+    pub fn block(&mut self, view: u64, parent: BlockRef, justify: &Qc) -> BlockRef {
+        let header = self.header(view, parent, justify);
+        let at = self.link(header);
+        self.chain
+            .executed(at, Statement { position: Position(at.height.0), ..self.genesis.checkpoint.statement });
+        at
+    }
+
+    /// A first block of the view, on the checkpoint.
+    pub fn first_block(&mut self, view: u64) -> BlockRef {
+        self.block(view, self.chain.root(), &self.root())
+    }
+
+    pub fn ballot(&self, block: BlockRef) -> Ballot {
+        let header = self.chain.get(block).unwrap().header();
+        Ballot { epoch: header.epoch, view: header.view, block, last: header.last, commits: None }
+    }
+
+    /// A QC of the other three seats, which the validator has not seen.
+    pub fn qc(&self, block: BlockRef) -> Verified<Qc> {
+        let ballot = self.ballot(block);
+        let (mut tally, message) = (Tally::new(ballot), ballot.message(&self.committee));
+        let add = |seat| {
+            tally.add(&self.committee, SeatIndex(seat), &secret(seat).share(&message), &mut BTreeSet::new())
+        };
+        (1..4).find_map(add).unwrap()
+    }
+
+    pub fn seen_qc(&mut self, block: BlockRef) -> Verified<Qc> {
+        let qc = self.qc(block);
+        self.safety.observe_qc(&qc);
+        qc
+    }
+
+    pub fn timeout(&self, seat: u16, view: u64, high: Rank) -> Verified<Timeout> {
+        Timeout::sign(&self.committee, SeatIndex(seat), &secret(seat), View(view), high)
+            .verify(&self.committee)
+            .unwrap()
+    }
+
+    pub fn see_tc(&mut self, view: u64, reported: Rank, high_qc: &Verified<Qc>) {
+        let timeouts = [1, 2, 3].map(|seat| self.timeout(seat, view, reported));
+        self.safety.observe_tc(Tc::assemble(&self.committee, View(view), timeouts.iter(), high_qc).unwrap());
+    }
+
+    pub fn redeem(&mut self, pledge: Pledge) -> Signed {
+        let save = |keyring: Option<&Keyring>, record: &Record| {
+            self.disk = (keyring.unwrap_or(&self.disk.0).clone(), record.clone());
+            Ok::<_, Infallible>(())
+        };
+        Pledge::redeem(vec![pledge], save).unwrap().remove(0)
+    }
+
+    pub fn vote(&mut self, block: BlockRef) -> Result<Ballot, Abstain> {
+        let pledge = self.safety.vote(&self.chain, self.chain.get(block).unwrap())?;
+        let Signed::Vote(vote) = self.redeem(pledge) else { panic!("not a vote") };
+        Ok(vote.ballot)
+    }
+
+    pub fn time_out(&mut self) -> Timeout {
+        let pledge = self.safety.time_out().unwrap();
+        let Signed::Timeout(timeout) = self.redeem(pledge) else { panic!("not a timeout") };
+        timeout
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_under(&self.disk.0.checkpoint().clone());
+    }
+
+    pub fn restart_under(&mut self, checkpoint: &CertifiedCheckpoint) {
+        self.safety = resume(checkpoint, &self.disk);
+    }
+}
