@@ -153,6 +153,19 @@ impl FaultyDisk {
         disk
     }
 
+    /// A separate disk that holds what the worst power loss would leave of this one.
+    pub fn synced_copy(&self) -> Self {
+        let disk = Self::new(0);
+        for (name, inode) in &self.0.lock().synced_names {
+            let synced = inode.lock().synced.clone();
+            let inode = Arc::new(Mutex::new(Inode { current: synced.clone(), synced, unsynced: Vec::new() }));
+            let copy = &mut *disk.0.lock();
+            copy.names.insert(name.clone(), inode.clone());
+            copy.synced_names.insert(name.clone(), inode);
+        }
+        disk
+    }
+
     /// Whether these bytes are in any file.
     pub fn holds(&self, needle: &[u8]) -> bool {
         self.0.lock().names.values().any(|inode| {

@@ -1,0 +1,89 @@
+//! Record first: at the instant that a signature is let out, what would a power loss have left?
+
+use std::sync::Arc;
+
+use epochal_consensus::{Safety, Signed};
+use epochal_protocol::{Ballot, Checkpoint, Epoch, Hash, Operation, Seal, View};
+use epochal_replica::{Recovered, RecoveredState};
+use epochal_storage::{FaultyDisk, Store};
+
+use crate::{MachineId, Verdict, World};
+
+impl World {
+    /// Recovers from disks that hold only what was synced, and asks whether they bear the signatures out.
+    pub(crate) fn audit(
+        &mut self,
+        id: MachineId,
+        all: &[Signed],
+        (data, keys): (FaultyDisk, FaultyDisk),
+    ) -> Verdict {
+        self.coverage.note("signatures audited");
+        let opened = Store::open(Arc::new(data), Arc::new(keys), self.plan.store.clone());
+        let (_, Recovered { signing, state, .. }) =
+            opened.map_err(|error| broken!(RecordFirst, "no recovery: {error}"))?;
+        let (keyring, record) = signing.ok_or_else(|| broken!(RecordFirst, "no signing record"))?;
+        let (certified, held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
+        let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
+        let (epoch, node_key) = (committee.epoch(), self.machines[id].node_key);
+        let rival = Checkpoint { previous: Hash::ZERO, ..certified.checkpoint.clone() };
+
+        let seated = committee.seat_of(&node_key).map(|seat| committee[seat].voting_key);
+        let retired =
+            (1..epoch.0).flat_map(|past| self.history.seats(Epoch(past))).map(|seat| seat.voting_key);
+        let spent = retired.filter(|&key| Some(key) != seated).any(|key| held.contains(&key));
+        ensure!(!spent, Signing, "in epoch {epoch} it still holds a key of an earlier one");
+
+        let mut safety = Safety::resume(certified, committee, node_key, Some((keyring, record)));
+        let reached = (epoch, safety.view());
+        let is_past = |epoch: Epoch, view: View| reached > (epoch, view);
+        for signed in all {
+            let remembered = match signed {
+                Signed::Vote(vote) => {
+                    let ballot = &vote.ballot;
+                    let kept = state.as_ref().is_some_and(|state| holds_block(state, ballot));
+                    ensure!(kept, RecordFirst, "a vote left before its block was synced: {ballot:?}");
+                    let voted = safety.last_vote().map(|last| (last.epoch, last.rank()));
+                    is_past(ballot.epoch, ballot.view) || voted >= Some((ballot.epoch, ballot.rank()))
+                }
+                Signed::Proposal(proposal) => {
+                    let header = &proposal.header;
+                    reached >= (header.epoch, header.view) && safety.propose(header.clone()).is_err()
+                }
+                Signed::Timeout(timeout) => {
+                    is_past(timeout.epoch, timeout.view)
+                        || (reached == (timeout.epoch, timeout.view) && safety.has_timed_out())
+                }
+                Signed::Checkpoint { epoch: closed, .. } => {
+                    let synced = state.as_ref().map(|state| state.ledger.tip().statement.position);
+                    ensure!(
+                        synced >= self.history.close_of(*closed),
+                        RecordFirst,
+                        "a checkpoint left before its close"
+                    );
+                    let mut rival = rival.clone();
+                    rival.statement.epoch = *closed;
+                    epoch >= *closed && safety.sign_checkpoint(&rival).is_err()
+                }
+                Signed::Answer(request) => match request.operation() {
+                    Operation::Answer { epoch: answered, key, .. } => epoch > answered || held.contains(&key),
+                    _ => false,
+                },
+                Signed::Nothing => true,
+            };
+            ensure!(remembered, RecordFirst, "the synced record does not hold {signed:?}");
+        }
+        Ok(())
+    }
+}
+
+/// A block is no longer needed once something at its height, or of a later epoch, or a close, is sealed.
+fn holds_block(state: &RecoveredState, ballot: &Ballot) -> bool {
+    let passed = match &state.seal {
+        Some(Seal::Commit(qc)) => qc.ballot.commits.is_some_and(|commit| {
+            (qc.ballot.epoch, commit.block.height) >= (ballot.epoch, ballot.block.height)
+        }),
+        Some(Seal::Checkpoint(statement)) => statement.epoch >= ballot.epoch,
+        None => state.ledger.tip().statement.epoch > ballot.epoch,
+    };
+    passed || state.blocks.iter().any(|block| block.header().id() == ballot.block.id)
+}

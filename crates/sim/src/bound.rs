@@ -1,0 +1,39 @@
+//! The fault bound, kept through every committee that could come of the changes under way.
+
+use std::collections::BTreeSet;
+
+use epochal_protocol::Epoch;
+
+use crate::{MachineId, World};
+
+impl World {
+    /// One machine for each bank; a twin does not count again.
+    pub fn originals(&self) -> Vec<MachineId> {
+        let mut banks = BTreeSet::new();
+        self.machines().filter(|&id| banks.insert(self.machines[id].bank)).collect()
+    }
+
+    /// Whether `chosen` are a quorum of every committee that may still have a say: from the last that
+    /// committed anything, to any that the wishes could seat if `one_more` were added to them.
+    pub fn is_lasting_quorum(
+        &self,
+        chosen: &BTreeSet<MachineId>,
+        one_more: Option<(MachineId, u64)>,
+    ) -> bool {
+        let is_quorum = |stake: &dyn Fn(MachineId) -> u64| {
+            let (ours, theirs): (Vec<_>, Vec<_>) =
+                self.originals().into_iter().partition(|id| chosen.contains(id));
+            ours.into_iter().map(stake).sum::<u64>() > 2 * theirs.into_iter().map(stake).sum::<u64>()
+        };
+        let worst_case = |id: MachineId| {
+            let wish = one_more.filter(|(wisher, _)| *wisher == id).map(|(_, stake)| stake).or(self.wish(id));
+            let (now, then) = (self.stake(id), wish.unwrap_or(self.stake(id)));
+            if chosen.contains(&id) { now.min(then) } else { now.max(then) }
+        };
+        let mut sitting = (self.history.last_active_epoch().0..=self.history.epoch().0).map(Epoch);
+        is_quorum(&worst_case)
+            && sitting.all(|epoch| {
+                is_quorum(&|id| self.member(id).map_or(0, |member| self.history.stake(epoch, member)))
+            })
+    }
+}

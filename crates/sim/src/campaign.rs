@@ -1,0 +1,65 @@
+//! Many seeds, side by side.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+
+use crate::{Coverage, Trace, Verdict, Violation, run_seed};
+
+/// No more seeds are begun after this many have failed.
+const MAX_FAILURES: usize = 20;
+
+#[derive(Debug, Default)]
+pub struct Campaign {
+    pub passed: u64,
+    /// In order of seed.
+    pub failures: Vec<(u64, Violation)>,
+    /// Of the seeds that passed.
+    pub coverage: Coverage,
+}
+
+impl Campaign {
+    /// Tells `each` of every seed as it ends.
+    pub fn run(
+        seeds: Range<u64>,
+        threads: usize,
+        each: impl Fn(u64, Result<u64, &Violation>) + Sync,
+    ) -> Self {
+        let shared = Mutex::new((seeds, Self::default()));
+        let lock = || shared.lock().expect("a seed's panic is caught outside the lock");
+        let next = || {
+            let (seeds, campaign) = &mut *lock();
+            seeds.next().filter(|_| campaign.failures.len() < MAX_FAILURES)
+        };
+        let work = || {
+            while let Some(seed) = next() {
+                let verdict = guarded(|| run_seed(seed, Trace::default()));
+                let campaign = &mut lock().1;
+                match verdict {
+                    Ok(coverage) => {
+                        campaign.passed += 1;
+                        campaign.coverage.add(coverage);
+                        each(seed, Ok(campaign.passed));
+                    }
+                    Err(violation) => {
+                        each(seed, Err(&violation));
+                        campaign.failures.push((seed, violation));
+                    }
+                }
+            }
+        };
+        std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        let (_, mut campaign) = shared.into_inner().expect("no thread panicked");
+        campaign.failures.sort_by_key(|(seed, _)| *seed);
+        campaign
+    }
+}
+
+/// Turns a panic in the code under test into a violation.
+fn guarded<T>(run: impl FnOnce() -> Verdict<T> + std::panic::UnwindSafe) -> Verdict<T> {
+    catch_unwind(run).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(broken!(KeepsRunning, "panicked: {}", text.unwrap_or("for no stated reason")))
+    })
+}

@@ -1,0 +1,107 @@
+//! Who takes part: the banks, the governor and the payers, with their keys and their genesis.
+
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use epochal_protocol::{
+    AccountId, ClientId, Epoch, MemberId, NetworkId, SecretKey, Stake, Time, VotingSecret,
+};
+
+use crate::{Chance, Plan};
+
+/// When every run begins.
+pub const DAWN: Time = Time(1_800_000_000_000_000);
+/// Clients 0 to `PAYERS - 1` make the transfers. Account `a` belongs to payer `a % PAYERS`.
+pub const PAYERS: u64 = 3;
+pub const OPENING_BALANCE: u64 = 1_000;
+const TREASURY_BALANCE: u64 = 1 << 40;
+
+/// A member, or one that hopes to be.
+pub struct Bank {
+    pub operator: SecretKey,
+    pub node: SecretKey,
+    /// The key of the client that owns `treasury`.
+    pub treasurer: SecretKey,
+    pub address: String,
+    pub member: Option<MemberId>,
+    pub client: Option<ClientId>,
+    /// The account that its stake comes from.
+    pub treasury: Option<AccountId>,
+}
+
+impl Bank {
+    pub fn new(number: usize, chance: &mut Chance) -> Self {
+        let entropy = &mut chance.entropy();
+        Self {
+            operator: SecretKey::generate(entropy),
+            node: SecretKey::generate(entropy),
+            treasurer: SecretKey::generate(entropy),
+            address: format!("bank{number}:7000"),
+            member: None,
+            client: None,
+            treasury: None,
+        }
+    }
+}
+
+pub struct Cast {
+    pub banks: Vec<Bank>,
+    pub governor: SecretKey,
+    pub payers: Vec<SecretKey>,
+    pub founding_keys: Vec<VotingSecret>,
+}
+
+impl Cast {
+    pub fn new(plan: &Plan) -> Self {
+        let chance = &mut Chance::new(plan.seed, "cast");
+        let entropy = &mut chance.entropy();
+        let founder = |number: usize| Bank {
+            member: Some(MemberId(number as u32)),
+            client: Some(ClientId(PAYERS as u32 + number as u32)),
+            treasury: Some(AccountId(plan.accounts + number as u64)),
+            ..Bank::new(number, chance)
+        };
+        Self {
+            banks: (0..plan.stakes.len()).map(founder).collect(),
+            governor: SecretKey::generate(entropy),
+            payers: (0..PAYERS).map(|_| SecretKey::generate(entropy)).collect(),
+            founding_keys: plan.stakes.iter().map(|_| VotingSecret::generate(entropy)).collect(),
+        }
+    }
+
+    pub fn genesis(&self, plan: &Plan) -> Genesis {
+        let rules = Rules { epoch_seconds: plan.epoch_seconds, ..Rules::default() };
+        let founder = |(number, key): (usize, &VotingSecret)| Founder {
+            name: format!("bank {number}"),
+            operator_key: self.banks[number].operator.public(),
+            node_key: self.banks[number].node.public(),
+            voting_key: key.public(),
+            possession: key.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+            address: self.banks[number].address.clone(),
+            stake: Stake(plan.stakes[number]),
+        };
+        let payers = self.payers.iter().map(|key| (0, key));
+        let treasurers = (0..).zip(self.banks.iter().map(|bank| &bank.treasurer));
+        let client =
+            |(member, key): (u32, &SecretKey)| GenesisClient { member: MemberId(member), key: key.public() };
+        let run = |count, balance, first_owner: u64, owners: u64| AccountRun {
+            count,
+            balance,
+            currency: rules.stake_currency,
+            first_owner: ClientId(first_owner as u32),
+            owners: owners as u32,
+        };
+        let founders = self.banks.len() as u64;
+        Genesis {
+            name: "simulated".into(),
+            time: DAWN,
+            rules,
+            governors: vec![self.governor.public()],
+            governor_threshold: 1,
+            founders: self.founding_keys.iter().enumerate().map(founder).collect(),
+            clients: payers.chain(treasurers).map(client).collect(),
+            accounts: vec![
+                run(plan.accounts, OPENING_BALANCE, 0, PAYERS),
+                run(founders, TREASURY_BALANCE, PAYERS, founders),
+            ],
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Changing the committee as operators and governors do: by requests on the log, each waiting for the last.
+
+use std::collections::BTreeMap;
+
+use epochal_ledger::Rules;
+use epochal_protocol::{
+    AccountId, ClientId, GovernorId, MemberId, Motion, Operation, Outcome, Reference, RequestId, SecretKey,
+    Sender, Stake, Transfer,
+};
+
+use crate::cast::Bank;
+use crate::{MachineId, Verdict, World};
+
+/// More than any bank will ever bond.
+const ENDOWMENT: u64 = 1 << 24;
+
+#[derive(Default)]
+pub(crate) struct Churn {
+    /// Each bank's latest wish.
+    wishes: BTreeMap<usize, Wish>,
+    closes_called: u64,
+}
+
+struct Wish {
+    /// Zero to leave.
+    stake: u64,
+    /// The request that it is waiting on, until the wish itself is on the log.
+    step: Option<(Step, RequestId)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Admit,
+    RegisterClient,
+    OpenAccount,
+    Fund,
+    Ask,
+}
+
+impl World {
+    /// The member that a machine speaks for, once it has been admitted.
+    pub fn member(&self, id: MachineId) -> Option<MemberId> {
+        self.cast.banks[self.machines[id].bank].member
+    }
+
+    /// A machine's stake in the latest committee.
+    pub fn stake(&self, id: MachineId) -> u64 {
+        self.member(id).map_or(0, |member| self.history.stake(self.history.epoch(), member))
+    }
+
+    /// The stake that a machine's bank has set out to get, and has not yet got.
+    pub fn wish(&self, id: MachineId) -> Option<u64> {
+        let wish = self.churn.wishes.get(&self.machines[id].bank)?;
+        (wish.step.is_some() || wish.stake != self.stake(id)).then_some(wish.stake)
+    }
+
+    /// Whether every wish has reached the log, so that the next roll call will freeze it.
+    pub fn wishes_are_logged(&self) -> bool {
+        self.churn.wishes.values().all(|wish| wish.step.is_none())
+    }
+
+    /// A new bank sets out to get a seat. Its machine has empty disks, and is not yet started.
+    pub fn join(&mut self, stake: u64) -> MachineId {
+        let bank = self.cast.banks.len();
+        self.cast.banks.push(Bank::new(bank, &mut self.chance));
+        let id = self.add_machine(bank);
+        self.note(id, "asked to join");
+        self.take_step(bank, stake, Step::Admit);
+        id
+    }
+
+    /// Its last wish must have been granted.
+    pub fn restake(&mut self, id: MachineId, stake: u64) {
+        assert_eq!(self.wish(id), None);
+        self.note(id, if stake == 0 { "asked to leave" } else { "asked to change its stake" });
+        self.take_step(self.machines[id].bank, stake, Step::Ask);
+    }
+
+    pub fn leave(&mut self, id: MachineId) {
+        self.restake(id, 0);
+    }
+
+    pub fn call_close(&mut self) -> RequestId {
+        self.coverage.note("early close called");
+        self.churn.closes_called += 1;
+        self.approve(Motion::EarlyClose { call: self.churn.closes_called })
+    }
+
+    fn approve(&mut self, motion: Motion) -> RequestId {
+        self.submit(Sender::Governor(GovernorId(0)), &self.cast.governor.clone(), &Operation::Approve(motion))
+    }
+
+    /// Moves on each wish whose request has been saved.
+    pub(crate) fn pursue_changes(&mut self) -> Verdict {
+        let done = |(&bank, wish): (&usize, &Wish)| {
+            let (step, id) = wish.step?;
+            Some((bank, wish.stake, step, self.saved(id)?.request()?.1.clone()))
+        };
+        let Some((number, stake, step, outcome)) = self.churn.wishes.iter().find_map(done) else {
+            return Ok(());
+        };
+        let bank = &mut self.cast.banks[number];
+        let next = match (step, outcome) {
+            (Step::Admit, Outcome::Created(member)) => {
+                bank.member = Some(MemberId(member as u32));
+                Step::RegisterClient
+            }
+            (Step::RegisterClient, Outcome::Created(client)) => {
+                bank.client = Some(ClientId(client as u32));
+                Step::OpenAccount
+            }
+            (Step::OpenAccount, Outcome::Created(account)) => {
+                bank.treasury = Some(AccountId(account));
+                Step::Fund
+            }
+            (Step::Fund, Outcome::Done) => Step::Ask,
+            (Step::Ask, Outcome::Done) => {
+                self.churn.wishes.insert(number, Wish { stake, step: None });
+                return Ok(());
+            }
+            // A bank that was caught signing twice gets no more wishes.
+            (Step::Ask, Outcome::Refused(_)) if self.history.was_accused(bank.member) => {
+                self.churn.wishes.remove(&number);
+                return Ok(());
+            }
+            (step, outcome) => {
+                return Err(broken!(Ledger, "bank {number} tried to {step:?}, and got {outcome:?}"));
+            }
+        };
+        self.take_step(number, stake, next);
+        Ok(())
+    }
+
+    fn take_step(&mut self, number: usize, stake: u64, step: Step) {
+        let (bank, patron) = (&self.cast.banks[number], &self.cast.banks[0]);
+        let operator =
+            |bank: &Bank| (Sender::Operator(bank.member.expect("admitted")), bank.operator.clone());
+        let treasurer =
+            |bank: &Bank| (Sender::Client(bank.client.expect("registered")), bank.treasurer.clone());
+        let treasury = |bank: &Bank| bank.treasury.expect("opened");
+        let ((sender, key), operation): ((Sender, SecretKey), _) = match step {
+            Step::Admit => (
+                (Sender::Governor(GovernorId(0)), self.cast.governor.clone()),
+                Operation::Approve(Motion::Admit {
+                    name: format!("bank {number}"),
+                    operator_key: bank.operator.public(),
+                    node_key: bank.node.public(),
+                    address: bank.address.clone(),
+                }),
+            ),
+            Step::RegisterClient => {
+                (operator(bank), Operation::RegisterClient { key: bank.treasurer.public() })
+            }
+            Step::OpenAccount => {
+                (treasurer(bank), Operation::OpenAccount { currency: Rules::default().stake_currency })
+            }
+            Step::Fund => {
+                let transfer = Transfer {
+                    from: treasury(patron),
+                    to: treasury(bank),
+                    amount: ENDOWMENT,
+                    reference: Reference::ZERO,
+                };
+                (treasurer(patron), Operation::Transfers { all_or_nothing: true, transfers: vec![transfer] })
+            }
+            Step::Ask if stake == 0 => (operator(bank), Operation::Leave),
+            Step::Ask => {
+                (operator(bank), Operation::SetStake { stake: Stake(stake), account: treasury(bank) })
+            }
+        };
+        let id = self.submit(sender, &key, &operation);
+        self.churn.wishes.insert(number, Wish { stake, step: Some((step, id)) });
+    }
+}

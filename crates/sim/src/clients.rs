@@ -1,0 +1,384 @@
+//! Clients that believe only what [`Trust`] accepts, retry elsewhere, and hold all that they accept against
+//! the true history.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{
+    AccountId, Checkpoint, ClientId, Distrust, Entry, Operation, Position, Reference, Request, RequestId,
+    Seal, SecretKey, Sender, Sequence, Statement, Time, Transfer, Trust,
+};
+use epochal_replica::{Answer, Call, Event, Problem, Reply, Ticket};
+
+use crate::cast::{OPENING_BALANCE, PAYERS};
+use crate::world::Happening;
+use crate::{Chance, MachineId, Plan, Verdict, World, ms};
+
+/// How long a client waits for one node before it asks another too.
+const PATIENCE: Duration = ms(1000);
+/// Clients start nothing new while this much is unfinished.
+const MAX_ERRANDS: usize = 40;
+
+/// One thing that a client wants, however many calls it takes.
+pub type ErrandId = u64;
+
+pub(crate) enum Cue {
+    Load,
+    /// Puts an errand to a node, unless it has been tried since.
+    Try {
+        errand: ErrandId,
+        attempt: u32,
+    },
+    Heard {
+        errand: ErrandId,
+        from: MachineId,
+        reply: Reply,
+    },
+}
+
+pub(crate) struct Clients {
+    chance: Chance,
+    clients: Vec<Client>,
+    errands: BTreeMap<ErrandId, Errand>,
+    errands_begun: u64,
+    /// Calls that a running node has yet to answer: whose, and for which errand.
+    open: BTreeMap<Ticket, (MachineId, ErrandId)>,
+    tickets: u64,
+    sequences: BTreeMap<Sender, Sequence>,
+    /// Every request for which a client holds a receipt.
+    saved: BTreeMap<RequestId, Entry>,
+}
+
+struct Client {
+    trust: Trust,
+    /// The highest position that it has seen.
+    seen: Position,
+    /// The last seal that it opened, so as not to pay for the pairing again.
+    opened: Option<Seal>,
+}
+
+struct Errand {
+    client: usize,
+    call: Call,
+    /// The one node to ask, if any will not do.
+    only: Option<MachineId>,
+    attempt: u32,
+    /// Whether the request was saved before this errand began.
+    repeat: bool,
+}
+
+impl Clients {
+    pub fn new(plan: &Plan, genesis: &Checkpoint) -> Self {
+        let trust = Trust::new(genesis.clone()).expect("a sound genesis");
+        Self {
+            chance: Chance::new(plan.seed, "clients"),
+            clients: (0..PAYERS)
+                .map(|_| Client { trust: trust.clone(), seen: Position(0), opened: None })
+                .collect(),
+            errands: BTreeMap::new(),
+            errands_begun: 0,
+            open: BTreeMap::new(),
+            tickets: 0,
+            sequences: BTreeMap::new(),
+            saved: BTreeMap::new(),
+        }
+    }
+
+    pub fn hang_up(&mut self, id: MachineId) {
+        self.open.retain(|_, (machine, ..)| *machine != id);
+    }
+}
+
+impl World {
+    /// The entry for which a client holds a verified receipt.
+    pub fn saved(&self, id: RequestId) -> Option<&Entry> {
+        self.clients.saved.get(&id)
+    }
+
+    pub fn all_saved(&self) -> impl Iterator<Item = RequestId> {
+        self.clients.saved.keys().copied()
+    }
+
+    /// A test of whether all that clients have begun by now is finished.
+    pub fn errands_so_far(&self) -> impl Fn(&Self) -> bool + use<> {
+        let begun = self.clients.errands_begun;
+        move |world| world.clients.errands.first_key_value().is_none_or(|(&first, _)| first > begun)
+    }
+
+    /// The same for new requests alone. Old entries may be out of reach until their holders are back.
+    pub fn requests_so_far(&self) -> impl Fn(&Self) -> bool + use<> {
+        let begun = self.clients.errands_begun;
+        let is_new = |errand: &Errand| matches!(errand.call, Call::Submit(_)) && !errand.repeat;
+        move |world| !world.clients.errands.range(..=begun).any(|(_, errand)| is_new(errand))
+    }
+
+    /// A test of whether every call made by now has been answered, or its node has gone down.
+    pub fn calls_so_far(&self) -> impl Fn(&Self) -> bool + use<> {
+        let made = Ticket(self.clients.tickets);
+        move |world| world.clients.open.first_key_value().is_none_or(|(&first, _)| first > made)
+    }
+
+    /// Submits one transfer, at this node or at any.
+    pub fn pay(&mut self, at: Option<MachineId>) -> RequestId {
+        let request = self.draw_payment(0, 1);
+        let id = request.id();
+        self.begin_errand(0, Call::Submit(request), at);
+        id
+    }
+
+    /// Fetches a saved request's receipt again, from this node or from any.
+    pub fn look_up(&mut self, id: RequestId, at: Option<MachineId>) -> ErrandId {
+        self.begin_errand(0, Call::Receipt(id), at)
+    }
+
+    pub fn is_finished(&self, errand: ErrandId) -> bool {
+        !self.clients.errands.contains_key(&errand)
+    }
+
+    pub fn give_up(&mut self, errand: ErrandId) {
+        self.clients.errands.remove(&errand);
+    }
+
+    pub(crate) fn submit(&mut self, sender: Sender, key: &SecretKey, operation: &Operation) -> RequestId {
+        let request = self.sign(sender, key, operation);
+        let id = request.id();
+        self.trace.step(self.now, format_args!("{request:?} asks for {operation:?}"));
+        self.begin_errand(0, Call::Submit(request), None);
+        id
+    }
+
+    fn sign(&mut self, sender: Sender, key: &SecretKey, operation: &Operation) -> Request {
+        let next = self.clients.sequences.entry(sender).or_default();
+        let sequence = std::mem::replace(next, next.next());
+        Request::sign(self.network_id, key, RequestId { sender, sequence }, operation)
+            .expect("a sound operation")
+    }
+
+    /// Some of its transfers are for more than there is, and a few are from someone else's account.
+    fn draw_payment(&mut self, payer: usize, count: usize) -> Request {
+        let (chance, last) = (&mut self.clients.chance, self.plan.accounts - 1);
+        let mut transfer = || {
+            let own = chance.within(0..=last) / PAYERS * PAYERS + payer as u64;
+            Transfer {
+                from: AccountId(if chance.percent(3) { chance.within(0..=last) } else { own }),
+                to: AccountId(chance.within(0..=last)),
+                amount: chance.within(1..=OPENING_BALANCE * 11 / 10),
+                reference: Reference::ZERO,
+            }
+        };
+        let transfers = std::iter::repeat_with(&mut transfer).take(count).collect();
+        let operation = Operation::Transfers { transfers, all_or_nothing: chance.percent(50) };
+        let key = self.cast.payers[payer].clone();
+        self.sign(Sender::Client(ClientId(payer as u32)), &key, &operation)
+    }
+
+    fn draw_call(&mut self, client: usize) -> Call {
+        let Clients { chance, clients, saved, .. } = &mut self.clients;
+        let seen = clients[client].seen;
+        let old = self.history.entry(Position(chance.within(0..=seen.0))).and_then(Entry::request);
+        let old = old.map(|(request, _)| request).filter(|request| saved.contains_key(&request.id()));
+        match (chance.within(0..=9), old) {
+            (0, Some(request)) => Call::Submit(request.clone()),
+            (1, Some(request)) => Call::Receipt(request.id()),
+            (2, _) if seen.0 > 0 => Call::Log { from: Position(chance.within(1..=seen.0)), limit: 5 },
+            (3 | 4, _) => Call::Balance {
+                account: AccountId(chance.within(0..=self.plan.accounts - 1)),
+                min_position: seen,
+            },
+            _ => {
+                let count = chance.one_of([1, 1, 1, 3, 12]);
+                Call::Submit(self.draw_payment(client, count))
+            }
+        }
+    }
+
+    fn begin_errand(&mut self, client: usize, call: Call, only: Option<MachineId>) -> ErrandId {
+        let repeat = matches!(&call, Call::Submit(request) if self.saved(request.id()).is_some());
+        self.clients.errands_begun += 1;
+        self.clients
+            .errands
+            .insert(self.clients.errands_begun, Errand { client, call, only, attempt: 0, repeat });
+        self.attempt(self.clients.errands_begun);
+        self.clients.errands_begun
+    }
+
+    pub(crate) fn cue_client(&mut self, cue: Cue) -> Verdict {
+        match cue {
+            Cue::Load => {
+                if self.plan.load.is_some() && self.clients.errands.len() < MAX_ERRANDS {
+                    let client = self.clients.chance.within(0..=PAYERS - 1) as usize;
+                    let call = self.draw_call(client);
+                    self.begin_errand(client, call, None);
+                }
+                let pause = self.clients.chance.up_to(2 * self.plan.load.unwrap_or(PATIENCE));
+                self.agenda.add(self.now + pause, Happening::Client(Cue::Load));
+            }
+            Cue::Try { errand, attempt } => {
+                if self.clients.errands.get(&errand).is_some_and(|errand| errand.attempt == attempt) {
+                    self.attempt(errand);
+                }
+            }
+            Cue::Heard { errand, from, reply } => {
+                self.hear(errand, from, reply).map_err(|wrong| wrong.at(from))?
+            }
+        }
+        Ok(())
+    }
+
+    fn attempt(&mut self, number: ErrandId) {
+        let running: Vec<_> = self.machines().filter(|&id| self.is_up(id)).collect();
+        let errand = self.clients.errands.get_mut(&number).expect("unfinished");
+        errand.attempt += 1;
+        let chosen = errand.only.or_else(|| self.clients.chance.pick(running));
+        let call = errand.call.clone();
+        let asked = chosen.is_some_and(|id| self.call(id, number, call));
+        self.try_again(number, if asked { PATIENCE } else { PATIENCE / 10 });
+    }
+
+    fn try_again(&mut self, errand: ErrandId, pause: Duration) {
+        let attempt = self.clients.errands[&errand].attempt;
+        self.agenda.add(self.now + pause, Happening::Client(Cue::Try { errand, attempt }));
+    }
+
+    /// Returns whether anyone was there to call.
+    fn call(&mut self, id: MachineId, errand: ErrandId, call: Call) -> bool {
+        let Some(process) = &self.machines[id].process else { return false };
+        self.clients.tickets += 1;
+        let ticket = Ticket(self.clients.tickets);
+        self.clients.open.insert(ticket, (id, errand));
+        let event = Event::Call { ticket, call };
+        self.agenda.add(self.now + self.weather.delay, Happening::Event { id, life: process.life, event });
+        true
+    }
+
+    pub(crate) fn replied(&mut self, from: MachineId, ticket: Ticket, reply: Reply) -> Verdict {
+        let open = self.clients.open.remove(&ticket).filter(|(asked, ..)| *asked == from);
+        let (_, errand) =
+            open.ok_or_else(|| broken!(OneReply, "m{from} answered {ticket:?} twice, or unasked"))?;
+        self.agenda.add(self.now + self.weather.delay, Happening::Client(Cue::Heard { errand, from, reply }));
+        Ok(())
+    }
+
+    fn hear(&mut self, number: ErrandId, from: MachineId, reply: Reply) -> Verdict {
+        let Some(errand) = self.clients.errands.get(&number) else { return Ok(()) };
+        let (client, call) = (errand.client, errand.call.clone());
+        let seal = match &reply.answer {
+            Ok(Answer::Receipt(receipt)) => &receipt.seal,
+            Ok(Answer::Balance(balance)) => &balance.seal,
+            Ok(Answer::Log(page)) => &page.seal,
+            Ok(Answer::Checkpoints(page)) => {
+                for certified in page {
+                    let heard = self.clients.clients[client].trust.hear((**certified).clone(), self.now);
+                    heard.map_err(|distrust| {
+                        broken!(Committees, "a client refuses a checkpoint: {distrust}")
+                    })?;
+                }
+                self.try_again(number, Duration::ZERO);
+                return Ok(());
+            }
+            Ok(other) => return Err(broken!(OneReply, "{call:?} was answered with {other:?}")),
+            Err(problem) => return self.hear_problem(number, &call, *problem),
+        };
+        match self.clients.clients[client].open(seal, self.now) {
+            Ok(statement) => {
+                self.history.sealed(seal)?;
+                self.accept(number, &reply, &statement)?;
+                let seen = &mut self.clients.clients[client].seen;
+                *seen = statement.position.max(*seen);
+            }
+            Err(Distrust::Behind { .. }) => {
+                self.coverage.note("client fetched checkpoints");
+                let next = self.clients.clients[client].trust.committee().epoch();
+                self.call(from, number, Call::Checkpoints { from: next });
+            }
+            Err(Distrust::Retired { .. }) => {
+                self.coverage.note("client refused a retired seal");
+                self.try_again(number, ms(20));
+            }
+            Err(distrust) => return Err(broken!(Saved, "a client refuses the seal on {call:?}: {distrust}")),
+        }
+        Ok(())
+    }
+
+    /// Every call here is sound, so only a node that is behind has a reason to turn one down for good.
+    fn hear_problem(&mut self, number: ErrandId, call: &Call, problem: Problem) -> Verdict {
+        self.coverage.note(&format!("client told {problem:?}"));
+        let behind = matches!(problem, Problem::NotFound | Problem::UnknownSender);
+        ensure!(behind || problem.retry_after().is_some(), Progress, "{call:?} was refused: {problem}");
+        self.try_again(number, problem.retry_after().unwrap_or(ms(50)).min(ms(100)));
+        Ok(())
+    }
+
+    fn accept(&mut self, number: ErrandId, reply: &Reply, statement: &Statement) -> Verdict {
+        let Errand { call, repeat, .. } = self.clients.errands.remove(&number).expect("unfinished");
+        let at = statement.position;
+        let placed = reply.position >= at && reply.epoch >= statement.epoch;
+        ensure!(
+            placed,
+            Reads,
+            "a reply from epoch {} at {} carries {statement:?}",
+            reply.epoch,
+            reply.position
+        );
+        match (&call, &reply.answer) {
+            (Call::Submit(_) | Call::Receipt(_), Ok(Answer::Receipt(receipt))) => {
+                let entry = &receipt.entry;
+                receipt
+                    .verify(statement)
+                    .map_err(|invalid| broken!(Saved, "the receipt for {call:?}: {invalid}"))?;
+                ensure!(self.history.entry(entry.position) == Some(entry), Saved, "the log lacks {entry:?}");
+                let request = entry.request().map(|(request, _)| request).filter(|request| match &call {
+                    Call::Submit(sent) => *request == sent,
+                    _ => matches!(call, Call::Receipt(id) if id == request.id()),
+                });
+                let id = request.ok_or_else(|| broken!(Saved, "{call:?} was answered with {entry:?}"))?.id();
+                self.coverage.note(if repeat { "resend got the first receipt" } else { "receipt verified" });
+                if self.clients.saved.insert(id, entry.clone()).is_none() {
+                    self.trace.step(
+                        self.now,
+                        format_args!("{}#{} saved at {}", id.sender, id.sequence, entry.position),
+                    );
+                    self.pursue_changes()?;
+                }
+            }
+            (&Call::Balance { account, min_position }, Ok(Answer::Balance(balance))) => {
+                ensure!(at >= min_position, Reads, "a client that had seen {min_position} read at {at}");
+                let read = balance
+                    .proof
+                    .account(account, &statement.state_root)
+                    .map(|read| read.map(|read| read.balance));
+                let due = self.history.books.balance(account, at);
+                ensure!(
+                    read == Ok(Some(due)),
+                    Reads,
+                    "account {account} held {due} at {at}, but read as {read:?}"
+                );
+                self.coverage.note("read verified");
+            }
+            (&Call::Log { from, .. }, Ok(Answer::Log(page))) => {
+                page.excerpt
+                    .verify(statement)
+                    .map_err(|invalid| broken!(Reads, "the log from {from}: {invalid}"))?;
+                let truth = &self.history.entries()[from.0 as usize - 1..];
+                ensure!(
+                    truth.starts_with(&page.excerpt.entries),
+                    OneLog,
+                    "the log from {from} reads differently"
+                );
+                self.coverage.note("log page verified");
+            }
+            (_, answer) => return Err(broken!(OneReply, "{call:?} was answered with {answer:?}")),
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    fn open(&mut self, seal: &Seal, now: Time) -> Result<Statement, Distrust> {
+        let current = seal.statement().filter(|statement| statement.epoch == self.trust.committee().epoch());
+        if let Some(statement) = current.filter(|_| self.opened.as_ref() == Some(seal)) {
+            return Ok(*statement);
+        }
+        self.trust.open(seal, now).inspect(|_| self.opened = Some(seal.clone()))
+    }
+}

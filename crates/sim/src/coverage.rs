@@ -1,0 +1,61 @@
+//! What runs have reached, and what they must.
+
+use std::collections::BTreeMap;
+
+/// Every [`Milestone`](epochal_replica::Milestone), by name. Runs must reach each, and crash at each.
+#[rustfmt::skip]
+pub const MILESTONES: [&str; 20] = [
+    "Recovered", "EnteredView", "TimedOut", "Committed", "RolledBack", "FetchedBlock", "RebuiltFromStripes",
+    "ReplayBegan", "ReplayEnded", "RollCallOpened", "Answered", "SaidClose", "CloseProposed", "CloseCommitted",
+    "SignedCheckpoint", "EnteredEpoch", "FoundEvidence", "CopyBegan", "CopyEnded", "HistoryComplete",
+];
+
+/// All else that runs must reach.
+#[rustfmt::skip]
+const EXPECTED: &[&str] = &[
+    "message lost", "message duplicated", "message reordered", "cut off one way", "partition",
+    "killed", "lost power", "everyone crashed", "stopped in mid-write", "stopped while recovering", "resigned",
+    "disk filled", "paused", "slowed", "clock skewed",
+    "data wiped", "keys lost", "old data restored", "old data and keys restored", "stopped on corruption",
+    "twinned", "block forged",
+    "asked to join", "asked to leave", "asked to change its stake", "early close called",
+    "receipt verified", "resend got the first receipt", "read verified", "log page verified",
+    "client fetched checkpoints", "client refused a retired seal", "client told NoQuorum", "client told NotYet",
+    "client told CatchingUp", "signatures audited",
+];
+
+/// How often each thing happened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<String, u64>);
+
+impl Coverage {
+    pub fn note(&mut self, what: &str) {
+        match self.0.get_mut(what) {
+            Some(count) => *count += 1,
+            None => drop(self.0.insert(what.to_owned(), 1)),
+        }
+    }
+
+    pub fn count(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, other: Self) {
+        for (what, count) in other.0 {
+            *self.0.entry(what).or_default() += count;
+        }
+    }
+
+    /// What should have been reached, and was not.
+    pub fn missing(&self) -> impl Iterator<Item = String> {
+        let crashes = MILESTONES.iter().map(|milestone| format!("crash at {milestone}"));
+        let expected = MILESTONES.iter().chain(EXPECTED).map(|what| what.to_string()).chain(crashes);
+        expected.filter(|what| self.count(what) == 0)
+    }
+}
+
+impl std::fmt::Display for Coverage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(what, count)| writeln!(f, "{count:>10}  {what}"))
+    }
+}

@@ -1,0 +1,241 @@
+//! What can be done to machines and to the network. Keeping within the fault bound is the caller's business.
+
+use std::time::Duration;
+
+use epochal_replica::{Event, Milestone};
+use epochal_storage::{Disk, FaultyDisk};
+
+use crate::network::Filter;
+use crate::witness::Memory;
+use crate::world::Happening;
+use crate::{MachineId, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The process dies. What it wrote stays, synced or not.
+    Kill,
+    /// Any sector or name that was not synced may be lost.
+    PowerLoss,
+}
+
+/// A crash that waits for some machine to reach a milestone.
+#[derive(Clone, Debug)]
+pub struct Trap {
+    /// The name of the [`Milestone`].
+    pub at: &'static str,
+    pub victims: Victims,
+    pub how: Crash,
+    /// With none, the machine does not even finish what it was doing.
+    pub lag: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub enum Victims {
+    WhoeverReachedIt,
+    These(Vec<MachineId>),
+    Everyone,
+}
+
+impl World {
+    pub fn crash(&mut self, id: MachineId, how: Crash) {
+        self.note(id, if how == Crash::Kill { "killed" } else { "lost power" });
+        self.end_process(id);
+        let machine = &mut self.machines[id];
+        machine.fuse = None;
+        for disk in [&machine.data, &machine.keys] {
+            disk.mend();
+            if how == Crash::PowerLoss {
+                disk.lose_power();
+            }
+        }
+    }
+
+    pub fn crash_everyone(&mut self, how: Crash) {
+        self.coverage.note("everyone crashed");
+        self.machines().for_each(|id| self.crash(id, how));
+    }
+
+    /// Crashes at one of the next few writes or syncs, even if that is during recovery.
+    pub fn crash_in_mid_write(&mut self, id: MachineId, how: Crash) {
+        let machine = &mut self.machines[id];
+        let disk = if self.chance.percent(30) { &machine.keys } else { &machine.data };
+        disk.fail_after(self.chance.within(0..=16));
+        machine.fuse = Some(how);
+    }
+
+    pub fn fill_disk(&mut self, id: MachineId) {
+        self.note(id, "disk filled");
+        self.machines[id].data.fill();
+        self.machines[id].fuse = Some(Crash::Kill);
+    }
+
+    /// Stops as on SIGTERM.
+    pub fn stop(&mut self, id: MachineId) {
+        let Some(life) = self.machines[id].process.as_ref().map(|process| process.life) else { return };
+        self.note(id, "resigned");
+        self.post(id, life, Event::Resign);
+        self.agenda.add(self.now + 10 * self.weather.delay, Happening::Crash { id, life, how: Crash::Kill });
+    }
+
+    pub fn set_trap(&mut self, trap: Trap) {
+        self.traps.push(trap);
+    }
+
+    pub fn has_traps(&self) -> bool {
+        !self.traps.is_empty()
+    }
+
+    pub(crate) fn reached(&mut self, id: MachineId, milestone: Milestone) {
+        let text = format!("{milestone:?}");
+        let name = text.split(['(', ' ']).next().unwrap_or_default();
+        self.trace.step(self.now, format_args!("m{id} {text}"));
+        self.coverage.note(name);
+        let Some(trap) = self.traps.extract_if(.., |trap| trap.at == name).next() else { return };
+        let victims = match trap.victims {
+            Victims::WhoeverReachedIt => vec![id],
+            Victims::These(victims) => victims,
+            Victims::Everyone => self.machines().collect(),
+        };
+        self.coverage.note(&format!("crash at {name}"));
+        for id in victims {
+            match &self.machines[id].process {
+                Some(process) if !trap.lag.is_zero() => {
+                    self.agenda
+                        .add(self.now + trap.lag, Happening::Crash { id, life: process.life, how: trap.how });
+                }
+                _ => self.crash(id, trap.how),
+            }
+        }
+    }
+
+    pub fn pause(&mut self, id: MachineId, span: Duration) {
+        if let Some(process) = &mut self.machines[id].process {
+            process.paused_until = self.now + span;
+            self.note(id, "paused");
+        }
+    }
+
+    /// Makes its disks and jobs this many times slower than planned.
+    pub fn slow_down(&mut self, id: MachineId, times: u32) {
+        self.note(id, "slowed");
+        self.machines[id].slowness = times;
+    }
+
+    /// Sets its clock so many microseconds ahead. A process never sees time run backwards, so that kills it.
+    pub fn skew_clock(&mut self, id: MachineId, ahead: i64) {
+        self.note(id, "clock skewed");
+        if ahead < std::mem::replace(&mut self.machines[id].skew, ahead) {
+            self.crash(id, Crash::Kill);
+        }
+        self.wake_by(id, self.now);
+    }
+
+    /// Messages from one to the other vanish, and neither is told.
+    pub fn cut(&mut self, from: MachineId, to: MachineId) {
+        self.note(from, "cut off one way");
+        self.network.silent.insert((from, to));
+    }
+
+    /// Parts these machines from the rest. If it is `noticed`, their connections break.
+    pub fn partition(&mut self, side: &[MachineId], noticed: bool) {
+        self.coverage.note("partition");
+        self.trace.step(self.now, format_args!("{side:?} parted from the rest; noticed: {noticed}"));
+        let rest = self.machines().filter(|id| !side.contains(id));
+        let ways = rest.flat_map(|a| side.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        if noticed { &mut self.network.severed } else { &mut self.network.silent }.extend(ways);
+        self.relink_soon();
+    }
+
+    pub fn lose_messages(&mut self, filter: Filter) {
+        self.network.filter = Some(filter);
+    }
+
+    pub fn heal_network(&mut self) {
+        self.trace.step(self.now, format_args!("the network heals"));
+        self.network.silent.clear();
+        self.network.severed.clear();
+        self.network.filter = None;
+        self.relink_soon();
+    }
+
+    /// Takes back every fault that is waiting to strike, and every slowness.
+    pub fn calm_down(&mut self) {
+        self.heal_network();
+        self.weather = self.plan.weather;
+        self.traps.clear();
+        for machine in &mut self.machines {
+            (machine.fuse, machine.slowness) = (None, 1);
+            machine.data.mend();
+            machine.keys.mend();
+        }
+    }
+
+    pub fn wipe(&mut self, id: MachineId) {
+        self.crash(id, Crash::Kill);
+        self.note(id, "data wiped");
+        self.machines[id].data = FaultyDisk::new(self.chance.seed());
+        self.machines[id].corrupted = false;
+    }
+
+    /// Gives a stopped machine the data that a founder had at genesis, so that it has all the log to replay.
+    pub fn restore_genesis(&mut self, id: MachineId) {
+        self.machines[id].data = self.genesis.copy(self.chance.seed());
+    }
+
+    pub fn lose_keys(&mut self, id: MachineId) {
+        self.crash(id, Crash::Kill);
+        self.note(id, "keys lost");
+        (self.machines[id].keys, self.machines[id].memory) =
+            (FaultyDisk::new(self.chance.seed()), Memory::default());
+    }
+
+    pub fn back_up(&mut self, id: MachineId) {
+        self.note(id, "backed up");
+        let (machine, chance) = (&mut self.machines[id], &mut self.chance);
+        if !machine.corrupted {
+            machine.backup = Some((
+                machine.data.copy(chance.seed()),
+                machine.keys.copy(chance.seed()),
+                machine.memory.clone(),
+            ));
+        }
+    }
+
+    /// Puts the last backup back, if there is one. With old keys a machine may sign twice, through no fault of its own.
+    pub fn restore(&mut self, id: MachineId, keys_too: bool) {
+        let Some((data, keys, memory)) = self.machines[id].backup.take() else { return };
+        self.crash(id, Crash::Kill);
+        self.note(id, if keys_too { "old data and keys restored" } else { "old data restored" });
+        let machine = &mut self.machines[id];
+        (machine.data, machine.corrupted) = (data, false);
+        if keys_too {
+            (machine.keys, machine.memory) = (keys, memory);
+        }
+    }
+
+    /// Flips one bit of its data.
+    pub fn corrupt(&mut self, id: MachineId) {
+        if let Some((file, offset)) = self.machines[id].data.corrupt_any() {
+            self.machines[id].corrupted = true;
+            self.coverage.note("data corrupted");
+            self.trace.step(self.now, format_args!("m{id} has a bit flipped in {file}, at {offset}"));
+        }
+    }
+
+    /// A second machine with copies of the first one's disks, not yet started. Each is honest; together they lie.
+    pub fn twin(&mut self, id: MachineId) -> MachineId {
+        self.note(id, "twinned");
+        let twin = self.add_machine(self.machines[id].bank);
+        let [original, copy] = self.machines.get_disjoint_mut([id, twin]).expect("two machines");
+        (copy.data, copy.keys) =
+            (original.data.copy(self.chance.seed()), original.keys.copy(self.chance.seed()));
+        (copy.trusted, copy.memory, copy.corrupted) =
+            (original.trusted.clone(), original.memory.clone(), original.corrupted);
+        twin
+    }
+
+    /// The names of the files in a machine's data folder.
+    pub fn files(&self, id: MachineId) -> Vec<String> {
+        self.machines[id].data.list().unwrap_or_default()
+    }
+}

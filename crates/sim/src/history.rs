@@ -1,0 +1,199 @@
+//! The one true history: whatever any node commits first, every other must commit too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochal_protocol::{
+    CertifiedCheckpoint, Checkpoint, Content, Entry, Epoch, Hash, MemberId, Operation, Position,
+    QuorumSignature, RequestId, Seal, Seat, Sender, Stake, Statement,
+};
+
+use epochal_replica::{Committed, Task};
+
+use crate::Verdict;
+use crate::books::Books;
+use crate::cast::PAYERS;
+use crate::seating::Seating;
+
+pub struct History {
+    entries: Vec<Entry>,
+    /// The log root, state root and effects hash at each position where some node stated them.
+    roots: BTreeMap<Position, [Hash; 3]>,
+    used: BTreeSet<RequestId>,
+    pub(crate) books: Books,
+    seating: Seating,
+    accused: BTreeSet<MemberId>,
+    /// For each epoch from 0, where it closed and whom it seated.
+    closes: Vec<(Position, Vec<Seat>)>,
+    /// For each epoch from 0.
+    checkpoints: Vec<Arc<CertifiedCheckpoint>>,
+}
+
+impl History {
+    pub(crate) fn new(genesis: Checkpoint) -> Self {
+        Self {
+            entries: Vec::new(),
+            roots: BTreeMap::new(),
+            used: BTreeSet::new(),
+            books: Books::default(),
+            seating: Seating::default(),
+            accused: BTreeSet::new(),
+            closes: vec![(genesis.statement.position, genesis.next.clone())],
+            checkpoints: vec![Arc::new(CertifiedCheckpoint {
+                checkpoint: genesis,
+                quorum: QuorumSignature::NONE,
+            })],
+        }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn position(&self) -> Position {
+        Position(self.entries.len() as u64)
+    }
+
+    pub fn entry(&self, position: Position) -> Option<&Entry> {
+        self.entries.get((position.0 as usize).checked_sub(1)?)
+    }
+
+    /// The first epoch whose close has not committed.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.closes.len() as u64)
+    }
+
+    /// The epoch of the last entry. Its committee is the last that is known to have got going.
+    pub fn last_active_epoch(&self) -> Epoch {
+        self.entries.last().map_or(Epoch(1), |entry| entry.epoch)
+    }
+
+    pub fn seats(&self, epoch: Epoch) -> &[Seat] {
+        let before = (epoch.0 as usize).checked_sub(1);
+        before.and_then(|before| self.closes.get(before)).map_or(&[], |(_, seats)| seats)
+    }
+
+    pub fn stake(&self, epoch: Epoch, member: MemberId) -> u64 {
+        self.seats(epoch).iter().find(|seat| seat.member == member).map_or(Stake(0), |seat| seat.stake).0
+    }
+
+    /// Every certified checkpoint, from genesis.
+    pub fn checkpoints(&self) -> &[Arc<CertifiedCheckpoint>] {
+        &self.checkpoints
+    }
+
+    pub fn latest_checkpoint(&self) -> &CertifiedCheckpoint {
+        self.checkpoints.last().expect("genesis is one")
+    }
+
+    /// Where an epoch closed.
+    pub(crate) fn close_of(&self, epoch: Epoch) -> Option<Position> {
+        self.closes.get(epoch.0 as usize).map(|(position, _)| *position)
+    }
+
+    /// Whether evidence against this member is on the log.
+    pub fn was_accused(&self, member: Option<MemberId>) -> bool {
+        member.is_some_and(|member| self.accused.contains(&member))
+    }
+
+    /// All that a replica holds to be final passes through here, on its way to the disk.
+    pub(crate) fn observe(&mut self, task: &Task) -> Verdict {
+        match task {
+            Task::Commit(Committed { executions, seal }) => {
+                for (_, execution) in executions {
+                    execution.entries.iter().try_for_each(|entry| self.committed(entry))?;
+                    self.stated(&execution.statement)?;
+                }
+                seal.iter().try_for_each(|seal| self.sealed(seal))
+            }
+            Task::Backfill(excerpt) => excerpt.entries.iter().try_for_each(|entry| self.committed(entry)),
+            Task::Keep(certified) => self.certified(certified),
+            _ => Ok(()),
+        }
+    }
+
+    fn committed(&mut self, entry: &Entry) -> Verdict {
+        let at = entry.position;
+        if let Some(first) = self.entry(at) {
+            ensure!(first == entry, OneLog, "two entries at {at}: {first:?} and {entry:?}");
+            return Ok(());
+        }
+        ensure!(at == self.position().next(), OneLog, "the log jumps from {} to {at}", self.position());
+        let epoch = self.epoch();
+        ensure!(entry.epoch == epoch, Committees, "{entry:?} stands in epoch {epoch}");
+        let in_order = self.entries.last().is_none_or(|before| before.time <= entry.time);
+        ensure!(in_order, OneLog, "time runs backwards at {at}");
+
+        let sitting = &self.closes.last().expect("genesis is one").1;
+        self.seating.follow(entry, sitting)?;
+        match &entry.content {
+            Content::Request { request, outcome } => {
+                let id = request.id();
+                let fresh = matches!(id.sender, Sender::Node(_)) || self.used.insert(id);
+                ensure!(fresh, Saved, "{request:?} has a second entry, at {at}");
+                if let Operation::Accuse(evidence) = request.operation() {
+                    let seats = self.closes.iter().flat_map(|(_, seats)| seats);
+                    self.accused
+                        .extend(seats.filter(|seat| seat.voting_key == evidence.key).map(|seat| seat.member));
+                }
+                if let (Sender::Client(payer), Operation::Transfers { all_or_nothing, transfers }) =
+                    (id.sender, request.operation())
+                    && u64::from(payer.0) < PAYERS
+                {
+                    let due = self.books.post(at, payer, &transfers, all_or_nothing);
+                    ensure!(*outcome == due, Ledger, "{request:?} at {at} was {outcome:?}, not {due:?}");
+                }
+            }
+            Content::RollCall => {}
+            Content::Close { next, .. } => self.closes.push((at, next.clone())),
+        }
+        self.entries.push(entry.clone());
+        Ok(())
+    }
+
+    fn stated(&mut self, statement: &Statement) -> Verdict {
+        let roots = [statement.log_root, statement.state_root, statement.effects_hash];
+        let first = *self.roots.entry(statement.position).or_insert(roots);
+        ensure!(first == roots, OneLog, "two ledgers at {}: {first:?} and {roots:?}", statement.position);
+        Ok(())
+    }
+
+    pub(crate) fn sealed(&mut self, seal: &Seal) -> Verdict {
+        if let Seal::Commit(qc) = seal {
+            self.weigh(qc.ballot.epoch, qc.quorum.signers().map(|seat| seat.0))?;
+        }
+        self.stated(seal.statement().ok_or_else(|| broken!(Saved, "a seal commits nothing"))?)
+    }
+
+    fn certified(&mut self, certified: &Arc<CertifiedCheckpoint>) -> Verdict {
+        let checkpoint = &certified.checkpoint;
+        let epoch = checkpoint.epoch();
+        if let Some(first) = self.checkpoints.get(epoch.0 as usize) {
+            ensure!(first.checkpoint == *checkpoint, Committees, "two checkpoints for epoch {epoch}");
+            return Ok(());
+        }
+        let follows = checkpoint.previous == self.latest_checkpoint().checkpoint.digest();
+        ensure!(follows, Committees, "the checkpoint of epoch {epoch} does not follow the one before");
+        let closed = self.closes.get(epoch.0 as usize);
+        let matches =
+            closed.is_some_and(|(at, next)| (*at, next) == (checkpoint.statement.position, &checkpoint.next));
+        ensure!(matches, Committees, "the checkpoint of epoch {epoch} is not what its close committed");
+        self.weigh(epoch, certified.quorum.signers().map(|seat| seat.0))?;
+        self.checkpoints.push(certified.clone());
+        self.stated(&checkpoint.statement)
+    }
+
+    /// Checks that these seats hold over two thirds of the stake, without asking the protocol's own tally.
+    pub(crate) fn weigh(&self, epoch: Epoch, signers: impl Iterator<Item = u16>) -> Verdict {
+        let seats = self.seats(epoch);
+        let total: u64 = seats.iter().map(|seat| seat.stake.0).sum();
+        let signed: u64 =
+            signers.filter_map(|seat| seats.get(usize::from(seat))).map(|seat| seat.stake.0).sum();
+        ensure!(
+            3 * signed > 2 * total,
+            Committees,
+            "{signed} of {total} passed for a quorum in epoch {epoch}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! A liar runs an honest replica, and tampers with what that sends. It holds its own voting key, and has
+//! seen every header.
+
+use std::sync::Arc;
+
+use epochal_consensus::Opening;
+use epochal_protocol::{
+    Block, BlockRef, Certifiable, Committee, Epoch, Header, Height, Payload, Proposal, Qc, QuorumSignature,
+    Rank, Request, Share, Tc, Time, Timeout, View, VotingSecret, codec,
+};
+use epochal_replica::Message;
+use epochal_storage::{FaultyDisk, Store};
+
+use crate::{MachineId, World};
+
+/// How far back a forger looks for parents and justifies.
+const RECENT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// Signs well-formed blocks with any parent, justify and `last` flag.
+    ForgeBlocks,
+    /// Signs blocks that no one should accept, and sends false shares and certificates.
+    ForgeSignatures,
+    /// Flips a bit in some messages, of whatever kind.
+    Garble,
+    /// Tells only some of its peers.
+    Withhold,
+}
+
+pub(crate) struct Liar {
+    lie: Lie,
+    /// Its seat's key, for the epoch in which it last looked.
+    key: Option<(Arc<Committee>, VotingSecret)>,
+}
+
+impl World {
+    pub fn lie(&mut self, id: MachineId, lie: Lie) {
+        self.note(id, &format!("began to lie: {lie:?}"));
+        self.machines[id].liar = Some(Liar { lie, key: None });
+    }
+
+    pub(crate) fn send_lies(&mut self, id: MachineId, peers: &[MachineId], truth: &Message) {
+        let lie = self.machines[id].liar.as_ref().expect("a liar").lie;
+        let lies = match lie {
+            _ if !self.chance.percent(30) => None,
+            Lie::Withhold => Some(Vec::new()),
+            Lie::Garble => self.garble(truth).map(|garbled| vec![garbled]),
+            Lie::ForgeBlocks | Lie::ForgeSignatures => self.forge(id, lie, truth),
+        };
+        let (deceived, truth_first) = (self.chance.one_of([50, 100]), self.chance.percent(40));
+        for &peer in peers {
+            let lies = lies.as_ref().filter(|_| self.chance.percent(deceived));
+            if lies.is_none() || (truth_first && lie != Lie::Withhold) {
+                self.carry(id, peer, truth);
+            }
+            lies.into_iter().flatten().for_each(|lie| self.carry(id, peer, lie));
+        }
+    }
+
+    fn garble(&mut self, truth: &Message) -> Option<Message> {
+        let mut bytes = codec::encode(truth);
+        let at = self.chance.within(0..=bytes.len() as u64 - 1) as usize;
+        bytes[at] ^= 1 << self.chance.within(0..=7);
+        codec::decode(&bytes).ok()
+    }
+
+    fn forge(&mut self, id: MachineId, lie: Lie, truth: &Message) -> Option<Vec<Message>> {
+        let (committee, key) = self.voting_key(id, truth.epoch()?)?;
+        let seat = committee.seat_of(&self.machines[id].node_key)?;
+        match (lie, truth.clone()) {
+            (_, Message::Block(block)) if committee.leader(block.header().view) == seat => {
+                let blocks = match lie {
+                    Lie::ForgeBlocks => self.forge_branch(block.header(), &key),
+                    _ => vec![self.forge_invalid(block, &committee, &key)],
+                };
+                // Down and up again, since a rival is kept only once a block above it has made it wanted.
+                Some(blocks.iter().rev().chain(&blocks).cloned().map(Message::Block).collect())
+            }
+            (Lie::ForgeSignatures, Message::Vote(mut vote)) if self.chance.percent(10) => {
+                vote.share = key.share(&Qc::root(&committee).ballot.message(&committee));
+                Some(vec![Message::Vote(vote)])
+            }
+            (Lie::ForgeSignatures, Message::Vote(vote)) if self.chance.percent(5) => {
+                let view = vote.ballot.view;
+                let high_qc = self.witness.header(vote.ballot.block.id)?.justify.clone();
+                let own = Timeout::sign(&committee, seat, &key, view, high_qc.rank());
+                let copies = self.chance.one_of([1, 3 * committee.seats().len()]);
+                let tc = Tc { view, timeouts: vec![(seat, own.high, own.signature); copies], high_qc };
+                Some(vec![Message::Certificate(Opening::Tc(Arc::new(tc)))])
+            }
+            (Lie::ForgeSignatures, Message::Timeout { timeout, high_qc }) => {
+                let boast = Rank { view: timeout.view, height: Height(u64::MAX) };
+                let timeout = Timeout::sign(&committee, seat, &key, timeout.view, boast);
+                Some(vec![Message::Timeout { timeout, high_qc }])
+            }
+            (Lie::ForgeSignatures, Message::CheckpointShare { digest, seal, .. }) => {
+                let share: Share = key.share(&seal.ballot.message(&committee));
+                Some(vec![Message::CheckpointShare { digest, share, seal }])
+            }
+            _ => None,
+        }
+    }
+
+    /// Up to three empty blocks, each the parent of the next, beside the true one or on top of it.
+    fn forge_branch(&mut self, truth: &Header, key: &VotingSecret) -> Vec<Block> {
+        let recent: Vec<_> = self.witness.latest_headers(truth.epoch).take(RECENT).cloned().collect();
+        let justifies = || recent.iter().map(|header| &header.justify).chain([&truth.justify]);
+        let mut justify = match self.chance.percent(50) {
+            true => &truth.justify,
+            false => self.chance.pick(justifies()).expect("there is the true one"),
+        };
+        let mut parent = match self.chance.within(0..=3) {
+            0 => justify.ballot.block,
+            1 => BlockRef { height: Height(truth.height.0 - 1), id: truth.parent },
+            2 => truth.reference(),
+            _ => self.chance.pick(&recent).unwrap_or(truth).reference(),
+        };
+        let mut blocks = Vec::new();
+        for nth in 1..=self.chance.within(1..=3) {
+            let payload = Payload::default();
+            let header = Header {
+                height: parent.height.next(),
+                parent: parent.id,
+                time: Time(truth.time.0 + nth),
+                last: self.chance.percent(20),
+                justify: justify.clone(),
+                payload_hash: payload.hash(),
+                payload_len: 0,
+                striping: None,
+                ..truth.clone()
+            };
+            parent = header.reference();
+            blocks.push(self.sign_block(header, payload, key));
+            justify = self.chance.pick(justifies()).filter(|_| self.chance.percent(30)).unwrap_or(justify);
+        }
+        blocks
+    }
+
+    fn forge_invalid(&mut self, truth: Block, committee: &Committee, key: &VotingSecret) -> Block {
+        let Block { proposal: Proposal { mut header, .. }, mut payload } = truth;
+        let how = match (
+            self.chance.within(0..=2),
+            self.history.entries().iter().rev().find_map(|entry| entry.request()),
+        ) {
+            (0, Some((request, _))) => {
+                let mut bytes = request.bytes().to_vec();
+                bytes[0] ^= 1;
+                payload = Payload::new([&Request::parse(bytes.into()).expect("only the key changed")]);
+                (header.payload_hash, header.payload_len) = (payload.hash(), payload.bytes().len() as u32);
+                "a forged request"
+            }
+            (1, _) if header.justify.ballot.view > View(0) => {
+                let everyone = committee.indices().fold(
+                    vec![0; committee.seats().len().div_ceil(8)],
+                    |mut bits, seat| {
+                        bits[usize::from(seat.0 / 8)] |= 1 << (seat.0 % 8);
+                        bits
+                    },
+                );
+                let signature = key.prove_possession(committee.network(), Default::default(), header.epoch);
+                header.justify.quorum = QuorumSignature { signers: everyone, signature };
+                "a forged justify"
+            }
+            _ => {
+                header.time = self.witness.header(header.parent).map_or(Time(0), |parent| parent.time);
+                "a time no later than its parent's"
+            }
+        };
+        self.witness.taint(header.id(), how);
+        self.sign_block(header, payload, key)
+    }
+
+    fn sign_block(&mut self, header: Header, payload: Payload, key: &VotingSecret) -> Block {
+        self.coverage.note("block forged");
+        self.witness.saw_header(&header);
+        Block { proposal: Proposal::sign(self.network_id, header, key), payload }
+    }
+
+    /// Reads the key off the liar's own disk, where the secrets are the end of the keyring.
+    fn voting_key(&mut self, id: MachineId, epoch: Epoch) -> Option<(Arc<Committee>, VotingSecret)> {
+        let machine = &mut self.machines[id];
+        let known = &mut machine.liar.as_mut()?.key;
+        if known.as_ref().is_none_or(|(committee, _)| committee.epoch() != epoch) {
+            let disks = (Arc::new(FaultyDisk::new(0)), Arc::new(machine.keys.copy(0)));
+            let (keyring, _) = Store::open(disks.0, disks.1, self.plan.store.clone()).ok()?.1.signing?;
+            let committee = keyring
+                .checkpoint()
+                .checkpoint
+                .next_committee()
+                .ok()
+                .filter(|seated| seated.epoch() == epoch)?;
+            let seated = committee[committee.seat_of(&machine.node_key)?].voting_key;
+            let bytes = keyring.encode();
+            let secrets = bytes.as_rchunks().1.iter().rev().take(keyring.public_keys().count());
+            let secret = secrets.map(VotingSecret::from_seed).find(|secret| secret.public() == seated)?;
+            *known = Some((Arc::new(committee), secret));
+        }
+        known.clone()
+    }
+}

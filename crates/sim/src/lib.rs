@@ -1,0 +1,52 @@
+//! Many real replicas over the real store, in one thread, from one seed. `docs/simulator.md` is the guide.
+//!
+//! | modules | what they are |
+//! |---|---|
+//! | `world`, `agenda`, `machine`, `network` | time, and the shell round each replica |
+//! | `plan`, `cast`, `chance` | what a seed draws before anything happens |
+//! | `clients`, `churn` | those who use the network, and those who change its committee |
+//! | `faults`, `liar`, `bound` | what can go wrong, and how much of it at once |
+//! | `history`, `books`, `seating`, `witness`, `audit` | the checks, which run all the time |
+//! | `storm`, `handovers`, `campaign` | whole runs |
+
+#[macro_use]
+mod violation;
+
+mod agenda;
+mod audit;
+mod books;
+mod bound;
+mod campaign;
+mod cast;
+mod chance;
+mod churn;
+mod clients;
+mod coverage;
+mod faults;
+mod handovers;
+mod history;
+mod liar;
+mod machine;
+mod network;
+mod plan;
+mod seating;
+mod storm;
+mod trace;
+mod witness;
+mod world;
+
+pub use campaign::Campaign;
+pub use chance::{Chance, ms, seconds};
+pub use clients::ErrandId;
+pub use coverage::Coverage;
+pub use faults::{Crash, Trap, Victims};
+pub use handovers::run_handovers;
+pub use history::History;
+pub use liar::Lie;
+pub use machine::MachineId;
+pub use network::{Filter, Weather};
+pub use plan::Plan;
+pub use storm::{PATIENCE, Storm, run_seed};
+pub use trace::Trace;
+pub use violation::{Promise, Verdict, Violation};
+pub use world::World;

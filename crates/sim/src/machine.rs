@@ -1,0 +1,311 @@
+//! A machine, and the shell that runs a real replica and a real store on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
+use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task};
+use epochal_storage::{FaultyDisk, Store};
+
+use crate::agenda::Slot;
+use crate::liar::Liar;
+use crate::witness::Memory;
+use crate::world::Happening;
+use crate::{Crash, Verdict, World, ms};
+
+/// Founders come first, in order of member.
+pub type MachineId = usize;
+
+/// The longest that an event waits for the replica's thread. Those that come meanwhile make one batch.
+const REACTION: Duration = Duration::from_micros(100);
+const UPKEEP_PERIOD: Duration = ms(300);
+/// A replica that asks this many times in a row to go on at once, and does nothing, is spinning.
+const MAX_IDLE_TURNS: u32 = 1000;
+
+pub(crate) struct Machine {
+    pub bank: usize,
+    pub node_key: PublicKey,
+    pub trusted: CertifiedCheckpoint,
+    pub data: FaultyDisk,
+    pub keys: FaultyDisk,
+    pub memory: Memory,
+    pub backup: Option<(FaultyDisk, FaultyDisk, Memory)>,
+    /// How far its clock is ahead, in microseconds.
+    pub skew: i64,
+    /// How many times slower than planned its disks and jobs are.
+    pub slowness: u32,
+    /// How it will go down when its disk fails, as it has been set to.
+    pub fuse: Option<Crash>,
+    /// Synced bytes have changed under it, so it may stop, and may have lost what it promised to keep.
+    pub corrupted: bool,
+    pub liar: Option<Liar>,
+    pub process: Option<Process>,
+    lives: u64,
+}
+
+pub(crate) struct Process {
+    pub life: u64,
+    pub replica: Replica,
+    store: Store,
+    /// Whom it lets in, and whether it can dial them.
+    pub peers: BTreeMap<PublicKey, bool>,
+    pub paused_until: Time,
+    inbox: Vec<Event>,
+    wake: Option<Slot>,
+    idle_turns: u32,
+    lanes: BTreeMap<Lane, Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    running: Option<Vec<Task>>,
+    waiting: Vec<Task>,
+}
+
+impl World {
+    /// A machine with empty disks, which trusts the latest checkpoint.
+    pub(crate) fn add_machine(&mut self, bank: usize) -> MachineId {
+        self.machines.push(Machine {
+            bank,
+            node_key: self.cast.banks[bank].node.public(),
+            trusted: self.history.latest_checkpoint().clone(),
+            data: FaultyDisk::new(self.chance.seed()),
+            keys: FaultyDisk::new(self.chance.seed()),
+            memory: Memory::default(),
+            backup: None,
+            skew: 0,
+            slowness: 1,
+            fuse: None,
+            corrupted: false,
+            liar: None,
+            process: None,
+            lives: 0,
+        });
+        self.machines.len() - 1
+    }
+
+    pub fn machines(&self) -> std::ops::Range<MachineId> {
+        0..self.machines.len()
+    }
+
+    pub fn is_up(&self, id: MachineId) -> bool {
+        self.machines[id].process.is_some()
+    }
+
+    pub(crate) fn is_alive(&self, id: MachineId, life: u64) -> bool {
+        self.machines[id].process.as_ref().is_some_and(|process| process.life == life)
+    }
+
+    pub fn status(&self, id: MachineId) -> Option<Status> {
+        self.machines[id].process.as_ref().map(|process| process.replica.status())
+    }
+
+    pub(crate) fn describe(&self, id: MachineId) -> String {
+        let Some(Status { role, epoch, view, height, position, history_gap, committee, .. }) =
+            self.status(id)
+        else {
+            return format!("m{id} is down");
+        };
+        let seats = committee
+            .iter()
+            .map(|seat| format!("{}:{}{}", seat.member, seat.stake, if seat.connected { "" } else { "?" }));
+        let (seats, member) = (seats.collect::<Vec<_>>().join(" "), self.member(id).map(|member| member.0));
+        format!(
+            "m{id}, member {member:?}, is {role} at e{epoch} v{view} h{height} p{position}, gap {history_gap:?}; seats {seats}"
+        )
+    }
+
+    /// Does nothing if it is running.
+    pub fn start(&mut self, id: MachineId) -> Verdict {
+        if self.is_up(id) {
+            return Ok(());
+        }
+        self.note(id, "started");
+        let (machine, now) = (&self.machines[id], self.clock(id));
+        let opened = Store::open(
+            Arc::new(machine.data.clone()),
+            Arc::new(machine.keys.clone()),
+            self.plan.store.clone(),
+        );
+        let (store, recovered) = match opened {
+            Ok(opened) => opened,
+            Err(error) => return self.stopped(id, &error.to_string(), "stopped while recovering"),
+        };
+        let setup = Setup {
+            node_key: self.cast.banks[machine.bank].node.clone(),
+            trusted: machine.trusted.clone(),
+            seeds: self.seeds(),
+            tuning: self.plan.tuning.clone(),
+            entropy: self.chance.entropy(),
+        };
+        let replica =
+            Replica::new(setup, recovered, now).map_err(|why| broken!(KeepsRunning, "m{id}: {why}"))?;
+        let machine = &mut self.machines[id];
+        machine.lives += 1;
+        machine.process = Some(Process {
+            life: machine.lives,
+            replica,
+            store,
+            peers: BTreeMap::new(),
+            paused_until: self.now,
+            inbox: Vec::new(),
+            wake: None,
+            idle_turns: 0,
+            lanes: BTreeMap::new(),
+        });
+        self.agenda.add(self.now + UPKEEP_PERIOD, Happening::Upkeep { id, life: machine.lives });
+        self.wake_by(id, self.now);
+        Ok(())
+    }
+
+    /// An operator who starts a node lists those who sit now.
+    fn seeds(&self) -> Vec<Peer> {
+        let seats = self.history.latest_checkpoint().checkpoint.next.iter();
+        seats.map(|seat| Peer { key: seat.node_key, address: Some(seat.address.clone()) }).collect()
+    }
+
+    fn clock(&self, id: MachineId) -> Time {
+        Time(self.now.0.saturating_add_signed(self.machines[id].skew))
+    }
+
+    pub(crate) fn post(&mut self, id: MachineId, life: u64, event: Event) {
+        if let Some(process) = self.machines[id].process.as_mut().filter(|process| process.life == life) {
+            process.inbox.push(event);
+            let reaction = self.chance.up_to(REACTION);
+            self.wake_by(id, self.now + reaction);
+        }
+    }
+
+    pub(crate) fn wake_by(&mut self, id: MachineId, time: Time) {
+        let Some(process) = &mut self.machines[id].process else { return };
+        let time = time.max(process.paused_until);
+        if process.wake.is_none_or(|slot| time < slot.time) {
+            let earlier = self.agenda.add(time, Happening::Wake(id));
+            process.wake.replace(earlier).into_iter().for_each(|slot| self.agenda.cancel(slot));
+        }
+    }
+
+    /// Forgets a process. Its disks are the caller's business.
+    pub(crate) fn end_process(&mut self, id: MachineId) {
+        let wake = self.machines[id].process.take().and_then(|process| process.wake);
+        wake.into_iter().for_each(|slot| self.agenda.cancel(slot));
+        self.clients.hang_up(id);
+        self.relink_soon();
+    }
+
+    pub(crate) fn wake(&mut self, id: MachineId) -> Verdict {
+        let now = self.clock(id);
+        let process = self.machines[id].process.as_mut().expect("a wake ends with its process");
+        process.wake = None;
+        if self.now < process.paused_until {
+            self.wake_by(id, self.now);
+            return Ok(());
+        }
+        let had_events = !process.inbox.is_empty();
+        process.inbox.drain(..).for_each(|event| process.replica.handle(now, event));
+        let actions = process.replica.advance(now);
+        let rest = process.replica.deadline() - now;
+        let idle = !had_events && actions.is_empty() && rest.is_zero();
+        process.idle_turns = if idle { process.idle_turns + 1 } else { 0 };
+        ensure!(process.idle_turns < MAX_IDLE_TURNS, KeepsRunning, "m{id} spins");
+        self.wake_by(id, self.now + rest.max(Duration::from_micros(5)));
+
+        for action in actions {
+            if self.is_up(id) {
+                self.act(id, action)?;
+            }
+        }
+        self.feed_lanes(id);
+        Ok(())
+    }
+
+    fn act(&mut self, id: MachineId, action: Action) -> Verdict {
+        let machine = &mut self.machines[id];
+        let process = machine.process.as_mut().expect("running");
+        match action {
+            Action::Send { to, message } => self.send(id, &to, &message)?,
+            Action::Peers(peers) => {
+                process.peers = peers.into_iter().map(|peer| (peer.key, peer.address.is_some())).collect();
+                self.relink_soon();
+            }
+            Action::Reply { ticket, reply } => self.replied(id, ticket, reply)?,
+            Action::Work(job) => {
+                let done = self.now + self.chance.about(self.plan.job * machine.slowness);
+                self.agenda
+                    .add(done, Happening::Event { id, life: process.life, event: Event::Worked(job.run()) });
+            }
+            Action::Store(task) => {
+                self.history.observe(&task)?;
+                process.lanes.entry(task.lane()).or_default().waiting.push(task);
+            }
+            Action::Reached(milestone) => self.reached(id, milestone),
+            Action::Halt(reason) => self.stopped(id, &reason, "halted")?,
+        }
+        Ok(())
+    }
+
+    fn feed_lanes(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id];
+        let Some(Process { life, lanes, .. }) = &mut machine.process else { return };
+        for (&lane, queue) in
+            lanes.iter_mut().filter(|(_, queue)| queue.running.is_none() && !queue.waiting.is_empty())
+        {
+            queue.running = Some(std::mem::take(&mut queue.waiting));
+            let done = self.now + self.chance.about(self.plan.disk * machine.slowness);
+            self.agenda.add(done, Happening::DiskDone { id, life: *life, lane });
+        }
+    }
+
+    pub(crate) fn do_upkeep(&mut self, id: MachineId) {
+        let Process { life, lanes, .. } = self.machines[id].process.as_mut().expect("running");
+        let queue = lanes.entry(Lane::Background).or_default();
+        if queue.running.is_none() {
+            queue.running = Some(Vec::new());
+            self.agenda.add(self.now, Happening::DiskDone { id, life: *life, lane: Lane::Background });
+        }
+        self.agenda.add(self.now + UPKEEP_PERIOD, Happening::Upkeep { id, life: *life });
+    }
+
+    pub(crate) fn run_lane(&mut self, id: MachineId, lane: Lane) -> Verdict {
+        let audited = lane == Lane::Log && self.chance.percent(self.plan.audit);
+        let Machine { process, data, keys, corrupted, .. } = &mut self.machines[id];
+        let process = process.as_mut().expect("running");
+        let tasks =
+            process.lanes.get_mut(&lane).and_then(|queue| queue.running.take()).expect("a batch was begun");
+        let (life, mut reports) = (process.life, Vec::new());
+        let outcome = process.store.run(lane, tasks, |stored| {
+            let audited = audited && !*corrupted && matches!(stored, Stored::Signed(_));
+            reports.push((stored, audited.then(|| (data.synced_copy(), keys.synced_copy()))));
+        });
+        for (stored, survivors) in reports {
+            if let Stored::Signed(all) = &stored {
+                let Machine { memory, node_key, .. } = &mut self.machines[id];
+                let heard = all
+                    .iter()
+                    .try_for_each(|signed| self.witness.hear(signed, *node_key, memory, &self.history));
+                heard
+                    .and_then(|()| survivors.map_or(Ok(()), |disks| self.audit(id, all, disks)))
+                    .map_err(|wrong| wrong.at(id))?;
+            }
+            self.post(id, life, Event::Stored(stored));
+        }
+        self.feed_lanes(id);
+        outcome.or_else(|error| self.stopped(id, &error.to_string(), "stopped in mid-write"))
+    }
+
+    /// A node may stop only if its disk was broken on purpose. After corruption its operator starts afresh.
+    fn stopped(&mut self, id: MachineId, reason: &str, how: &str) -> Verdict {
+        self.trace.step(self.now, format_args!("m{id} says: {reason}"));
+        if self.machines[id].corrupted {
+            self.note(id, "stopped on corruption");
+            self.wipe(id);
+        } else {
+            let crash =
+                self.machines[id].fuse.ok_or_else(|| broken!(KeepsRunning, "m{id} {how}: {reason}"))?;
+            self.note(id, how);
+            self.crash(id, crash);
+        }
+        Ok(())
+    }
+}

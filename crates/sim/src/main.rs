@@ -1,0 +1,97 @@
+//! The simulator's command line.
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::{Instant, SystemTime};
+
+use clap::Parser;
+use epochal_sim::{Campaign, Coverage, Plan, Trace, Verdict, World, run_handovers, run_seed};
+
+/// Runs real Epochal replicas in a simulated world that one seed decides.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Runs many seeds in parallel, and reports what they reached.
+    Seeds {
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+        /// The first seed. By default, one that has not been tried.
+        #[arg(long)]
+        first: Option<u64>,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+    },
+    /// Runs one seed again, exactly, and tells what happens.
+    Replay {
+        seed: u64,
+        /// Tell of every message too.
+        #[arg(long)]
+        messages: bool,
+    },
+    /// Runs one network through many handovers, with churn and faults.
+    Handovers {
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Seeds { count, first, threads } => {
+            let fresh = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+            let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+            seeds(first.unwrap_or_else(fresh), count, threads.unwrap_or_else(cores))
+        }
+        Command::Replay { seed, messages } => {
+            println!("{:?}", Plan::draw(seed));
+            // Whoever reads the trace through `head` has no use for the rest.
+            let print =
+                |line| writeln!(std::io::stdout(), "{line}").unwrap_or_else(|_| std::process::exit(0));
+            conclude(run_seed(seed, Trace::to(print, messages)).map(|_| Coverage::default()))
+        }
+        Command::Handovers { count, seed } => {
+            let progress = |world: &World| {
+                let (closed, seats) =
+                    (world.history.epoch().0 - 1, world.history.seats(world.history.epoch()).len());
+                eprintln!(
+                    "{closed} handovers in {:.0?}, {seats} seats, position {}",
+                    world.elapsed(),
+                    world.history.position()
+                );
+            };
+            conclude(run_handovers(seed, count, Trace::from_environment(), progress))
+        }
+    }
+}
+
+fn seeds(first: u64, count: u64, threads: usize) -> ExitCode {
+    let (began, seeds) = (Instant::now(), first..first.saturating_add(count));
+    println!("seeds {seeds:?} on {threads} threads");
+    let campaign = Campaign::run(seeds, threads, |seed, outcome| match outcome {
+        Ok(passed) if passed % 5000 == 0 => eprintln!("{passed} passed in {:.0?}", began.elapsed()),
+        Ok(_) => {}
+        Err(violation) => println!("seed {seed} broke {violation}"),
+    });
+    print!("{}", campaign.coverage);
+    campaign.coverage.missing().for_each(|what| println!("{:>10}  {what}", "never"));
+    println!("{} passed and {} failed in {:.1?}", campaign.passed, campaign.failures.len(), began.elapsed());
+    let Some((seed, _)) = campaign.failures.first() else { return ExitCode::SUCCESS };
+    println!("to see the first, run this same build with: replay {seed}");
+    ExitCode::FAILURE
+}
+
+fn conclude(verdict: Verdict<Coverage>) -> ExitCode {
+    match verdict {
+        Ok(coverage) => {
+            println!("{coverage}passed");
+            ExitCode::SUCCESS
+        }
+        Err(violation) => {
+            println!("broke {violation}");
+            ExitCode::FAILURE
+        }
+    }
+}

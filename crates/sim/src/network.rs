@@ -1,0 +1,141 @@
+//! The links between machines. They come and go as connections do, and are crueller to messages than TCP.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochal_protocol::{PublicKey, Time, codec};
+use epochal_replica::{Event, Message, limits};
+
+use crate::world::Happening;
+use crate::{MachineId, Verdict, World};
+
+/// What happens to a message on its way. The odds are in percent.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub delay: Duration,
+    /// The most that is added to the delay.
+    pub jitter: Duration,
+    pub loss: u32,
+    pub duplication: u32,
+    /// Held back for up to ten delays, while later messages pass.
+    pub reordering: u32,
+}
+
+impl Weather {
+    pub fn clear(delay: Duration) -> Self {
+        Self { delay, jitter: delay / 4, loss: 0, duplication: 0, reordering: 0 }
+    }
+}
+
+/// Says whether a message from one machine to another is lost.
+pub type Filter = Box<dyn Fn(MachineId, MachineId, &Message) -> bool>;
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Each way of each connection.
+    links: BTreeMap<(MachineId, MachineId), Link>,
+    connections: u64,
+    /// Ways in which messages vanish, with nobody told.
+    pub silent: BTreeSet<(MachineId, MachineId)>,
+    /// Ways in which no connection can be kept.
+    pub severed: BTreeSet<(MachineId, MachineId)>,
+    pub filter: Option<Filter>,
+}
+
+struct Link {
+    connection: u64,
+    /// The lives of the processes at its two ends.
+    lives: (u64, u64),
+    /// When the last ordinary message, and the last bulk one, will arrive.
+    busy_until: [Time; 2],
+}
+
+impl World {
+    pub(crate) fn send(&mut self, from: MachineId, to: &[PublicKey], message: &Message) -> Verdict {
+        if self.chance.percent(2) {
+            let bytes = codec::encode(message);
+            let survives =
+                bytes.len() <= limits::MAX_MESSAGE_BYTES && codec::decode::<Message>(&bytes).is_ok();
+            ensure!(survives, KeepsRunning, "{message:?} does not survive the wire");
+        }
+        let ways = self.network.links.range((from, 0)..(from + 1, 0)).map(|(&(_, peer), _)| peer);
+        let peers: Vec<_> = ways.filter(|&peer| to.contains(&self.machines[peer].node_key)).collect();
+        if self.machines[from].liar.is_some() {
+            self.send_lies(from, &peers, message);
+        } else {
+            peers.into_iter().for_each(|peer| self.carry(from, peer, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn carry(&mut self, from: MachineId, to: MachineId, message: &Message) {
+        let (weather, network) = (self.weather, &mut self.network);
+        let cut = network.silent.contains(&(from, to)) || network.severed.contains(&(from, to));
+        let lost = cut || network.filter.as_ref().is_some_and(|loses| loses(from, to, message));
+        let Some(link) = network.links.get_mut(&(from, to)).filter(|_| !lost) else { return };
+        if self.chance.percent(weather.loss) {
+            return self.coverage.note("message lost");
+        }
+        let busy_until = &mut link.busy_until[usize::from(message.is_bulk())];
+        *busy_until = (self.now + weather.delay + self.chance.up_to(weather.jitter)).max(*busy_until);
+        let (mut arrival, connection) = (*busy_until, link.connection);
+        let delivery = || Happening::Delivery { from, to, connection, message: message.clone() };
+        if self.chance.percent(weather.duplication) {
+            self.coverage.note("message duplicated");
+            self.agenda.add(arrival + self.chance.up_to(20 * weather.delay), delivery());
+        }
+        if self.chance.percent(weather.reordering) {
+            self.coverage.note("message reordered");
+            arrival = arrival + self.chance.up_to(10 * weather.delay);
+        }
+        self.agenda.add(arrival, delivery());
+    }
+
+    pub(crate) fn deliver(&mut self, from: MachineId, to: MachineId, connection: u64, message: Message) {
+        if let Some(link) = self.network.links.get(&(from, to)).filter(|link| link.connection == connection) {
+            self.trace.message(self.now, from, to, &message);
+            self.post(to, link.lives.1, Event::Message { from: self.machines[from].node_key, message });
+        }
+    }
+
+    /// Connections catch up with the facts, about as late as a handshake would make them.
+    pub(crate) fn relink_soon(&mut self) {
+        self.agenda.add(self.now + self.chance.about(4 * self.weather.delay), Happening::Relink);
+    }
+
+    pub(crate) fn relink(&mut self) {
+        let count = self.machines.len();
+        let running: Vec<_> = (0..count).filter(|&id| self.is_up(id)).collect();
+        let stale =
+            |&(a, b): &(MachineId, MachineId), link: &Link| self.lives_if_linkable(a, b) != Some(link.lives);
+        let stale: Vec<_> =
+            self.network.links.iter().filter(|(way, link)| stale(way, link)).map(|(way, _)| *way).collect();
+        for (a, b) in stale {
+            let link = self.network.links.remove(&(a, b)).expect("just seen");
+            let key = self.machines[b].node_key;
+            let mut others = self.network.links.range((a, 0)..(a + 1, 0));
+            if !others.any(|(&(_, twin), _)| self.machines[twin].node_key == key) {
+                self.post(a, link.lives.0, Event::Disconnected(key));
+            }
+        }
+        for (a, b) in running.iter().flat_map(|&a| running.iter().map(move |&b| (a, b))) {
+            if !self.network.links.contains_key(&(a, b))
+                && let Some(lives) = self.lives_if_linkable(a, b)
+            {
+                self.network.connections += 1;
+                let link = Link { connection: self.network.connections, lives, busy_until: [self.now; 2] };
+                self.network.links.insert((a, b), link);
+                self.post(a, lives.0, Event::Connected(self.machines[b].node_key));
+            }
+        }
+    }
+
+    /// Each must let the other in, and one must know where to dial.
+    fn lives_if_linkable(&self, a: MachineId, b: MachineId) -> Option<(u64, u64)> {
+        let (ours, theirs) = (self.machines[a].process.as_ref()?, self.machines[b].process.as_ref()?);
+        let dials =
+            ours.peers.get(&self.machines[b].node_key)? | theirs.peers.get(&self.machines[a].node_key)?;
+        let severed = self.network.severed.contains(&(a, b)) || self.network.severed.contains(&(b, a));
+        (dials && !severed).then_some((ours.life, theirs.life))
+    }
+}

@@ -1,0 +1,90 @@
+//! The standing conditions of a run: who sits, how they are tuned, and how slow their world is.
+
+use std::time::Duration;
+
+use epochal_replica::Tuning;
+use epochal_storage::Options;
+
+use crate::{Chance, Weather, ms};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    /// The founders' stakes.
+    pub stakes: Vec<u64>,
+    pub accounts: u64,
+    pub epoch_seconds: u64,
+    pub tuning: Tuning,
+    pub store: Options,
+    pub weather: Weather,
+    /// The mean time of one batch on a disk.
+    pub disk: Duration,
+    /// The mean time of one job.
+    pub job: Duration,
+    /// The mean time between a client's calls; none if the script makes its own.
+    pub load: Option<Duration>,
+    /// The percentage of signatures at which recovery from a power loss is tried on the side.
+    pub audit: u32,
+}
+
+impl Plan {
+    /// A steady network whose epochs close only when called, with timers a fifth of the real ones.
+    pub fn calm(stakes: &[u64]) -> Self {
+        Self {
+            seed: 0,
+            stakes: stakes.to_vec(),
+            accounts: 600,
+            epoch_seconds: 86_400,
+            tuning: Tuning {
+                timeout_ms: 150,
+                term_ms: 200,
+                heartbeat_ms: 50,
+                grace_ms: 400,
+                ..Tuning::default()
+            },
+            store: Options { cache_bytes: 1 << 20, segment_bytes: 64 << 10, ..Options::default() },
+            weather: Weather::clear(ms(2)),
+            disk: ms(1),
+            job: Duration::from_micros(200),
+            load: Some(ms(20)),
+            audit: 2,
+        }
+    }
+
+    /// Thresholds are so low that striping, fetching, replay, new segments and eviction all happen in seconds.
+    pub fn draw(seed: u64) -> Self {
+        let chance = &mut Chance::new(seed, "plan");
+        let seats = chance.one_of([1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7, 7, 8, 10]);
+        let heaviest = chance.one_of([10, 10, 20, 100]);
+        let timeout_ms = chance.one_of([60, 120, 250]);
+        Self {
+            seed,
+            stakes: (0..seats).map(|_| chance.within(10..=heaviest)).collect(),
+            accounts: chance.one_of([12, 300, 3000]),
+            epoch_seconds: chance.one_of([1, 1, 2, 86_400]),
+            tuning: Tuning {
+                timeout_ms,
+                term_ms: chance.one_of([30, 100, 400]),
+                heartbeat_ms: timeout_ms * 2 / 3,
+                pace_us: Some(chance.one_of([5_000, 15_000, 30_000])),
+                window: chance.one_of([None, Some(1), Some(2), Some(4), Some(16)]),
+                direct_bytes: chance.one_of([0, 1500, 1 << 20]),
+                relay_bytes: 1000,
+                grace_ms: chance.one_of([20, 150, 500]),
+                far_blocks: chance.one_of([2, 8, 32]),
+                clock_drift_ms: chance.one_of([100, 2000]),
+                ..Tuning::default()
+            },
+            store: Options {
+                cache_bytes: chance.one_of([32 << 10, 1 << 20]),
+                segment_bytes: chance.one_of([8 << 10, 32 << 10, 256 << 10]),
+                ..Options::default()
+            },
+            weather: Weather::clear(Duration::from_micros(chance.one_of([500, 3_000, 10_000, 20_000]))),
+            disk: Duration::from_micros(chance.one_of([200, 2_000, 8_000])),
+            job: Duration::from_micros(chance.one_of([100, 1_000, 4_000])),
+            load: Some(ms(chance.one_of([15, 40, 150]))),
+            audit: 1,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Holds each close against the roll call that the log shows, with none of the ledger's code.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochal_protocol::{Content, Entry, MemberId, Operation, Outcome, Seat, Sender, VotingKey};
+
+use crate::Verdict;
+
+#[derive(Default)]
+pub struct Seating {
+    /// The stake that each member has asked for and not yet got; zero to leave.
+    asked: BTreeMap<MemberId, u64>,
+    accused: bool,
+    open: Option<RollCall>,
+}
+
+struct RollCall {
+    frozen: BTreeMap<MemberId, u64>,
+    answers: BTreeMap<MemberId, VotingKey>,
+    said_close: BTreeSet<MemberId>,
+}
+
+impl Seating {
+    pub fn follow(&mut self, entry: &Entry, sitting: &[Seat]) -> Verdict {
+        let epoch = entry.epoch;
+        match &entry.content {
+            Content::Request { request, outcome: Outcome::Done } => {
+                self.note(request.id().sender, request.operation())
+            }
+            Content::Request { .. } => {}
+            Content::RollCall => {
+                ensure!(self.open.is_none(), Committees, "epoch {epoch} has two roll calls");
+                let frozen = self.asked.clone();
+                self.open = Some(RollCall { frozen, answers: BTreeMap::new(), said_close: BTreeSet::new() });
+            }
+            Content::Close { next, .. } => {
+                let call =
+                    self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
+                // An eviction may change who is called and who can be seated, and is the ledger's own tests' affair.
+                let evicts = std::mem::take(&mut self.accused);
+                if let Some(flaw) = call.flaw(sitting, next).filter(|_| !evicts) {
+                    return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
+                }
+                self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, sender: Sender, operation: Operation) {
+        match (sender, operation, &mut self.open) {
+            (Sender::Operator(member), Operation::SetStake { stake, .. }, _) => {
+                drop(self.asked.insert(member, stake.0))
+            }
+            (Sender::Operator(member), Operation::Leave, _) => drop(self.asked.insert(member, 0)),
+            (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
+                drop(call.answers.insert(member, key))
+            }
+            (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
+                drop(call.said_close.insert(member))
+            }
+            (_, Operation::Accuse(_), _) => self.accused = true,
+            _ => {}
+        }
+    }
+}
+
+impl RollCall {
+    fn flaw(&self, sitting: &[Seat], next: &[Seat]) -> Option<String> {
+        let answered = |member| self.answers.contains_key(&member);
+        let weigh = |seats: &[Seat], counts: &dyn Fn(MemberId) -> bool| -> u64 {
+            seats.iter().filter(|seat| counts(seat.member)).map(|seat| seat.stake.0).sum()
+        };
+        let joiners = self.frozen.iter().filter(|(_, stake)| **stake > 0).map(|(&member, _)| member);
+        let all_answered = sitting.iter().map(|seat| seat.member).chain(joiners).all(answered);
+        let impatient = weigh(sitting, &|member| self.said_close.contains(&member));
+        if !all_answered && 3 * impatient <= 2 * weigh(sitting, &|_| true) {
+            return Some("came before all had answered or a quorum had said so".into());
+        }
+        let mut shrinks = false;
+        for member in sitting.iter().chain(next).map(|seat| seat.member) {
+            let (before, after) = (stake_of(sitting, member), stake_of(next, member));
+            let key =
+                |seats: &[Seat]| seats.iter().find(|seat| seat.member == member).map(|seat| seat.voting_key);
+            shrinks |= after < before && answered(member);
+            if after != before && self.frozen.get(&member) != Some(&after) {
+                return Some(format!(
+                    "gives member {member} a stake of {after}, which it had not asked for in time"
+                ));
+            } else if after > before && !answered(member) {
+                return Some(format!("raises the stake of member {member}, which did not answer"));
+            } else if after > 0 && key(next) != self.answers.get(&member).copied().or(key(sitting)) {
+                return Some(format!("seats member {member} with the wrong key"));
+            }
+        }
+        let stranded = shrinks && 10 * weigh(next, &|member| !answered(member)) > weigh(next, &|_| true);
+        stranded.then(|| "lets live stake go, and leaves over a tenth with the absent".into())
+    }
+}
+
+fn stake_of(seats: &[Seat], member: MemberId) -> u64 {
+    seats.iter().find(|seat| seat.member == member).map_or(0, |seat| seat.stake.0)
+}

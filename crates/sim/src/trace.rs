@@ -1,0 +1,78 @@
+//! A run, told line by line.
+
+use std::fmt::Arguments;
+
+use epochal_consensus::Opening;
+use epochal_protocol::{Header, Qc, Time};
+use epochal_replica::Message;
+
+use crate::MachineId;
+use crate::cast::DAWN;
+
+#[derive(Default)]
+pub struct Trace {
+    sink: Option<Box<dyn FnMut(String)>>,
+    messages: bool,
+}
+
+impl Trace {
+    /// Tells of faults, milestones and clients, and if so asked of every message too.
+    pub fn to(sink: impl FnMut(String) + 'static, messages: bool) -> Self {
+        Self { sink: Some(Box::new(sink)), messages }
+    }
+
+    /// Prints if `EPOCHAL_TRACE` is `steps` or `messages`.
+    pub fn from_environment() -> Self {
+        let print = |detail: String| Self::to(|line| println!("{line}"), detail == "messages");
+        std::env::var("EPOCHAL_TRACE").map(print).unwrap_or_default()
+    }
+
+    pub(crate) fn step(&mut self, now: Time, what: Arguments) {
+        if let Some(sink) = &mut self.sink {
+            sink(format!("{:10.6} {what}", (now - DAWN).as_secs_f64()));
+        }
+    }
+
+    pub(crate) fn message(&mut self, now: Time, from: MachineId, to: MachineId, message: &Message) {
+        if self.messages {
+            self.step(now, format_args!("  m{from} > m{to} {}", summary(message)));
+        }
+    }
+}
+
+fn summary(message: &Message) -> String {
+    let qc = |qc: &Qc| {
+        let commits =
+            qc.ballot.commits.map_or(String::new(), |commit| format!(" commits h{}", commit.block.height));
+        format!("QC v{} h{}{commits}", qc.ballot.view, qc.ballot.block.height)
+    };
+    let header = |header: &Header| {
+        let Header { epoch, view, height, parent, payload_len, justify, .. } = header;
+        let last = if header.last { " last" } else { "" };
+        format!(
+            "e{epoch} v{view} h{height} {:?} on {parent:?}{last}, {payload_len} B, {}",
+            header.id(),
+            qc(justify)
+        )
+    };
+    let opening = |opening: &Opening| match opening {
+        Opening::Qc(certificate) => qc(certificate),
+        Opening::Tc(tc) => format!("TC v{} with {}", tc.view, qc(&tc.high_qc)),
+    };
+    match message {
+        Message::Forward(payload) => format!("Forward {:?}", payload.requests()),
+        Message::Block(block) => format!("Block {}", header(block.header())),
+        Message::Stripe(stripe) => format!("Stripe {} of {}", stripe.index, header(&stripe.proposal.header)),
+        Message::Vote(vote) => {
+            format!("Vote v{} h{} {:?}", vote.ballot.view, vote.ballot.block.height, vote.ballot.block.id)
+        }
+        Message::Certificate(certificate) => opening(certificate),
+        Message::Timeout { timeout, high_qc } => {
+            format!("Timeout e{} v{}, {}", timeout.epoch, timeout.view, qc(high_qc))
+        }
+        Message::Report { certificates, .. } => {
+            format!("Report {:?}", certificates.iter().map(opening).collect::<Vec<_>>())
+        }
+        other => format!("{other:?}").chars().take(140).collect(),
+    }
+}

@@ -1,0 +1,208 @@
+//! Holds every signature that a node gives out against the signing rules, restated without its code.
+//!
+//! A broken rule seldom forks the log by itself: that takes an attacker with perfect timing, which is what
+//! `spec/ordering.py` looks for. The witness objects at the first step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochal_consensus::Signed;
+use epochal_protocol::{
+    Ballot, BlockId, BlockRef, Epoch, Hash, Header, Operation, PublicKey, Rank, Timeout, View, Vote,
+    VotingKey,
+};
+
+use crate::{History, Verdict};
+
+/// What anyone has signed, the liars included.
+#[derive(Default)]
+pub struct Witness {
+    headers: BTreeMap<BlockId, Header>,
+    /// The same, in the order that they were signed.
+    order: Vec<BlockId>,
+    /// For each view, the seats that voted for a `last` block.
+    farewells: BTreeMap<(Epoch, View), BTreeSet<u16>>,
+    /// For each view, the lowest rank that each seat has reported in a timeout.
+    timeouts: BTreeMap<(Epoch, View), BTreeMap<u16, Rank>>,
+    /// Blocks that a liar made invalid, and how.
+    tainted: BTreeMap<BlockId, &'static str>,
+}
+
+/// What one signing record has let out. It is lost, copied and restored along with the record.
+#[derive(Clone, Default)]
+pub struct Memory {
+    /// The latest view in which anything was signed.
+    view: (Epoch, View),
+    vote: Option<Ballot>,
+    /// The highest justify of a block that was voted for.
+    lock: (Epoch, Rank),
+    proposal: (Epoch, Rank),
+    timeout: Option<Timeout>,
+    checkpoint: Option<(Epoch, Hash)>,
+    answer: Option<(Epoch, VotingKey)>,
+}
+
+impl Witness {
+    pub fn saw_header(&mut self, header: &Header) {
+        let id = header.id();
+        self.headers.insert(id, header.clone());
+        self.order.push(id);
+    }
+
+    /// Newest first.
+    pub fn latest_headers(&self, epoch: Epoch) -> impl Iterator<Item = &Header> {
+        self.order.iter().rev().map(|id| &self.headers[id]).take_while(move |header| header.epoch == epoch)
+    }
+
+    fn saw_timeout(&mut self, timeout: &Timeout) {
+        let seats = self.timeouts.entry((timeout.epoch, timeout.view)).or_default();
+        let lowest = seats.entry(timeout.seat.0).or_insert(timeout.high);
+        *lowest = timeout.high.min(*lowest);
+    }
+
+    pub fn taint(&mut self, block: BlockId, how: &'static str) {
+        self.tainted.insert(block, how);
+    }
+
+    pub fn header(&self, block: BlockId) -> Option<&Header> {
+        self.headers.get(&block)
+    }
+
+    pub fn hear(
+        &mut self,
+        signed: &Signed,
+        node: PublicKey,
+        memory: &mut Memory,
+        history: &History,
+    ) -> Verdict {
+        match signed {
+            Signed::Vote(Vote { ballot, .. }) => {
+                self.hear_vote(ballot, memory, history)?;
+                let seats = (0..).zip(history.seats(ballot.epoch));
+                let voter =
+                    seats.filter(|(_, seat)| ballot.last && seat.node_key == node).map(|(index, _)| index);
+                self.farewells.entry((ballot.epoch, ballot.view)).or_default().extend(voter);
+            }
+            Signed::Proposal(proposal) => {
+                let header = &proposal.header;
+                self.enter(header.epoch, header.view, memory, history)?;
+                let place = (header.epoch, header.rank());
+                ensure!(
+                    place > memory.proposal,
+                    Signing,
+                    "a block at {place:?} after one at {:?}",
+                    memory.proposal
+                );
+                memory.proposal = place;
+                self.saw_header(header);
+            }
+            Signed::Timeout(timeout) => {
+                self.enter(timeout.epoch, timeout.view, memory, history)?;
+                let hides = (timeout.epoch, timeout.high) < memory.lock;
+                ensure!(!hides, Signing, "{timeout:?} hides a QC of {:?}", memory.lock.1);
+                memory.timeout = Some(*timeout);
+                self.saw_timeout(timeout);
+            }
+            Signed::Checkpoint { epoch, digest, .. } => {
+                ensure!(
+                    history.close_of(*epoch).is_some(),
+                    Signing,
+                    "a checkpoint of epoch {epoch} before its close"
+                );
+                let fits =
+                    memory.checkpoint.is_none_or(|before| before.0 < *epoch || before == (*epoch, *digest));
+                ensure!(fits, Signing, "a checkpoint of epoch {epoch} after {:?}", memory.checkpoint);
+                memory.checkpoint = Some((*epoch, *digest));
+            }
+            Signed::Answer(request) => {
+                if let Operation::Answer { epoch, key, .. } = request.operation() {
+                    let fits = memory.answer.is_none_or(|before| before.0 < epoch || before == (epoch, key));
+                    ensure!(fits, Signing, "a second key for the roll call of epoch {epoch}");
+                    memory.answer = Some((epoch, key));
+                }
+            }
+            Signed::Nothing => {}
+        }
+        Ok(())
+    }
+
+    /// Rule 4: views only move on, and only once a quorum has finished with the one before.
+    fn enter(&self, epoch: Epoch, view: View, memory: &mut Memory, history: &History) -> Verdict {
+        ensure!(
+            (epoch, view) >= memory.view,
+            Signing,
+            "signed in {:?} after {:?}",
+            (epoch, view),
+            memory.view
+        );
+        if std::mem::replace(&mut memory.view, (epoch, view)) != (epoch, view) && view > View(1) {
+            let before = (epoch, View(view.0 - 1));
+            let timed_out = self.timeouts.get(&before).into_iter().flat_map(|seats| seats.keys().copied());
+            let finished = self.farewells.get(&before).into_iter().flatten().copied();
+            let opened = history.weigh(epoch, timed_out).or(history.weigh(epoch, finished)).is_ok();
+            ensure!(opened, Signing, "signed in view {view} of epoch {epoch}, which no quorum has opened");
+        }
+        Ok(())
+    }
+
+    fn hear_vote(&self, ballot: &Ballot, memory: &mut Memory, history: &History) -> Verdict {
+        let (epoch, view) = (ballot.epoch, ballot.view);
+        let object = |holds: bool, why: &str| match holds {
+            true => Ok(()),
+            false => {
+                Err(broken!(Signing, "a vote in epoch {epoch}, view {view}, for {:?} {why}", ballot.block))
+            }
+        };
+        let header =
+            self.header(ballot.block.id).ok_or_else(|| broken!(Signing, "{ballot:?} names no block"))?;
+        let justify = &header.justify.ballot;
+        self.enter(epoch, view, memory, history)?;
+
+        // Rule 1.
+        object(
+            memory.timeout.is_none_or(|timeout| (timeout.epoch, timeout.view) < (epoch, view)),
+            "follows a timeout",
+        )?;
+        object(self.descends(ballot.block, justify.block), "has a justify that is no ancestor")?;
+        if let Some(before) = memory.vote.filter(|before| (before.epoch, before.view) == (epoch, view)) {
+            object(self.descends(ballot.block, before.block), "does not descend from the vote before")?;
+            object(!before.last, "follows a vote for a last block")?;
+        }
+        let own_view = || self.ancestry(ballot.block).take_while(|(_, header)| header.view == view);
+        if let Some(how) = own_view().find_map(|(at, _)| self.tainted.get(&at.id)) {
+            object(false, &format!("rests on a block with {how}"))?;
+        }
+
+        // Rule 2.
+        let (_, first) = own_view().last().expect("the block itself");
+        let opening = &first.justify.ballot;
+        object(first.parent == opening.block.id, "rests on a first block that is not its justify's child")?;
+        let after_last = opening.last && opening.view.next() == view;
+        let timeouts = self.timeouts.get(&(epoch, View(view.0 - 1))).into_iter().flatten();
+        let covered = timeouts.filter(|(_, high)| **high <= opening.rank()).map(|(&seat, _)| seat);
+        object(
+            after_last || history.weigh(epoch, covered).is_ok(),
+            "rests on a first block that no TC allows",
+        )?;
+
+        // Rule 3.
+        let due = (justify.view == view).then_some(justify.block);
+        object(ballot.commits.map(|commit| commit.block) == due, "commits the wrong block")?;
+        object((ballot.view, ballot.last) == (header.view, header.last), "misstates its block")?;
+        object(!ballot.last || due.is_some(), "ends the term without a commit")?;
+
+        memory.vote = Some(*ballot);
+        memory.lock = memory.lock.max((epoch, justify.rank()));
+        Ok(())
+    }
+
+    /// The block and its ancestors, newest first.
+    fn ancestry(&self, block: BlockRef) -> impl Iterator<Item = (BlockRef, &Header)> {
+        let link = |id| self.header(id).map(|header| (BlockRef { height: header.height, id }, header));
+        std::iter::successors(link(block.id), move |(_, header)| link(header.parent))
+    }
+
+    fn descends(&self, block: BlockRef, ancestor: BlockRef) -> bool {
+        let mut above = self.ancestry(block).take_while(|(at, _)| at.height > ancestor.height);
+        above.any(|(_, header)| header.parent == ancestor.id)
+    }
+}
