@@ -247,6 +247,7 @@ impl Replica {
         let statement = certified.checkpoint.statement;
         self.roll_back_to(0);
         self.end_term();
+        self.peers.retire(self.committee.clone(), self.out.now);
         self.committee = self.trust.committee().clone();
         self.safety.begin_epoch(certified.clone(), self.committee.clone());
         self.out.store(Task::Keep(Arc::new(certified)));

@@ -4,9 +4,10 @@
 //! not with its square. They are how a dead leader is known to be dead before its turn.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{Entropy, Epoch, PublicKey, Time, View};
+use epochal_protocol::{Committee, Entropy, Epoch, PublicKey, Time, View};
 use rand::RngExt;
 
 use crate::{Action, Message, Peer, Replica, Whereabouts};
@@ -19,12 +20,17 @@ const SHUN: Duration = Duration::from_secs(1);
 const NUDGE_PERIOD: Duration = Duration::from_millis(250);
 /// A peer that measures farther than this is more likely slow than distant.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// How long a retired committee's node keys stay welcome. One that the close has replaced would otherwise be
+/// cut off before it heard the checkpoint, and so would never erase its voting key.
+const FAREWELL: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Peers {
     me: PublicKey,
     seeds: Vec<Peer>,
     wanted: Vec<Peer>,
+    /// The committee that has just retired, and when its farewell ends.
+    retired: Option<(Arc<Committee>, Time)>,
     known: BTreeMap<PublicKey, Acquaintance>,
     round_trip: Duration,
     next_ping: Time,
@@ -69,10 +75,15 @@ impl Peers {
             me,
             seeds,
             wanted: Vec::new(),
+            retired: None,
             known: BTreeMap::new(),
             round_trip: Duration::ZERO,
             next_ping: Time(0),
         }
+    }
+
+    pub fn retire(&mut self, committee: Arc<Committee>, now: Time) {
+        self.retired = Some((committee, now + FAREWELL));
     }
 
     pub fn disconnected(&mut self, peer: &PublicKey) {
@@ -142,7 +153,11 @@ impl Replica {
         let contacts = contacts.map(|contact| (contact.node_key, contact.address));
         let seeds = self.peers.seeds.iter().map(|seed| (seed.key, seed.address.clone()));
         let seats = self.committee.seats().iter().map(|seat| (seat.node_key, Some(seat.address.clone())));
-        for (key, address) in contacts.chain(seats).chain(seeds).filter(|(key, _)| *key != self.peers.me) {
+        let retired = self.peers.retired.iter().flat_map(|(committee, _)| committee.seats());
+        let retired = retired.filter(|seat| self.peers.is_connected(&seat.node_key));
+        let retired = retired.map(|seat| (seat.node_key, Some(seat.address.clone())));
+        let all = retired.chain(contacts).chain(seats).chain(seeds);
+        for (key, address) in all.filter(|(key, _)| *key != self.peers.me) {
             let known: &mut Option<String> = wanted.entry(key).or_default();
             *known = address.or(known.take());
         }
@@ -186,6 +201,9 @@ impl Replica {
     pub(crate) fn watch_peers(&mut self) {
         if !self.out.every(PING_PERIOD, &mut self.peers.next_ping) {
             return;
+        }
+        if self.peers.retired.take_if(|(_, until)| *until <= self.out.now).is_some() {
+            self.choose_peers();
         }
         let view = self.safety.view();
         let leaders = (1..=LEADERS_WATCHED).map(|ahead| self.leader_of(View(view.0.saturating_add(ahead))));
