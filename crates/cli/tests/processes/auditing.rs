@@ -1,0 +1,123 @@
+//! What an outsider can check.
+
+use std::fs;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use epochal_node::Home;
+use epochal_protocol::*;
+use serde_json::json;
+
+use crate::cluster::Cluster;
+use crate::command::DEADLINE;
+
+/// Position 1 settles and position 2 is refused. Then the epoch closes, and one more settles.
+fn with_history() -> Cluster {
+    let mut cluster = Cluster::running(&[1000, 1000], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    cluster.fails("transfer --from 0 --to 1 --amount 5000000", 3, "holds less");
+    cluster.succeeds("receipt get client:0 1 --out old.json");
+    cluster.succeeds("receipt verify old.json --offline");
+    cluster.close_epoch();
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+    cluster
+}
+
+fn with_outcome(entry: &Entry, outcome: Outcome) -> Entry {
+    Entry {
+        content: Content::Request { request: entry.request().unwrap().0.clone(), outcome },
+        ..entry.clone()
+    }
+}
+
+#[test]
+fn an_audit_passes_the_true_log_and_names_the_first_wrong_position_of_a_false_one() {
+    let cluster = with_history();
+    cluster.succeeds("log --export true.bin");
+    let found = cluster.json("audit genesis.json --log true.bin");
+    assert_eq!((&found["checkpoints"], &found["digest"]), (&1.into(), &cluster.json("trust show")["digest"]));
+
+    let entries = cluster.runtime.block_on(cluster.client([0]).log(Position(1), 2, DEADLINE)).unwrap();
+    let mut unsigned = entries[0].request().unwrap().0.bytes().to_vec();
+    *unsigned.iter_mut().nth_back(20).unwrap() ^= 1;
+    let unsigned =
+        Content::Request { request: Request::parse(unsigned.into()).unwrap(), outcome: Outcome::Done };
+    let log = fs::read(cluster.path().join("true.bin")).unwrap();
+    for (nth, altered, verdict) in [
+        (1, with_outcome(&entries[1], Outcome::Done), "WRONG at position 2"),
+        (
+            0,
+            Entry { content: unsigned, ..entries[0].clone() },
+            "WRONG at position 1: the request's signature",
+        ),
+        (1, Entry { time: entries[1].time.next(), ..entries[1].clone() }, "the checkpoint has other roots"),
+    ] {
+        let (old, new) = (codec::encode(&entries[nth]), codec::encode(&altered));
+        let at = log.windows(old.len()).position(|bytes| bytes == old).unwrap();
+        fs::write(cluster.path().join("false.bin"), [&log[..at], &new, &log[at + old.len()..]].concat())
+            .unwrap();
+        cluster.fails("audit genesis.json --log false.bin", 1, verdict);
+    }
+    let mut unsealed = log;
+    *unsealed.last_mut().unwrap() ^= 1;
+    fs::write(cluster.path().join("false.bin"), unsealed).unwrap();
+    cluster.fails("audit genesis.json --log false.bin", 1, "the last certificate is false");
+}
+
+#[test]
+fn a_true_receipt_of_an_old_epoch_verifies_and_a_forged_one_does_not() {
+    let cluster = with_history();
+    assert_eq!(cluster.json("receipt verify old.json")["position"], 2);
+    cluster.fails("receipt verify old.json --offline", 1, "has retired");
+
+    let file: serde_json::Value =
+        serde_json::from_slice(&fs::read(cluster.path().join("old.json")).unwrap()).unwrap();
+    let old: Receipt =
+        codec::decode(&BASE64_STANDARD.decode(file["receipt"].as_str().unwrap()).unwrap()).unwrap();
+    let forged = codec::encode(&Receipt { entry: with_outcome(&old.entry, Outcome::Done), ..old });
+    fs::write(
+        cluster.path().join("forged.json"),
+        json!({ "receipt": BASE64_STANDARD.encode(forged) }).to_string(),
+    )
+    .unwrap();
+    cluster.fails("receipt verify forged.json", 1, "it is forged");
+
+    cluster.succeeds("receipt get client:0 1 --out renewed.json");
+    cluster.succeeds("receipt verify renewed.json --offline");
+}
+
+#[test]
+fn evidence_holds_only_if_one_key_signed_two_different_things() {
+    let cluster = Cluster::found(&[1000], "");
+    let mut genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
+    let secret = VotingSecret::from_seed(&[2; 64]);
+    genesis.next[0].voting_key = secret.public();
+    let committee = genesis.next_committee().unwrap();
+    let [one, other] = [1, 2].map(|position| {
+        let statement = Statement { epoch: Epoch(1), position: Position(position), ..genesis.statement };
+        Checkpoint { statement, previous: genesis.digest(), ..genesis.clone() }
+    });
+    let share = |checkpoint: &Checkpoint| secret.share(&checkpoint.message(&committee));
+    let write = |signed: [&Checkpoint; 2]| {
+        let offence = Offence::TwoCheckpoints(Epoch(1), signed.map(|one| (one.digest(), share(one))).into());
+        fs::write(cluster.path().join("offence"), Evidence { key: secret.public(), offence }.to_string())
+            .unwrap();
+        let [ours, rival] = signed.map(|one| {
+            let certified =
+                Tally::new(one.clone()).add(&committee, SeatIndex(0), &share(one), &mut Default::default());
+            certified.unwrap().into_inner()
+        });
+        let conflict =
+            BASE64_STANDARD.encode(codec::encode(&Conflict { parent: genesis.clone(), ours, rival }));
+        fs::write(cluster.path().join("conflict"), json!({ "conflict": conflict }).to_string()).unwrap();
+    };
+    for (file, verdict) in
+        [("offence", "in epoch 1, two checkpoints"), ("conflict", "members [0] signed both")]
+    {
+        let verify = |network: NetworkId| format!("evidence verify {file} --network {network}");
+        write([&one, &other]);
+        assert!(cluster.succeeds(&verify(genesis.network)).contains(verdict));
+        cluster.fails(&verify(NetworkId::ZERO), 1, "does NOT hold");
+        write([&one, &one]);
+        cluster.fails(&verify(genesis.network), 1, "does NOT hold");
+    }
+}

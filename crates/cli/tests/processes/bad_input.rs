@@ -1,0 +1,156 @@
+//! Bad input gets a clear error, and loses nothing.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+const PAY: &str = "transfer --from 0 --to 1 --amount 1";
+
+fn balances(cluster: &Cluster) -> Vec<Value> {
+    (0..6).map(|account| cluster.json(&format!("balance {account}"))["balance"].take()).collect()
+}
+
+#[test]
+fn the_ledger_certifies_why_it_refuses_a_transfer_and_moves_nothing() {
+    let cluster = Cluster::running(&[1000], "");
+    let before = balances(&cluster);
+    for (from, to, amount, why) in [
+        (0, 99, 1, "there is no such account"),
+        (4, 0, 1, "belongs to someone else"),
+        (0, 2, 1, "the currencies differ"),
+        (0, 3, 1, "would not fit in 64 bits"),
+        (0, 1, 1_000_001, "holds less than the amount"),
+    ] {
+        cluster.fails(&format!("transfer --from {from} --to {to} --amount {amount}"), 3, why);
+    }
+    fs::write(cluster.path().join("batch.csv"), "from,to,amount\n0,1,5\n0,2,5\n").unwrap();
+    cluster.fails("transfer --batch batch.csv --all-or-nothing", 3, "all refused, for transfer 1");
+    cluster.fails("balance 99", 1, "there is no account 99");
+    assert_eq!(balances(&cluster), before);
+
+    cluster.fails("transfer --batch batch.csv", 3, "done, except transfer 1");
+    assert_eq!(balances(&cluster)[1], 1_000_005);
+}
+
+#[test]
+fn a_request_that_is_not_rightly_signed_uses_no_sequence() {
+    let cluster = Cluster::running(&[1000; 4], "");
+    cluster.fails(&format!("{PAY} --key client-1.key"), 1, "not signed with the sender's current key");
+    cluster.fails(&format!("{PAY} --as 7"), 1, "no such sender");
+
+    cluster.succeeds(&format!("{PAY} --sequence 0 --sign-to elsewhere.json --network {}", "ab".repeat(32)));
+    cluster.fails("submit elsewhere.json", 1, "signed for this network");
+
+    cluster.succeeds(&format!("{PAY} --sign-to true.json"));
+    let signed: Value = serde_json::from_slice(&fs::read(cluster.path().join("true.json")).unwrap()).unwrap();
+    let mut bytes = BASE64_STANDARD.decode(signed["request"].as_str().unwrap()).unwrap();
+    *bytes.iter_mut().nth_back(20).unwrap() ^= 1;
+    fs::write(
+        cluster.path().join("false.json"),
+        json!({ "request": BASE64_STANDARD.encode(bytes) }).to_string(),
+    )
+    .unwrap();
+    cluster.fails("submit false.json", 1, "the signature does not verify");
+
+    assert_eq!(cluster.json("submit true.json")["position"], 1);
+    cluster.fails(
+        "void client:0 0 --key client-0.key",
+        1,
+        "the sequence went to another request, at position 1",
+    );
+}
+
+/// The status line, headers and body, or as much as came before the node hung up.
+fn post(address: &str, body: &str) -> String {
+    let mut socket = TcpStream::connect(address).unwrap();
+    let head =
+        "POST /v1/submit HTTP/1.1\r\nhost: node\r\nconnection: close\r\ncontent-type: application/json";
+    let _ = socket.write_all(format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).as_bytes());
+    let mut answer = Vec::new();
+    let _ = socket.read_to_end(&mut answer);
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[test]
+fn malformed_and_oversized_messages_are_named_and_the_node_carries_on() {
+    let cluster = Cluster::running(&[1000], "");
+    let api = cluster.api_address(0);
+    let request = |len: usize| json!({ "request": BASE64_STANDARD.encode(vec![0xff; len]) }).to_string();
+    for (body, expected) in [
+        ("{".into(), "HTTP/1.1 400"),
+        (request(200), "MALFORMED"),
+        (request(49 << 10), "from 96 to 49152 bytes"),
+        (request(8 << 20), "longer than 98304 bytes"),
+    ] {
+        let answer = post(&api, &body);
+        assert!(answer.contains(expected), "expected {expected}: {answer}");
+    }
+    for address in [api, cluster.address(0)] {
+        let _ = TcpStream::connect(address).unwrap().write_all(&[0xff; 100_000]);
+    }
+    fs::write(cluster.path().join("batch.csv"), format!("from,to,amount\n{}", "0,1,1\n".repeat(1025)))
+        .unwrap();
+    cluster.fails("transfer --batch batch.csv", 1, "from 1 to 1024 transfers");
+    assert_eq!(cluster.json(PAY)["position"], 1);
+}
+
+#[test]
+fn a_node_that_cannot_start_says_why_and_starts_once_that_is_mended() {
+    let mut cluster = Cluster::found(&[1000], "");
+    cluster.fails("node --home nowhere", 1, "is not a node's home");
+
+    let squatter = TcpListener::bind(cluster.api_address(0)).unwrap();
+    cluster.fails("node --home node-0", 1, "change `api_listen`");
+    drop(squatter);
+
+    let file = cluster.path().join("node-0/config.toml");
+    let config = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("cache_gib = 1\n{config}")).unwrap();
+    cluster.fails("node --home node-0", 1, "unknown field `cache_gib`");
+    fs::write(&file, config).unwrap();
+
+    cluster.start(0);
+    cluster.status(0);
+    cluster.fails("node --home node-0", 1, "in use by another process");
+    assert_eq!(cluster.json(PAY)["position"], 1);
+}
+
+#[test]
+fn a_bad_genesis_is_named_and_an_altered_one_is_not_installed() {
+    let cluster = Cluster::found(&[1000, 1000], "");
+    let genesis = fs::read_to_string(cluster.path().join("genesis.json")).unwrap();
+    let install = format!("genesis install bad.json --home node-0 --digest {}", cluster.genesis);
+    for (old, new, why) in [
+        ("\"governors\"", "\"guvnors\"", "unknown field `guvnors`"),
+        ("\"governor_threshold\": 2", "\"governor_threshold\": 4", "governor_threshold must be from 1 to 3"),
+        ("\"balance\": 1000000", "\"balance\": 1000001", "not the agreed one"),
+    ] {
+        fs::write(cluster.path().join("bad.json"), genesis.replacen(old, new, 1)).unwrap();
+        cluster.fails(&install, 1, why);
+    }
+    let governor = cluster.keygen("another");
+    cluster.fails(
+        &format!("genesis assemble bank-0.json bank-0.json --name twice --governor {governor}"),
+        1,
+        "share a node key",
+    );
+    assert!(
+        !cluster.path().join("node-0/founding.key").exists(),
+        "a voting key lives only beside its record"
+    );
+}
+
+#[test]
+fn expired_trust_says_how_to_renew_and_a_recent_digest_renews_it() {
+    let cluster = Cluster::running(&[1000], "--epoch-length 1s --trusting-period 10s");
+    let old = cluster.json("trust show")["expires"].as_u64().unwrap();
+    crate::command::until("trust expires", || epochal_client::now().0 > old);
+    cluster.fails(PAY, 1, "epochal trust renew");
+    cluster.succeeds(&format!("trust renew {}", cluster.status(0).checkpoint));
+    cluster.succeeds(PAY);
+}

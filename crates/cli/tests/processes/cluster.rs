@@ -1,0 +1,234 @@
+//! A network that is founded as real banks would found it, each with its own home, keys and address.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use epochal_client::{Client, Network, Options, Saved, Signer};
+use epochal_node::read_key;
+use epochal_protocol::{ClientId, Epoch, Hash, Sender, Sequence};
+use epochal_replica::{Role, Status};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::command::{self, Child, DEADLINE, epochal, eventually, own_address, until};
+
+/// Client 0 is the profile's, and owns accounts 0 and 1 in EUR, 2 in USD, and 3, which is full. Client 1 is
+/// for the SDK, and owns accounts 4 and 5.
+const ACCOUNTS: [&str; 4] =
+    ["0:EUR:1000000:2", "0:USD:1000000:1", "0:EUR:18446744073709551615:1", "1:EUR:1000000:2"];
+
+pub struct Cluster {
+    nodes: BTreeMap<usize, Child>,
+    pub runtime: Runtime,
+    folder: TempDir,
+    host: Ipv4Addr,
+    pub genesis: Hash,
+    calls: u64,
+}
+
+impl Cluster {
+    /// Three governors, of whom two must agree. `rules` are more options for `genesis assemble`.
+    pub fn found(stakes: &[u64], rules: &str) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let (folder, host) = (TempDir::new().unwrap(), own_address());
+        let mut this = Self { nodes: BTreeMap::new(), runtime, folder, host, genesis: Hash::ZERO, calls: 0 };
+        let mut assemble =
+            format!("genesis assemble --name test {rules} --accounts {}", ACCOUNTS.join(" --accounts "));
+        for (n, stake) in stakes.iter().enumerate() {
+            let (key, address, listen) =
+                (this.keygen(&format!("operator-{n}")), this.address(n), this.listen(n));
+            this.succeeds(&format!(
+                "genesis founder --home node-{n} --name bank-{n} --address {address} --stake {stake} \
+                 --operator-key {key} --out bank-{n}.json {listen}"
+            ));
+            assemble += &format!(" bank-{n}.json");
+        }
+        (0..3).for_each(|n| assemble += &format!(" --governor {}", this.keygen(&format!("governor-{n}"))));
+        (0..2).for_each(|n| assemble += &format!(" --client 0:{}", this.keygen(&format!("client-{n}"))));
+        this.succeeds(&assemble);
+        this.genesis =
+            serde_json::from_value(this.json("genesis digest genesis.json")["digest"].take()).unwrap();
+        for n in 0..stakes.len() {
+            this.succeeds(&format!("genesis install genesis.json --home node-{n} --digest {}", this.genesis));
+        }
+        this.use_nodes(0..stakes.len());
+        this
+    }
+
+    /// Founded, with every validator voting.
+    pub fn running(stakes: &[u64], rules: &str) -> Self {
+        let mut this = Self::found(stakes, rules);
+        (0..stakes.len()).for_each(|n| this.start(n));
+        (0..stakes.len()).for_each(|n| this.await_role(n, Role::Voting));
+        this
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 17100 + node)
+    }
+
+    pub fn api_address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 17200 + node)
+    }
+
+    pub fn endpoint(&self, node: usize) -> String {
+        format!("http://{}", self.api_address(node))
+    }
+
+    fn listen(&self, node: usize) -> String {
+        format!("--localnet --peer-listen {} --api-listen {}", self.address(node), self.api_address(node))
+    }
+
+    /// Points the profile at these nodes.
+    pub fn use_nodes(&self, nodes: impl IntoIterator<Item = usize>) {
+        let endpoints: Vec<_> = nodes.into_iter().map(|n| self.endpoint(n)).collect();
+        let profile = format!(
+            "endpoints = {endpoints:?}\ndigest = '{}'\nclient = 0\nkey = 'client-0.key'",
+            self.genesis
+        );
+        fs::write(self.path().join("epochal.toml"), profile).unwrap();
+    }
+
+    pub fn succeeds(&self, line: &str) -> String {
+        command::succeeds(self.path(), line)
+    }
+
+    pub fn json(&self, line: &str) -> Value {
+        command::json(self.path(), line)
+    }
+
+    pub fn fails(&self, line: &str, status: i32, words: &str) {
+        command::fails(self.path(), line, status, words);
+    }
+
+    /// Makes `NAME.key`, and returns its public half.
+    pub fn keygen(&self, name: &str) -> String {
+        self.succeeds(&format!("keygen {name}.key")).trim().into()
+    }
+
+    pub fn as_operator(&self, member: usize, line: &str) -> Value {
+        self.json(&format!("{line} --as {member} --key operator-{member}.key"))["outcome"].take()
+    }
+
+    /// Has two governors approve, each alone. Returns the second outcome.
+    pub fn resolve(&self, motion: &str) -> Value {
+        let approve =
+            |n| self.json(&format!("governor {motion} --as {n} --key governor-{n}.key"))["outcome"].take();
+        assert_eq!(approve(0)["approvals"], 1);
+        approve(2)
+    }
+
+    /// Returns once every running node with a state is in the next epoch.
+    pub fn close_epoch(&mut self) {
+        let epochs =
+            |this: &Self| -> Vec<Epoch> { this.nodes.keys().map(|&n| this.status(n).epoch).collect() };
+        let closing = epochs(self).into_iter().max().unwrap();
+        self.calls += 1;
+        self.resolve(&format!("close {}", self.calls));
+        until("the epoch closes", || epochs(self).iter().all(|&epoch| epoch > closing));
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.spawn(node, "node");
+    }
+
+    /// Starts a node from an empty folder, with the key in `node-N.key`.
+    pub fn join(&mut self, node: usize, peer: usize) {
+        let (peer, digest, listen) =
+            (self.endpoint(peer), self.json("trust show")["digest"].take(), self.listen(node));
+        let digest = digest.as_str().unwrap();
+        self.spawn(
+            node,
+            &format!("join --peer {peer} --digest {digest} --node-key node-{node}.key {listen}"),
+        );
+    }
+
+    fn spawn(&mut self, node: usize, line: &str) {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.path().join(format!("node-{node}.log")))
+            .unwrap();
+        let mut command = epochal(self.path(), &format!("{line} --home node-{node} --stop-with-stdin"));
+        command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
+        self.nodes.insert(node, Child(command.spawn().unwrap()));
+    }
+
+    /// With SIGKILL.
+    pub fn kill(&mut self, node: usize) {
+        self.nodes.remove(&node);
+    }
+
+    pub fn status(&self, node: usize) -> Status {
+        let ask =
+            || epochal_client::status(vec![self.endpoint(node)], Options::default(), Duration::from_secs(1));
+        let answer = eventually(&format!("node {node} answers"), || self.runtime.block_on(ask()).ok());
+        serde_json::from_str(&answer.detail).unwrap()
+    }
+
+    pub fn await_role(&self, node: usize, role: Role) {
+        until(&format!("node {node} is {role}"), || {
+            let status = self.status(node);
+            status.ready && status.role == role
+        });
+    }
+
+    /// Each seat's member and stake, by the latest verified checkpoint.
+    pub fn committee(&self) -> Vec<(u64, u64)> {
+        let number = |value: &Value| value.as_u64().unwrap();
+        let trust = self.json("trust show");
+        trust["committee"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|seat| (number(&seat["member"]), number(&seat["stake"])))
+            .collect()
+    }
+
+    /// A client of those nodes that trusts nothing but genesis.
+    pub fn client(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
+        let endpoints: Vec<_> = nodes.into_iter().map(|n| self.endpoint(n)).collect();
+        let discover = || self.runtime.block_on(Network::discover(self.genesis, &endpoints)).ok();
+        Client::new(eventually("genesis is served", discover), endpoints, Options::default())
+    }
+
+    /// For client 1, from its first sequence.
+    pub fn signer(&self, client: &Client) -> Signer {
+        let key = read_key(self.path().join("client-1.key")).unwrap();
+        Signer::new(client.network().id(), key, Sender::Client(ClientId(1)), Sequence(0))
+    }
+
+    /// Demands that this one node serves each entry unchanged, proved under its present certificate.
+    pub fn assert_serves(&self, node: usize, earlier: &[Saved]) {
+        let client = self.client([node]);
+        for Saved { entry, .. } in earlier {
+            let id = entry.request().unwrap().0.id();
+            let served = self.runtime.block_on(client.receipt(id, DEADLINE)).unwrap();
+            assert_eq!(served.map(|saved| saved.entry).as_ref(), Some(entry), "at node {node}");
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        if std::thread::panicking() {
+            let logs = fs::read_dir(self.path()).unwrap().flatten().map(|file| file.path());
+            for log in logs.filter(|path| path.extension().is_some_and(|extension| extension == "log")) {
+                let text = String::from_utf8_lossy(&fs::read(&log).unwrap()).into_owned();
+                let lines: Vec<_> = text.lines().collect();
+                eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(15)..].join("\n"));
+            }
+        }
+    }
+}

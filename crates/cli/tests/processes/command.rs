@@ -1,0 +1,87 @@
+//! Running the command, and waiting for things.
+
+use std::io::Read;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+/// Only a failing test ever waits this long.
+pub const DEADLINE: Duration = Duration::from_secs(90);
+
+/// `epochal`, in that folder, with the words of `line` as its arguments.
+pub fn epochal(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_epochal"));
+    command.current_dir(folder).args(line.split_whitespace()).env_remove("EPOCHAL_PROFILE");
+    command
+}
+
+/// The exit status, stdout and stderr.
+pub fn run(folder: &Path, line: &str) -> (i32, String, String) {
+    let (mut out, mut err) =
+        (tempfile::NamedTempFile::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut command = epochal(folder, line);
+    command.stdin(Stdio::piped()).stdout(out.reopen().unwrap()).stderr(err.reopen().unwrap());
+    let mut child = Child(command.spawn().unwrap());
+    let status = eventually(line, || child.0.try_wait().unwrap());
+    let [out, err] = [&mut out, &mut err].map(|file| {
+        let mut text = String::new();
+        file.read_to_string(&mut text).map(|_| text).unwrap()
+    });
+    (status.code().unwrap_or(-1), out, err)
+}
+
+pub fn succeeds(folder: &Path, line: &str) -> String {
+    let (status, out, err) = run(folder, line);
+    assert_eq!(status, 0, "`{line}` failed:\n{out}{err}");
+    out
+}
+
+pub fn json(folder: &Path, line: &str) -> Value {
+    serde_json::from_str(&succeeds(folder, &format!("{line} --json"))).unwrap()
+}
+
+/// Demands that exit status, and those words somewhere in the output.
+pub fn fails(folder: &Path, line: &str, expected_status: i32, words: &str) {
+    let (status, out, err) = run(folder, line);
+    let said = out + &err;
+    assert!(
+        status == expected_status && said.contains(words),
+        "`{line}` exited with {status}, not saying `{words}`:\n{said}"
+    );
+}
+
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(start.elapsed() < DEADLINE, "gave up waiting for: {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
+    eventually(what, || condition().then_some(()));
+}
+
+/// Is killed when dropped.
+pub struct Child(pub std::process::Child);
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A loopback address that no other test uses, so its ports stay free even while a node is down.
+pub fn own_address() -> Ipv4Addr {
+    static TAKEN: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, 64 + TAKEN.fetch_add(1, Relaxed), high, low)
+}

@@ -1,0 +1,10 @@
+//! Real `epochal` processes, on real sockets and disks, driven by the command itself and by the SDK.
+
+mod auditing;
+mod bad_input;
+mod cluster;
+mod command;
+mod localnet;
+mod membership;
+mod settling;
+mod traffic;

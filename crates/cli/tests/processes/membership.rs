@@ -1,0 +1,178 @@
+//! Changing the committee, with the commands that banks and governors use.
+
+use std::fs;
+
+use epochal_protocol::Epoch;
+use epochal_replica::Role;
+
+use crate::cluster::Cluster;
+use crate::command::{self, until};
+use crate::traffic::Traffic;
+
+/// Admits the next member, and has it ask for a seat with money that client 0 sends it.
+fn admit(cluster: &Cluster, member: usize, stake: u64) {
+    let [operator, node, treasury] =
+        ["operator", "node", "treasury"].map(|role| cluster.keygen(&format!("{role}-{member}")));
+    let address = cluster.address(member);
+    let motion =
+        format!("admit --name bank-{member} --operator-key {operator} --node-key {node} --address {address}");
+    assert_eq!(cluster.resolve(&motion)["created"], member);
+    let client = cluster.as_operator(member, &format!("member register-client {treasury}"))["created"].take();
+    let opened = cluster.json(&format!("account open EUR --as {client} --key treasury-{member}.key"));
+    let account = &opened["outcome"]["created"];
+    cluster.succeeds(&format!("transfer --from 0 --to {account} --amount {stake}"));
+    assert_eq!(cluster.as_operator(member, &format!("validator stake {stake} --from {account}")), "done");
+}
+
+#[test]
+fn a_newcomer_is_postponed_until_it_runs_and_then_takes_its_seat_as_others_leave_and_restake() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let traffic = Traffic::start(&cluster, 4);
+    admit(&cluster, 4, 900);
+    cluster.close_epoch();
+    assert_eq!(cluster.committee().len(), 4);
+    let status = cluster.succeeds("status");
+    assert!(
+        status.contains("asks to join with stake 900, and waits for its validator to answer"),
+        "{status}"
+    );
+
+    cluster.join(4, 2);
+    cluster.await_role(4, Role::Observing);
+    cluster.as_operator(0, "validator stake 1500 --from 0");
+    cluster.as_operator(3, "validator leave");
+    cluster.close_epoch();
+    assert_eq!(cluster.committee(), [(0, 1500), (1, 1000), (2, 1000), (4, 900)]);
+
+    // No quorum is left without the newcomer.
+    cluster.await_role(4, Role::Voting);
+    cluster.kill(1);
+    traffic.flows();
+    traffic.finish(&cluster);
+    cluster.succeeds("audit genesis.json");
+}
+
+#[test]
+fn first_epoch_receipts_outlive_every_founder_and_their_disks() {
+    let mut cluster = Cluster::running(&[1000; 3], "");
+    let traffic = Traffic::start(&cluster, 3);
+    (0..5).for_each(|_| traffic.flows());
+    let saved = traffic.finish(&cluster);
+    assert!(saved.iter().all(|saved| saved.entry.epoch == Epoch(1)));
+    cluster.close_epoch();
+
+    for newcomer in 3..6 {
+        admit(&cluster, newcomer, 1000);
+        cluster.join(newcomer, 0);
+    }
+    (3..6).for_each(|newcomer| cluster.await_role(newcomer, Role::Observing));
+    (0..3).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
+    cluster.close_epoch();
+    assert_eq!(cluster.committee(), [(3, 1000), (4, 1000), (5, 1000)]);
+
+    for founder in 0..3 {
+        until("the founder may switch off", || cluster.status(founder).members[founder].safe_to_switch_off);
+        cluster.kill(founder);
+        fs::remove_dir_all(cluster.path().join(format!("node-{founder}"))).unwrap();
+    }
+    cluster.use_nodes(3..6);
+    cluster.close_epoch();
+    (3..6).for_each(|newcomer| cluster.assert_serves(newcomer, &saved));
+    cluster.succeeds("audit genesis.json");
+}
+
+#[test]
+fn a_validator_is_back_at_once_without_its_data_and_in_the_next_epoch_without_its_keys() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let traffic = Traffic::start(&cluster, 4);
+    for (lost, role) in [("data", Role::Voting), ("keys", Role::Observing)] {
+        traffic.flows();
+        cluster.kill(3);
+        fs::remove_dir_all(cluster.path().join("node-3").join(lost)).unwrap();
+        cluster.start(3);
+        cluster.await_role(3, role);
+    }
+    cluster.close_epoch();
+    cluster.await_role(3, Role::Voting);
+    cluster.kill(0);
+    traffic.flows();
+    traffic.finish(&cluster);
+}
+
+#[test]
+fn only_a_long_absent_member_can_be_removed() {
+    let mut cluster = Cluster::running(&[1000; 4], "--absences-to-remove 1");
+    cluster.fails("governor remove 3 --as 1 --key governor-1.key", 3, "has not been absent for long enough");
+    cluster.kill(3);
+    cluster.close_epoch();
+    assert_eq!(cluster.resolve("remove 3"), "done");
+    cluster.close_epoch();
+    assert_eq!(cluster.committee(), [(0, 1000), (1, 1000), (2, 1000)]);
+}
+
+#[test]
+fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let (key, address) = (cluster.keygen("next"), cluster.address(9));
+    cluster.as_operator(3, &format!("validator rotate-node-key {key}"));
+    cluster.as_operator(3, &format!("validator set-address {address}"));
+    cluster.close_epoch();
+    cluster.kill(3);
+    let (home, config) = (cluster.path().join("node-3"), cluster.path().join("node-3/config.toml"));
+    fs::rename(cluster.path().join("next.key"), home.join("node.key")).unwrap();
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace(&cluster.address(3), &address)).unwrap();
+    cluster.start(3);
+    cluster.await_role(3, Role::Voting);
+    cluster.kill(0);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+}
+
+#[test]
+fn stake_that_was_cut_can_be_withdrawn_only_after_unbonding() {
+    let cluster = Cluster::running(&[1000], "--epoch-length 1s --trusting-period 10s --unbonding-period 11s");
+    let withdraw = "validator withdraw --to 0 --as 0 --key operator-0.key";
+    cluster.as_operator(0, "validator stake 400 --from 0");
+    until("the stake is cut", || cluster.committee() == [(0, 400)]);
+    cluster.fails(withdraw, 3, "no stake has finished unbonding");
+    let free_at = cluster.status(0).members[0].unbonding[0].until;
+    // Asking for the committee also keeps trust from expiring.
+    until("it has unbonded", || cluster.committee() == [(0, 400)] && cluster.status(0).time >= free_at);
+    cluster.succeeds(withdraw);
+    assert_eq!(cluster.json("balance 0")["balance"], 1_000_600);
+}
+
+#[test]
+fn an_offline_operator_key_signs_to_a_file_and_old_keys_stop_working() {
+    let cluster = Cluster::running(&[1000], "");
+    let (network, vault) = (cluster.status(0).network, tempfile::TempDir::new().unwrap());
+    let operator = command::succeeds(vault.path(), "keygen operator.key");
+    cluster.as_operator(0, &format!("member rotate-operator-key {operator}"));
+    cluster.fails("member revoke-client 0 --as 0 --key operator-0.key", 1, "current key");
+
+    let mut sequence = 0;
+    let mut from_vault = |line: &str| {
+        sequence += 1;
+        let signing = format!(
+            "--as 0 --key operator.key --network {network} --sequence {sequence} --sign-to signed.json"
+        );
+        command::succeeds(vault.path(), &format!("{line} {signing}"));
+        cluster.succeeds(&format!("submit {}", vault.path().join("signed.json").display()));
+    };
+    from_vault("member revoke-client 0");
+    cluster.fails("transfer --from 0 --to 1 --amount 1", 1, "revoked");
+    from_vault(&format!("member rotate-client 0 {}", cluster.keygen("next")));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1 --key next.key");
+}
+
+#[test]
+fn an_observer_is_let_in_once_a_member_adds_it_and_serves_clients() {
+    let mut cluster = Cluster::running(&[1000, 1000], "");
+    let key = cluster.keygen("node-2");
+    cluster.join(2, 0);
+    assert!(!cluster.status(2).ready);
+    cluster.as_operator(1, &format!("validator add-observer {key}"));
+    cluster.await_role(2, Role::Observing);
+    cluster.use_nodes([2]);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_001);
+}

@@ -1,0 +1,75 @@
+//! Steady transfers through the SDK, every one of which must settle.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use epochal_client::{Client, Options, Saved, Signer};
+use epochal_protocol::{AccountId, Outcome, Reference, Request, Transfer};
+use futures_util::future::join_all;
+use tokio::task::JoinHandle;
+
+use crate::cluster::Cluster;
+use crate::command::{DEADLINE, until};
+
+/// Transfers in flight at each node, and the rest between one and the next.
+const LANES: usize = 4;
+const REST: Duration = Duration::from_millis(20);
+
+pub struct Traffic {
+    client: Client,
+    lanes: Vec<JoinHandle<()>>,
+    saved: Arc<Mutex<Vec<Saved>>>,
+    stopping: Arc<AtomicBool>,
+}
+
+/// One unit from account 4 to account 5.
+pub fn transfer(signer: &Signer) -> Request {
+    signer
+        .transfer(Transfer { from: AccountId(4), to: AccountId(5), amount: 1, reference: Reference::ZERO })
+        .unwrap()
+}
+
+impl Traffic {
+    /// Each of these nodes is home to some of it.
+    pub fn start(cluster: &Cluster, nodes: usize) -> Self {
+        let client = cluster.client(0..nodes);
+        let signer = Arc::new(cluster.signer(&client));
+        let mut traffic = Self { client, lanes: Vec::new(), saved: Arc::default(), stopping: Arc::default() };
+        for lane in 0..LANES * nodes {
+            let endpoints = (0..nodes).map(|n| cluster.endpoint((lane + n) % nodes)).collect();
+            let client = Client::new(traffic.client.network().clone(), endpoints, Options::default());
+            let (signer, saved, stopping) = (signer.clone(), traffic.saved.clone(), traffic.stopping.clone());
+            traffic.lanes.push(cluster.runtime.spawn(async move {
+                while !stopping.load(Relaxed) {
+                    let settled = client.submit(&transfer(&signer), DEADLINE).await.unwrap();
+                    saved.lock().unwrap().push(settled);
+                    tokio::time::sleep(REST).await;
+                }
+            }));
+        }
+        traffic
+    }
+
+    /// Waits until more have settled than can have been in flight.
+    pub fn flows(&self) {
+        let settled = || self.saved.lock().unwrap().len();
+        let target = settled() + 3 * self.lanes.len();
+        until("transfers settle", || settled() >= target);
+    }
+
+    /// Demands that each transfer took effect exactly once, at a position of its own.
+    pub fn finish(self, cluster: &Cluster) -> Vec<Saved> {
+        self.stopping.store(true, Relaxed);
+        cluster.runtime.block_on(join_all(self.lanes)).into_iter().for_each(Result::unwrap);
+        let saved = std::mem::take(&mut *self.saved.lock().unwrap());
+        let positions: BTreeSet<_> = saved.iter().map(|saved| saved.entry.position).collect();
+        assert_eq!(positions.len(), saved.len());
+        assert!(saved.iter().all(|saved| *saved.outcome() == Outcome::Done));
+        self.client.has_seen(*positions.last().unwrap());
+        let payee = cluster.runtime.block_on(self.client.balance(AccountId(5), DEADLINE)).unwrap();
+        assert_eq!(payee.account.unwrap().balance, 1_000_000 + saved.len() as u64);
+        saved
+    }
+}
