@@ -137,7 +137,9 @@ fn a_server_that_alters_chunks_or_effects_is_dropped() {
 #[test]
 fn a_true_chunk_that_is_older_than_the_trail_is_not_written() {
     let mut rig = busy(CopyTuning { gathered_effects_bytes: 1, ..slow() });
-    rig.servers[0].stale = true;
+    rig.run_for(20 * TICK);
+    rig.servers[..2].iter_mut().for_each(|server| server.stale = true);
+    rig.run_for(20 * TICK);
     rig.finish();
 }
 

@@ -34,7 +34,7 @@ pub struct Server {
     unexecuted: VecDeque<(Writes, (Tip, Seal))>,
     /// What it does to its answers.
     pub tamper: fn(Answer) -> Option<Answer>,
-    /// It stays at genesis, and answers however recent a state is asked for.
+    /// It stops executing, and answers however recent a state is asked for.
     pub stale: bool,
     pub asked: usize,
 }
