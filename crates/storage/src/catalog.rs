@@ -8,8 +8,8 @@ use epochal_protocol::log_tree::Subtree;
 use epochal_protocol::{Hash, Position};
 use parking_lot::RwLock;
 
-use crate::index::{INDEX, OpenIndex};
-use crate::names::SegmentName;
+use crate::index::OpenIndex;
+use crate::names::{INDEX, MANIFEST, SegmentName, Summary};
 
 #[derive(Clone)]
 pub struct Segment {
@@ -26,6 +26,10 @@ pub enum Stage {
     Finished(Arc<RwLock<OpenIndex>>),
     /// Its index is on disk.
     Sealed,
+    /// The archive has been seen to hold both.
+    Archived,
+    /// Only the archive does.
+    Pruned,
 }
 
 impl Segment {
@@ -40,6 +44,17 @@ impl Segment {
 
     pub fn index_name(&self) -> String {
         self.name.beside(&self.leaves, INDEX)
+    }
+
+    pub fn manifest_name(&self) -> String {
+        self.name.beside(&self.leaves, MANIFEST)
+    }
+
+    pub fn open_index(&self) -> Option<&Arc<RwLock<OpenIndex>>> {
+        match &self.stage {
+            Stage::Growing(index) | Stage::Finished(index) => Some(index),
+            Stage::Sealed | Stage::Archived | Stage::Pruned => None,
+        }
     }
 
     pub fn is_growing(&self) -> bool {
@@ -58,6 +73,11 @@ pub struct Catalog {
     pub synced: Position,
     /// Finished, and waiting for their indexes to be written.
     pub unsealed: Vec<Segment>,
+    /// The first leaves of the segments at these stages.
+    sealed: BTreeSet<u64>,
+    archived: BTreeSet<u64>,
+    /// For each tier, from each summary's first leaf to its end.
+    pub summaries: [BTreeMap<u64, u64>; Summary::TIERS],
     /// Where a read met damage, by first leaf.
     pub suspects: BTreeSet<u64>,
     /// No longer part of the history, and to be deleted once the state file needs none of their effects.
@@ -76,11 +96,17 @@ impl Catalog {
         }
         let covered: Vec<_> =
             self.segments.extract_if(start..end, |_, other| other.leaves.end <= end).collect();
-        for (_, other) in covered.into_iter().filter(|(_, other)| other.name != segment.name) {
-            self.discard(other);
+        for (start, other) in covered {
+            self.unlist(start);
+            if other.name != segment.name {
+                self.discard(other);
+            }
         }
-        if matches!(segment.stage, Stage::Finished(_)) {
-            self.unsealed.push(segment.clone());
+        match segment.stage {
+            Stage::Finished(_) => self.unsealed.push(segment.clone()),
+            Stage::Sealed => _ = self.sealed.insert(start),
+            Stage::Archived => _ = self.archived.insert(start),
+            Stage::Growing(_) | Stage::Pruned => {}
         }
         self.segments.insert(start, segment);
     }
@@ -88,7 +114,29 @@ impl Catalog {
     /// Leaves a gap. The caller decides what becomes of the files.
     pub fn remove(&mut self, start: u64) {
         self.segments.remove(&start);
+        self.unlist(start);
         self.complete = self.complete.min(start);
+    }
+
+    fn unlist(&mut self, start: u64) {
+        self.sealed.remove(&start);
+        self.archived.remove(&start);
+    }
+
+    /// Puts a segment up for repair.
+    pub fn suspect(&mut self, segment: &Segment) {
+        if self.current(segment).is_some() {
+            self.suspects.insert(segment.leaves.start);
+        }
+    }
+
+    pub fn oldest_unarchived(&self) -> Option<Segment> {
+        self.segments.get(self.sealed.difference(&self.suspects).next()?).cloned()
+    }
+
+    /// The oldest segment that is both here and in the archive, if more than `keep` are.
+    pub fn oldest_archived_but(&self, keep: usize) -> Option<Segment> {
+        self.segments.get(self.archived.first().filter(|_| self.archived.len() > keep)?).cloned()
     }
 
     /// A growing segment still has a writer, who will offer it again.
@@ -113,6 +161,18 @@ impl Catalog {
 
     pub fn at_or_after(&self, leaf: u64) -> Option<&Segment> {
         self.segments.range(leaf..).next().map(|(_, segment)| segment)
+    }
+
+    pub fn add_summary(&mut self, summary: &Summary) {
+        self.summaries[summary.tier].insert(summary.leaves.start, summary.leaves.end);
+    }
+
+    /// Those that cover a leaf, widest first.
+    pub fn summaries_over(&self, leaf: u64) -> impl Iterator<Item = Summary> {
+        self.summaries.iter().enumerate().rev().filter_map(move |(tier, summaries)| {
+            let (&start, &end) = summaries.range(..=leaf).next_back()?;
+            (leaf < end).then_some(Summary { tier, leaves: start..end })
+        })
     }
 
     /// The lowest leaves that are missing.

@@ -53,6 +53,10 @@ impl Checkpoints {
         self.held.lock().unfiled.values().cloned().collect()
     }
 
+    pub fn filed_except(&self, these: &BTreeSet<Epoch>) -> Vec<Epoch> {
+        self.held.lock().filed.difference(these).copied().collect()
+    }
+
     pub fn file(&self) -> Result<()> {
         let _filing = self.filing.lock();
         let unfiled = self.unfiled();

@@ -1,6 +1,8 @@
 //! All that storage asks of a disk, kept small so that a simulator can break every part of it.
 
+use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::error::Result;
@@ -28,6 +30,15 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+}
+
+/// A store of objects that are written once, such as a bucket. Its calls block.
+pub trait Archive: Debug + Send + Sync {
+    /// Returns once the object is whole and durable.
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()>;
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>>;
+    /// Every object's name and size.
+    fn objects(&self) -> io::Result<Vec<(String, u64)>>;
 }
 
 /// Makes a file that has its name only once it is whole and synced. The name itself is not synced.

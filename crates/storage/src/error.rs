@@ -10,6 +10,10 @@ pub enum StoreError {
     Full(io::Error),
     #[error("the disk failed ({0}); check it, then start again")]
     Io(io::Error),
+    #[error("the archive failed ({0}); check its address and credentials")]
+    Archive(io::Error),
+    #[error("the folder holds no whole state; use a node that has caught up, or a backup that finished")]
+    NoState,
     #[error("{0} is damaged")]
     Damaged(String),
     #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
@@ -27,9 +31,13 @@ pub enum StoreError {
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full(error),
-            _ => Self::Io(error),
+        // A file in the archive is read like one on the disk, and so passes its errors inside the disk's.
+        match error.downcast() {
+            Ok(error) => error,
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                Self::Full(error)
+            }
+            Err(error) => Self::Io(error),
         }
     }
 }

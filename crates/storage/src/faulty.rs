@@ -1,14 +1,16 @@
 //! A disk in memory that breaks as real ones do, the same way for the same seed.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Disk, DiskFile};
+use crate::{Archive, Disk, DiskFile};
 
 /// The unit that a disk writes whole or not at all.
 const SECTOR: usize = 512;
@@ -236,6 +238,41 @@ impl Inode {
     fn write(&mut self, write: Write) {
         self.current.apply(&write);
         self.unsynced.push(write);
+    }
+}
+
+impl fmt::Debug for FaultyDisk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.0.lock().names.keys()).finish()
+    }
+}
+
+/// So that an archive can be broken in the same ways.
+impl Archive for FaultyDisk {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        let upload = self.create("upload")?;
+        upload.write_at(0, &bytes)?;
+        upload.sync()?;
+        self.rename("upload", name)?;
+        self.sync_dir()
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.open(name)?.ok_or(ErrorKind::NotFound)?.read_at(range.start, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self
+            .0
+            .lock()
+            .names
+            .iter()
+            .map(|(name, inode)| (name.clone(), inode.lock().current.size))
+            .collect())
     }
 }
 

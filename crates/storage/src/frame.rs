@@ -138,6 +138,15 @@ pub fn load<T: BorshDeserialize>(file: &dyn DiskFile, offset: u64) -> Result<Opt
     Ok(Frame::read(file, offset)?.and_then(|frame| frame.decode()))
 }
 
+/// Whether a file is frames from end to end, and not empty.
+pub fn is_whole(file: &dyn DiskFile) -> Result<bool> {
+    let mut offset = 0;
+    while let Some(frame) = Frame::read(file, offset)? {
+        offset = frame.end();
+    }
+    Ok(offset > 0 && offset == file.size()?)
+}
+
 /// Visits a file's frames in order, and says whether any that had been synced were lost.
 ///
 /// A bad frame is corruption if a later frame says that it had been synced, and the scan goes on beyond it.

@@ -1,18 +1,20 @@
 //! Reads entries back, and proves them under any length of the log.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
 use epochal_protocol::{Domain, Entry, Excerpt, Hash, Position, Receipt, RequestId, Seal};
 
-use crate::catalog::{Segment, Stage};
+use crate::catalog::Segment;
 use crate::error::Result;
 use crate::index::{Index, LOWEST_KEPT_LEVEL, leaves_of};
 use crate::names::SegmentName;
 use crate::volume::Volume;
-use crate::{StoreError, record, table};
+use crate::{DiskFile, StoreError, archive, record, table};
 
 /// How many indexes, and how many records' entries, a reader keeps at hand.
 const MAX_INDEXES: usize = 32;
@@ -32,6 +34,8 @@ struct Opened {
     segment: Segment,
     index: Index,
     start: Frontier,
+    /// The segment itself, once an entry has been wanted.
+    file: OnceCell<Arc<dyn DiskFile>>,
 }
 
 enum Unreadable {
@@ -80,8 +84,16 @@ impl<'a> Reader<'a> {
 
     /// Looks in the newest segments first, where nearly every resend is.
     fn find(&mut self, id: RequestId, under: u64) -> Result<Option<u64>> {
-        let mut below = under;
-        while let Some(last) = below.checked_sub(1) {
+        let (mut below, mut entered) = (under, BTreeSet::new());
+        'search: while let Some(last) = below.checked_sub(1) {
+            let summaries: Vec<_> = self.volume.catalog.lock().summaries_over(last).collect();
+            for summary in summaries {
+                if !entered.contains(&summary.name()) && !summary.may_hold(self.volume, id)? {
+                    below = summary.leaves.start;
+                    continue 'search;
+                }
+                entered.insert(summary.name());
+            }
             let Some(segment) = self.volume.catalog.lock().at_or_before(last).cloned() else { break };
             below = segment.leaves.start;
             let found = self
@@ -158,9 +170,17 @@ impl<'a> Reader<'a> {
         let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
         let segment = &opened.segment;
         let (first, offset) = self.check(segment, opened.index.record(leaf))?;
-        let read =
-            self.volume.open(&segment.name.to_string()).and_then(|file| record::read_entries(&*file, offset));
-        let record = (first, self.check(segment, read)?.into());
+        let file = match opened.file.get() {
+            Some(file) => file,
+            None => {
+                let file = self.check(
+                    segment,
+                    archive::open(self.volume, segment, &segment.name.to_string()).map(Some),
+                )?;
+                opened.file.get_or_init(|| file)
+            }
+        };
+        let record = (first, self.check(segment, record::read_entries(&**file, offset))?.into());
         let entry = self.check(segment, Ok(within(&record).filter(|entry| entry.position.0 == leaf + 1)))?;
         if self.records.len() == MAX_RECORDS {
             self.records.remove(0);
@@ -177,20 +197,18 @@ impl<'a> Reader<'a> {
         if let Some(opened) = self.indexes.get(&segment.name) {
             return Ok(opened.clone());
         }
-        let index = match &segment.stage {
-            Stage::Growing(index) | Stage::Finished(index) => Index::Open(index.clone()),
-            Stage::Sealed => {
-                let file = self.volume.open(&segment.index_name());
-                self.check(
-                    &segment,
-                    file.and_then(|file| Ok(Some(Index::Sealed(file.clone(), table::read_head(&*file)?)))),
-                )?
+        let index = match segment.open_index() {
+            Some(index) => Index::Open(index.clone()),
+            None => {
+                let file = archive::open(self.volume, &segment, &segment.index_name());
+                let sealed = file.and_then(|file| Ok(Index::Sealed(file.clone(), table::read_head(&*file)?)));
+                self.check(&segment, sealed.map(Some))?
             }
         };
         if self.indexes.len() == MAX_INDEXES {
             self.indexes.clear();
         }
-        let opened = Rc::new(Opened { start: index.start(), index, segment });
+        let opened = Rc::new(Opened { start: index.start(), index, segment, file: OnceCell::new() });
         self.indexes.insert(opened.segment.name, opened.clone());
         Ok(opened)
     }
@@ -200,10 +218,11 @@ impl<'a> Reader<'a> {
         match read {
             Ok(Some(value)) => Ok(value),
             Ok(None) | Err(StoreError::Damaged(_)) => {
-                let mut catalog = self.volume.catalog.lock();
-                if catalog.current(segment).is_some() {
-                    catalog.suspects.insert(segment.leaves.start);
-                }
+                self.volume.catalog.lock().suspect(segment);
+                Err(Unreadable::Missing)
+            }
+            Err(error @ StoreError::Archive(_)) => {
+                tracing::warn!("{error}");
                 Err(Unreadable::Missing)
             }
             Err(error) => Err(Unreadable::Failed(error)),

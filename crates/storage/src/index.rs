@@ -15,7 +15,6 @@ use crate::error::Result;
 use crate::table::{self, Table, TableWriter};
 use crate::{Disk, DiskFile};
 
-pub const INDEX: &str = "index";
 /// Nodes below this level of the log tree are recomputed from their entries. It is part of the format.
 pub const LOWEST_KEPT_LEVEL: u32 = 5;
 

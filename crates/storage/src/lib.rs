@@ -3,7 +3,9 @@
 //!
 //! There are no threads or clocks here. Whoever holds the [`Store`] runs its lanes.
 
+mod archive;
 mod backfill;
+mod backup;
 mod catalog;
 mod checkpoints;
 mod copy;
@@ -23,15 +25,19 @@ mod signing;
 mod slots;
 mod state_file;
 mod store;
+mod summary;
 mod survey;
 mod table;
 mod upkeep;
+mod verify;
 mod volume;
 
-pub use disk::{Disk, DiskFile};
+pub use backup::copy_data;
+pub use disk::{Archive, Disk, DiskFile};
 pub use error::StoreError;
 #[cfg(feature = "faulty")]
 pub use faulty::FaultyDisk;
 pub use folder::Folder;
 pub use store::Store;
+pub use verify::{Verdict, verify_archive, verify_data};
 pub use volume::Options;

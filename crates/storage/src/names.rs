@@ -5,6 +5,9 @@ use std::ops::Range;
 
 /// The end of the name of a file that is not yet whole.
 pub const UNFINISHED: &str = ".unfinished";
+/// The extensions of the files beside a segment.
+pub const INDEX: &str = "index";
+pub const MANIFEST: &str = "manifest";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -47,8 +50,30 @@ impl SegmentName {
     }
 }
 
+/// `senders-0.1-5000000`: which sequences each sender used in some stretch of the log.
+pub struct Summary {
+    pub tier: usize,
+    pub leaves: Range<u64>,
+}
+
+impl Summary {
+    pub const TIERS: usize = 6;
+
+    pub fn name(&self) -> String {
+        format!("senders-{}.{}-{}", self.tier, self.leaves.start + 1, self.leaves.end)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let (tier, positions) = name.strip_prefix("senders-")?.split_once('.')?;
+        Some(Self {
+            tier: tier.parse().ok().filter(|&tier| tier < Self::TIERS)?,
+            leaves: parse_positions(positions)?,
+        })
+    }
+}
+
 /// The leaves of the positions `first-last`.
-pub fn parse_positions(positions: &str) -> Option<Range<u64>> {
+fn parse_positions(positions: &str) -> Option<Range<u64>> {
     let (first, last) = positions.split_once('-')?;
     Some(first.parse::<u64>().ok()?.checked_sub(1)?..last.parse().ok()?)
 }

@@ -4,19 +4,19 @@
 //! state file may lack. A crash at any point leaves what the next start can recover in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{Ledger, Tip};
+use epochal_ledger::{Effects, Ledger, Tip};
 use epochal_protocol::{Block, Position};
 
 use crate::catalog::{Segment, Stage};
 use crate::error::Result;
-use crate::index::INDEX;
-use crate::names::{Kind, SegmentName, UNFINISHED};
+use crate::names::{INDEX, Kind, MANIFEST, SegmentName, Summary, UNFINISHED};
 use crate::record::{Head, LogRecord};
 use crate::state_file::{Pages, StateFile, WORDS_AT_ONCE};
 use crate::volume::Volume;
-use crate::{frame, upkeep};
+use crate::{Disk, frame, upkeep};
 
 #[derive(Default)]
 pub struct LogEnd {
@@ -40,6 +40,15 @@ pub fn read_log(volume: &Volume, names: &[String]) -> Result<LogEnd> {
             None => {}
         }
     }
+    for (name, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST)) {
+        if !segments.contains(&name) {
+            volume.catalog.lock().insert(Segment { name, leaves, stage: Stage::Pruned });
+        }
+    }
+    names
+        .iter()
+        .filter_map(|name| Summary::parse(name))
+        .for_each(|summary| volume.catalog.lock().add_summary(&summary));
     let (mut end, mut found_head) = (LogEnd::default(), false);
     for &name in segments.iter().rev() {
         let may_hold_head = name.kind == Kind::Log && !found_head;
@@ -67,11 +76,15 @@ pub fn read_log(volume: &Volume, names: &[String]) -> Result<LogEnd> {
 }
 
 /// The ledger at the log's head. Nothing if the state must be copied from peers.
-pub fn read_state(volume: &Volume, state: &mut StateFile, log: &LogEnd) -> Result<Option<Ledger>> {
-    let Some(from) = state.redo_from() else { return Ok(None) };
+pub fn read_state(
+    volume: &Volume,
+    state: &mut StateFile,
+    log: &LogEnd,
+    from: Position,
+) -> Result<Option<Ledger>> {
     let mut ledger = None;
     if let Some(head) = &log.head
-        && redo(volume, state, log, from, head.position())?
+        && redo(&*volume.disk, state, log, from..head.position())?
     {
         ledger = open_ledger(volume, &state.pages, &head.tip)?;
         if ledger.is_none() {
@@ -95,33 +108,41 @@ pub fn open_ledger(volume: &Volume, pages: &Arc<Pages>, tip: &Tip) -> Result<Opt
     failure.map(|()| ledger.ok())
 }
 
-/// Applies the effects between two positions, and says whether the log held them all.
-fn redo(
-    volume: &Volume,
-    state: &mut StateFile,
-    log: &LogEnd,
-    mut done: Position,
-    until: Position,
-) -> Result<bool> {
+fn redo(disk: &dyn Disk, state: &mut StateFile, log: &LogEnd, span: Range<Position>) -> Result<bool> {
     let mut words = Vec::new();
-    for &(name, end) in &log.segments {
+    let whole = effects_between(disk, &log.segments, span, |effects| {
+        words.extend(effects.words());
+        if words.len() >= WORDS_AT_ONCE { state.apply(&mut words) } else { Ok(()) }
+    })?;
+    state.apply(&mut words)?;
+    Ok(whole)
+}
+
+/// Visits in order the effects that lead from one position to another, and says whether all were there.
+pub fn effects_between(
+    disk: &dyn Disk,
+    segments: &[(SegmentName, Position)],
+    Range { start: mut done, end: until }: Range<Position>,
+    mut visit: impl FnMut(&Effects) -> Result<()>,
+) -> Result<bool> {
+    for &(name, end) in segments {
         if end <= done || done >= until {
             continue;
         }
-        frame::scan(&*volume.open_segment(name)?.file, name.marker, |frame| {
+        let Some(file) = disk.open(&name.to_string())? else { continue };
+        frame::scan(&*file, name.marker, |frame| {
             if !LogRecord::is_block(&frame)
                 && let Some(LogRecord::Commit(_, steps)) = frame.decode()
             {
                 for step in steps {
                     if step.after <= done && done < step.until && step.until <= until {
-                        words.extend(step.effects.words());
+                        visit(&step.effects)?;
                         done = step.until;
                     }
                 }
             }
-            if words.len() >= WORDS_AT_ONCE { state.apply(&mut words) } else { Ok(()) }
+            Ok(())
         })?;
     }
-    state.apply(&mut words)?;
     Ok(done == until)
 }

@@ -13,9 +13,8 @@ use crate::error::Result;
 use crate::slots::Slots;
 use crate::{Disk, DiskFile};
 
-pub const REDO_FILE: &str = "state.redo";
-pub const REGIONS: [(&str, PageIndex); 2] =
-    [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
+const REDO_FILE: &str = "state.redo";
+const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
 const HASH_BYTES: usize = size_of::<Hash>();
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
@@ -24,6 +23,21 @@ pub const PAGES_AT_ONCE: usize = 512;
 pub const WORDS_AT_ONCE: usize = 1 << 20;
 /// One large sync would hold up the log's, which shares the disk.
 const MAX_UNSYNCED_PAGES: usize = 2048;
+
+/// The files of pages and of hashes.
+pub fn file_names() -> impl Iterator<Item = String> {
+    REGIONS.iter().flat_map(|(region, _)| [format!("{region}.pages"), format!("{region}.hashes")])
+}
+
+pub fn is_state_file(name: &str) -> bool {
+    name == REDO_FILE || file_names().any(|own| own == name)
+}
+
+/// [`StateFile::redo_from`], for one who must not write.
+pub fn read_redo_from(disk: &dyn Disk) -> Result<Option<Position>> {
+    let newest = disk.open(REDO_FILE)?.map(|file| Slots::newest(&*file)).transpose()?.flatten();
+    Ok(newest.and_then(|(_, bytes)| codec::decode(&bytes).ok()?))
+}
 
 /// Can be read while it is being written, though not at the same page.
 pub struct Pages([Region; 2]);

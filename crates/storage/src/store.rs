@@ -10,6 +10,7 @@ use epochal_protocol::{Account, CertifiedCheckpoint, Checkpoint, Position, Quoru
 use epochal_replica::{CopyStored, CopyTask, Lane, Recovered, RecoveredState, Stored, Task};
 use parking_lot::Mutex;
 
+use crate::archive::{self, Archiver};
 use crate::backfill::Backfill;
 use crate::error::Result;
 use crate::history::Reader;
@@ -19,7 +20,7 @@ use crate::record::Head;
 use crate::signing::SigningFolder;
 use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, Options, StoreError, copy, recovery, upkeep};
+use crate::{Disk, Options, StoreError, copy, recovery, summary, upkeep};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -27,6 +28,7 @@ pub struct Store {
     volume: Arc<Volume>,
     log: Mutex<(Log, SigningFolder)>,
     background: Mutex<(StateFile, Backfill)>,
+    archiver: Mutex<Option<Archiver>>,
 }
 
 impl Store {
@@ -83,7 +85,10 @@ impl Store {
         let names = data.list()?;
         let volume = Arc::new(Volume::new(data, options, &names));
         let end = recovery::read_log(&volume, &names)?;
-        let ledger = recovery::read_state(&volume, &mut state_file, &end)?;
+        let ledger = match state_file.redo_from() {
+            Some(from) => recovery::read_state(&volume, &mut state_file, &end, from)?,
+            None => None,
+        };
         volume.checkpoints.file()?;
 
         // A segment has one writer in its life, so nothing is ever appended to a torn tail.
@@ -99,6 +104,7 @@ impl Store {
             volume,
             log: Mutex::new((log, signing_folder)),
             background: Mutex::new((state_file, Backfill::default())),
+            archiver: Mutex::new(None),
         };
         store.run_background(Vec::new(), |_| ())?;
         let recovered = Recovered { signing, state, checkpoints, gap: store.gap() };
@@ -127,6 +133,20 @@ impl Store {
         state_file.set_redo_from(None)?;
         self.log.lock().0.rebase(tip, seal)?;
         state_file.set_redo_from(Some(position))
+    }
+
+    /// Sends one sealed segment to the archive, and says whether to call again at once. It waits on the
+    /// network, so it wants a thread of its own. After [`StoreError::Archive`] the store carries on.
+    pub fn archive(&self) -> Result<bool, StoreError> {
+        let Some(archive) = self.volume.options.archive.as_deref() else { return Ok(false) };
+        let mut archiver = self.archiver.lock();
+        let archiver = match &mut *archiver {
+            Some(archiver) => archiver,
+            none => none.insert(Archiver::new(&self.volume, archive)?),
+        };
+        // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
+        summary::summarise(&self.volume)?;
+        archiver.step(&self.volume, archive)
     }
 
     /// The lowest gap in the history.
@@ -213,6 +233,12 @@ impl Store {
         upkeep::prepare_spare(&self.volume)?;
         self.volume.checkpoints.file()?;
         upkeep::seal(&self.volume)?;
+        if self.volume.options.archive.is_none() {
+            // Without its archive, a pruned segment cannot be summarised.
+            summary::summarise(&self.volume)
+                .or_else(|error| matches!(error, StoreError::Archive(_)).then_some(()).ok_or(error))?;
+        }
+        archive::prune(&self.volume, state_file.redo_from().unwrap_or(Position(0)))?;
         upkeep::sweep(&self.volume, state_file.redo_from().unwrap_or(Position(u64::MAX)))
     }
 

@@ -21,6 +21,11 @@ impl<K: Copy + Ord + BorshSerialize + BorshDeserialize> Table<K> {
         Ok(load::<Vec<(K, V)>>(file, offset)?.into_iter().take_while(|row| row.0 <= key).last())
     }
 
+    pub fn rows<V: BorshDeserialize>(&self, file: &dyn DiskFile) -> Result<Vec<(K, V)>> {
+        let frames = self.0.iter().map(|&(_, offset)| load::<Vec<(K, V)>>(file, offset));
+        Ok(frames.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
     pub fn get<V: BorshDeserialize>(&self, file: &dyn DiskFile, key: K) -> Result<Option<V>> {
         Ok(self.floor(file, key)?.filter(|row| row.0 == key).map(|row| row.1))
     }

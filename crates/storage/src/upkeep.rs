@@ -94,9 +94,15 @@ pub fn repair(volume: &Volume, backfill: &mut Backfill) -> Result<bool> {
         catalog.remove(start);
         drop(catalog);
         volume.disk.remove(&segment.index_name())?;
+        volume.disk.remove(&segment.manifest_name())?;
         volume.disk.sync_dir()?;
         if let Some(file) = volume.disk.open(&segment.name.to_string())? {
             adopt(volume, &SegmentFile { name: segment.name, file })?;
+        } else {
+            tracing::warn!(
+                "{} is lost, or damaged in the archive; asking peers for its entries",
+                segment.name
+            );
         }
         repaired = true;
     }
@@ -108,6 +114,7 @@ pub fn sweep(volume: &Volume, redo_from: Position) -> Result<()> {
     let is_spent = |segment: &mut Segment| segment.leaves.is_empty() || segment.leaves.end <= redo_from.0;
     let spent: Vec<_> = volume.catalog.lock().garbage.extract_if(.., is_spent).collect();
     for segment in spent {
+        volume.disk.remove(&segment.manifest_name())?;
         volume.disk.remove(&segment.index_name())?;
         volume.disk.remove(&segment.name.to_string())?;
     }

@@ -10,7 +10,7 @@ use crate::catalog::Catalog;
 use crate::checkpoints::Checkpoints;
 use crate::error::Result;
 use crate::names::{Kind, SegmentName};
-use crate::{Disk, DiskFile, StoreError};
+use crate::{Archive, Disk, DiskFile, StoreError};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -21,11 +21,15 @@ pub struct Options {
     pub segment_bytes: u64,
     /// Should be random and secret, so that no client can make a request look like a record of the log.
     pub salt: u64,
+    /// Where [`Store::archive`](crate::Store::archive) sends sealed segments.
+    pub archive: Option<Arc<dyn Archive>>,
+    /// Prunes archived segments beyond this many. Nothing is pruned unless it is set.
+    pub keep_segments: Option<usize>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 64 << 20, segment_bytes: 64 << 20, salt: 0 }
+        Self { cache_bytes: 64 << 20, segment_bytes: 64 << 20, salt: 0, archive: None, keep_segments: None }
     }
 }
 

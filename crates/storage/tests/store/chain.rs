@@ -20,6 +20,7 @@ pub struct Chain {
     /// By height, from 0.
     pub tips: Vec<Tip>,
     pub entries: Vec<Entry>,
+    seals: Vec<Seal>,
     tree: Growth,
 }
 
@@ -77,12 +78,12 @@ fn transfer(network: NetworkId, n: u64) -> Request {
         .unwrap()
 }
 
-fn qc(commits: Option<Commit>) -> Qc {
+/// Signed by the one founder.
+fn qc(committee: &Committee, commit: Commit) -> Qc {
     let block = BlockRef { height: Height(0), id: BlockId::ZERO };
-    Qc {
-        ballot: Ballot { epoch: Epoch(1), view: View(1), block, last: false, commits },
-        quorum: QuorumSignature::NONE,
-    }
+    let ballot = Ballot { epoch: Epoch(1), view: View(1), block, last: false, commits: Some(commit) };
+    let share = voting_key(1).share(&ballot.message(committee));
+    Tally::new(ballot).add(committee, SeatIndex(0), &share, &mut Default::default()).unwrap().into_inner()
 }
 
 impl Chain {
@@ -90,7 +91,7 @@ impl Chain {
         let genesis = genesis();
         let (checkpoint, mut ledger) = genesis.in_memory().unwrap();
         let (mut blocks, mut tips, mut entries) = (Vec::new(), vec![ledger.tip().clone()], Vec::new());
-        let mut sent = 0u64;
+        let (committee, mut seals, mut sent) = (checkpoint.next_committee().unwrap(), Vec::new(), 0u64);
         for height in 1..=BLOCKS as u64 {
             // Some blocks are empty, some repeat a request, and one is late enough to open the roll call.
             let fresh = height * 7 % 5 * 6;
@@ -106,7 +107,7 @@ impl Chain {
                 parent: BlockId::ZERO,
                 time: Time(height * 200_000_000),
                 last: false,
-                justify: qc(None),
+                justify: Qc::root(&committee).into_inner(),
                 payload_hash: payload.hash(),
                 payload_len: payload.bytes().len() as u32,
                 striping: None,
@@ -114,11 +115,13 @@ impl Chain {
             entries.extend(ledger.execute(header.epoch, header.time, &requests).unwrap().entries);
             ledger.commit().unwrap();
             tips.push(ledger.tip().clone());
+            let commit = Commit { block: header.reference(), statement: ledger.tip().statement };
+            seals.push(Seal::Commit(Arc::new(qc(&committee, commit))));
             blocks.push(Block { proposal: Proposal { header, signature: Signature::ZERO }, payload });
         }
         let mut tree = Growth::new(Frontier::default());
         entries.iter().for_each(|entry| tree.push(entry.hash()));
-        Self { genesis, checkpoint, blocks, tips, entries, tree }
+        Self { genesis, checkpoint, blocks, tips, entries, seals, tree }
     }
 
     pub fn statement(&self, height: usize) -> Statement {
@@ -126,8 +129,7 @@ impl Chain {
     }
 
     pub fn seal(&self, height: usize) -> Seal {
-        let block = self.blocks[height - 1].header().reference();
-        Seal::Commit(Arc::new(qc(Some(Commit { block, statement: self.statement(height) }))))
+        self.seals[height - 1].clone()
     }
 
     /// A checkpoint as far as storage cares, which is only that it has an epoch.

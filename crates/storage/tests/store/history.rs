@@ -68,6 +68,35 @@ fn every_request_finds_its_receipt_and_no_other_does() {
 }
 
 #[test]
+fn a_search_for_an_old_request_passes_over_segments_that_cannot_hold_it() {
+    // Every start ends a segment.
+    let disk = founded(0);
+    for height in 1..=BLOCKS {
+        Node::open(&disk).unwrap().run_to(height).unwrap();
+    }
+    let names = disk.list().unwrap();
+    let summary = names.iter().find(|name| name.starts_with("senders-0.1-")).unwrap();
+    let mut node = Node::open(&disk).unwrap();
+    assert!(node.serves_all(BLOCKS));
+
+    // A search that opened this index would have it repaired.
+    let index = names.iter().find(|name| name.ends_with(".index")).unwrap();
+    disk.corrupt(index, 0);
+    let unused = RequestId { sender: Sender::Client(ClientId(1)), sequence: Sequence(9999) };
+    let changes = disk.changes();
+    assert_eq!(node.receipt(unused, BLOCKS), None);
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert_eq!(disk.changes(), changes);
+
+    disk.corrupt(summary, 0);
+    for _ in 0..3 {
+        node.serves_all(BLOCKS);
+        node.run(Lane::Background, Vec::new()).unwrap();
+    }
+    assert!(node.serves_all(BLOCKS) && disk.open(summary).unwrap().is_some());
+}
+
+#[test]
 fn a_read_outside_the_log_finds_nothing_and_one_inside_finds_at_least_an_entry() {
     let mut node = Node::open(&finished()).unwrap();
     let end = CHAIN.statement(BLOCKS).position;

@@ -1,8 +1,10 @@
 //! The store, under a real ledger, on a disk that loses power and corrupts what it holds.
 
+mod archive;
 mod chain;
 mod copy;
 mod corruption;
 mod history;
 mod node;
 mod power_loss;
+mod verify;

@@ -1,0 +1,120 @@
+//! An [`Archive`] in a local folder or an S3 bucket. It is a crate of its own so that `storage`, which the
+//! simulator runs, has no sockets or clocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use epochal_storage::{Archive, DiskFile};
+use futures_util::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+/// A file is sent in parts of this size, one at a time. S3 takes none under 5 MiB.
+const PART_BYTES: u64 = 8 << 20;
+/// Reads of the archive share a lane with other reads. So each is given only this long, and after one
+/// has run out of time the rest fail at once for a while.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Bucket {
+    location: String,
+    store: Box<dyn ObjectStore>,
+    prefix: Path,
+    runtime: Runtime,
+    timed_out: Mutex<Option<Instant>>,
+}
+
+impl Bucket {
+    /// `location` is `s3://bucket/prefix`, or a folder, which is made if need be. S3 is set up from the usual
+    /// `AWS_*` variables, and then from `settings`, such as `endpoint` or `region`.
+    pub fn open(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
+        let (store, prefix): (Box<dyn ObjectStore>, _) = match location.split_once("://") {
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
+                let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+                for (key, value) in settings {
+                    builder = builder.with_config(key.parse()?, value);
+                }
+                (Box::new(builder.build()?), Path::from(prefix))
+            }
+            Some(_) => return Err(io::Error::other(format!("{location} is neither s3://… nor a folder"))),
+            None => {
+                std::fs::create_dir_all(location)?;
+                (Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)), Path::default())
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { location: location.to_owned(), store, prefix, runtime, timed_out: Mutex::new(None) })
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.clone().join(name)
+    }
+}
+
+impl Archive for Bucket {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        let (path, size) = (self.path(name), file.size()?);
+        let part = |offset: u64| {
+            let mut bytes = vec![0; PART_BYTES.min(size - offset) as usize];
+            file.read_at(offset, &mut bytes).map(|()| bytes.into())
+        };
+        self.runtime.block_on(async {
+            if size <= PART_BYTES {
+                self.store.put(&path, part(0)?).await?;
+                return Ok(());
+            }
+            let mut upload = self.store.put_multipart(&path).await?;
+            let sent: io::Result<_> = async {
+                for offset in (0..size).step_by(PART_BYTES as usize) {
+                    upload.put_part(part(offset)?).await?;
+                }
+                Ok(upload.complete().await?)
+            }
+            .await;
+            if sent.is_err() {
+                // Parts that are left behind cost money, but the first error is the one to tell.
+                let _ = upload.abort().await;
+            }
+            sent.map(drop)
+        })
+    }
+
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let timed_out =
+            || io::Error::new(io::ErrorKind::TimedOut, format!("{} is not answering", self.location));
+        if self.timed_out.lock().is_some_and(|at| at.elapsed() < REST_AFTER_TIMEOUT) {
+            return Err(timed_out());
+        }
+        let read =
+            async { tokio::time::timeout(READ_TIMEOUT, self.store.get_range(&self.path(name), bytes)).await };
+        let Ok(read) = self.runtime.block_on(read) else {
+            *self.timed_out.lock() = Some(Instant::now());
+            return Err(timed_out());
+        };
+        Ok(read?.into())
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        let objects: Vec<_> = self.runtime.block_on(self.store.list(Some(&self.prefix)).try_collect())?;
+        let named = objects.into_iter().filter_map(|object| {
+            let name = object.location.filename()?;
+            (object.location == self.path(name)).then(|| (name.to_owned(), object.size))
+        });
+        Ok(named.collect())
+    }
+}
+
+/// Leaves out the store, whose settings may hold secrets.
+impl fmt::Debug for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.location)
+    }
+}

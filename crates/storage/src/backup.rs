@@ -1,0 +1,64 @@
+//! Copies a data folder while its node runs. The voting keys are in another folder, and are never copied.
+//!
+//! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
+//! they could lack. It is then recovered in the usual way, which checks it against the logged state root.
+
+use std::sync::Arc;
+
+use epochal_protocol::Statement;
+
+use crate::error::Result;
+use crate::names::{MANIFEST, UNFINISHED};
+use crate::state_file::{self, StateFile};
+use crate::volume::Volume;
+use crate::{Disk, DiskFile, Options, StoreError, recovery};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// Backs up, or restores, into an empty folder. Returns where the copy stands, and tells `progress` of
+/// the bytes as they go. A copy that was cut short has no state, and cannot be restored.
+pub fn copy_data(
+    from: &dyn Disk,
+    to: Arc<dyn Disk>,
+    mut progress: impl FnMut(u64),
+) -> Result<Statement, StoreError> {
+    if !to.list()?.is_empty() {
+        return Err(StoreError::NotEmpty);
+    }
+    let redo_from = state_file::read_redo_from(from)?.ok_or(StoreError::NoState)?;
+    let mut copy = |name: &String| match from.open(name)? {
+        Some(source) if to.open(name)?.is_none() => copy_file(&*source, &*to.create(name)?, &mut progress),
+        _ => Ok(()),
+    };
+    state_file::file_names().try_for_each(|name| copy(&name))?;
+    // The log comes after the pages, so that it covers them; and newest first, since a segment that has a
+    // successor is whole.
+    let is_wanted = |name: &String| !name.ends_with(UNFINISHED) && !state_file::is_state_file(name);
+    from.list()?.iter().rev().filter(|name| is_wanted(name)).try_for_each(&mut copy)?;
+    // A segment that was pruned meanwhile has left a manifest.
+    from.list()?.iter().filter(|name| name.ends_with(MANIFEST)).try_for_each(&mut copy)?;
+
+    let mut state = StateFile::open(&*to)?;
+    let names = to.list()?;
+    let volume = Volume::new(to.clone(), Options::default(), &names);
+    let log = recovery::read_log(&volume, &names)?;
+    let ledger = recovery::read_state(&volume, &mut state, &log, redo_from)?.ok_or(StoreError::NoState)?;
+    to.sync_dir()?;
+    Ok(ledger.tip().statement)
+}
+
+/// Leaves holes where there are only zeros.
+fn copy_file(source: &dyn DiskFile, target: &dyn DiskFile, progress: &mut impl FnMut(u64)) -> Result<()> {
+    let size = source.size()?;
+    let mut buffer = vec![0; CHUNK_BYTES.min(size) as usize];
+    for offset in (0..size).step_by(CHUNK_BYTES as usize) {
+        let chunk = &mut buffer[..CHUNK_BYTES.min(size - offset) as usize];
+        source.read_at(offset, chunk)?;
+        if let Some(last) = chunk.iter().rposition(|&byte| byte != 0) {
+            target.write_at(offset, &chunk[..=last])?;
+        }
+        progress(chunk.len() as u64);
+    }
+    target.set_size(size)?;
+    Ok(target.sync()?)
+}

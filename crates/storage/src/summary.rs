@@ -1,0 +1,112 @@
+//! Summaries of who sent what, so that a search for an old request passes over nearly every segment.
+//!
+//! A summary gives each sender's lowest and highest sequence in sixteen segments, or in sixteen summaries of
+//! the tier below. Sequences rise with the log, so a search enters about one summary of each tier. A summary
+//! is about positions, not files, so it stays true when a segment is repaired or pruned.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use epochal_protocol::{RequestId, Sender, Sequence};
+
+use crate::catalog::{Catalog, Segment};
+use crate::error::Result;
+use crate::index::IndexHead;
+use crate::names::Summary;
+use crate::table::{self, Table, TableWriter};
+use crate::volume::Volume;
+use crate::{StoreError, archive};
+
+const FAN_OUT: usize = 16;
+
+enum Part {
+    Segment(Segment),
+    Summary(Summary),
+}
+
+impl Summary {
+    pub fn may_hold(&self, volume: &Volume, id: RequestId) -> Result<bool> {
+        let read = volume
+            .open(&self.name())
+            .and_then(|file| table::read_head::<Table<Sender>>(&*file)?.get(&*file, id.sender));
+        match read {
+            Err(StoreError::Damaged(_)) => self.forget(volume).map(|()| true),
+            read => Ok(read?.is_some_and(|(lowest, highest)| (lowest..=highest).contains(&id.sequence))),
+        }
+    }
+
+    fn forget(&self, volume: &Volume) -> Result<()> {
+        volume.catalog.lock().summaries[self.tier].remove(&self.leaves.start);
+        Ok(volume.disk.remove(&self.name())?)
+    }
+}
+
+impl Part {
+    fn leaves(&self) -> &Range<u64> {
+        match self {
+            Self::Segment(segment) => &segment.leaves,
+            Self::Summary(summary) => &summary.leaves,
+        }
+    }
+
+    fn senders(&self, volume: &Volume) -> Result<Vec<(Sender, (Sequence, Sequence))>> {
+        match self {
+            Self::Segment(segment) => {
+                let file = archive::open(volume, segment, &segment.index_name())?;
+                table::read_head::<IndexHead>(&*file)?.senders.rows(&*file)
+            }
+            Self::Summary(summary) => {
+                let file = volume.open(&summary.name())?;
+                table::read_head::<Table<Sender>>(&*file)?.rows(&*file)
+            }
+        }
+    }
+}
+
+/// Writes one summary, if any is due.
+pub fn summarise(volume: &Volume) -> Result<()> {
+    let due = (0..Summary::TIERS).find_map(|tier| Some((tier, unsummarised(&volume.catalog.lock(), tier)?)));
+    let Some((tier, parts)) = due else { return Ok(()) };
+    let mut all = BTreeMap::new();
+    for part in &parts {
+        let senders = match (part.senders(volume), part) {
+            (Err(StoreError::Damaged(_)), Part::Summary(summary)) => return summary.forget(volume),
+            (Err(StoreError::Damaged(_)), Part::Segment(segment)) => {
+                volume.catalog.lock().suspect(segment);
+                return Ok(());
+            }
+            (senders, _) => senders?,
+        };
+        for (sender, (lowest, highest)) in senders {
+            let range = all.entry(sender).or_insert((lowest, highest));
+            *range = (lowest.min(range.0), highest.max(range.1));
+        }
+    }
+    let summary = Summary { tier, leaves: parts[0].leaves().start..parts[FAN_OUT - 1].leaves().end };
+    let mut writer = TableWriter::new();
+    let table = writer.table(all.into_iter());
+    writer.finish(&table, &*volume.disk, &summary.name())?;
+    volume.catalog.lock().add_summary(&summary);
+    Ok(())
+}
+
+/// The first unbroken run of parts that is long enough, and has no summary of this tier or above.
+fn unsummarised(catalog: &Catalog, tier: usize) -> Option<Vec<Part>> {
+    let (mut run, mut leaf) = (Vec::new(), 0);
+    while run.len() < FAN_OUT {
+        let part = match catalog.summaries_over(leaf).next() {
+            Some(summary) => Part::Summary(summary),
+            None => Part::Segment(catalog.holding(leaf).or_else(|| catalog.at_or_after(leaf))?.clone()),
+        };
+        let fits = match &part {
+            Part::Summary(summary) => summary.tier + 1 == tier,
+            Part::Segment(segment) => tier == 0 && segment.open_index().is_none(),
+        };
+        if !fits || part.leaves().start > leaf {
+            run.clear();
+        }
+        leaf = part.leaves().end;
+        run.extend(fits.then_some(part));
+    }
+    Some(run)
+}

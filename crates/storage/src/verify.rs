@@ -1,0 +1,274 @@
+//! Checks a data folder or an archive against a trusted checkpoint, and changes nothing.
+//!
+//! Trust spreads from that checkpoint backward by digests and forward by signatures. Each checkpoint, and
+//! each later commit certificate, then vouches for the unbroken run of entries that hashes to its log root.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_ledger::{PAGE_BYTES, Page, PageIndex, page_hash, state_root};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Hash, Position, Seal, Statement};
+
+use crate::archive::Remote;
+use crate::error::Result;
+use crate::names::{INDEX, Kind, MANIFEST, SegmentName};
+use crate::record::Head;
+use crate::state_file::{self, Pages};
+use crate::survey::survey;
+use crate::volume::SegmentFile;
+use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, frame, recovery};
+
+/// What was found. Ranges run from their first position up to, but without, their end.
+#[derive(Debug, Default)]
+pub struct Verdict {
+    /// Damage, and anything that contradicts the trusted checkpoint. Empty if all is well.
+    pub problems: Vec<String>,
+    /// The first and last epoch whose checkpoints follow from the trusted one.
+    pub checkpoints: (Epoch, Epoch),
+    pub proved: Vec<Range<Position>>,
+    /// Intact, but no checkpoint or certificate that is here vouches for them.
+    pub unproved: Vec<Range<Position>>,
+    /// Segments that are only in the archive.
+    pub pruned: usize,
+    /// The position at which the pages give the certified state root.
+    pub state: Option<Position>,
+}
+
+/// Checks the history and the state of a node that is not running.
+pub fn verify_data(data: &dyn Disk, trusted: &Checkpoint) -> Result<Verdict, StoreError> {
+    let open = |name: &str| data.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()));
+    let names = data.list()?;
+    let mut audit = Audit::new(&open, trusted);
+    audit.history(&names)?;
+    let manifests = names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST));
+    audit.verdict.pruned =
+        manifests.filter(|(name, _)| names.binary_search(&name.to_string()).is_err()).count();
+    if let Some(redo_from) = state_file::read_redo_from(data)? {
+        audit.state(data, redo_from)?;
+    }
+    Ok(audit.verdict)
+}
+
+pub fn verify_archive(archive: Arc<dyn Archive>, trusted: &Checkpoint) -> Result<Verdict, StoreError> {
+    let sizes: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
+    let open = |name: &str| -> Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(Remote::unchecked(archive.clone(), name.to_owned(), sizes[name])))
+    };
+    let mut audit = Audit::new(&open, trusted);
+    audit.history(&sizes.keys().cloned().collect::<Vec<_>>())?;
+    Ok(audit.verdict)
+}
+
+type Opener<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn DiskFile>>;
+
+struct Audit<'a> {
+    open: Opener<'a>,
+    trusted: &'a Checkpoint,
+    /// What the believed checkpoints say, and those from the trusted one on, whose committees are believed.
+    statements: BTreeMap<Position, Statement>,
+    later: BTreeMap<Epoch, Checkpoint>,
+    runs: Vec<Run>,
+    logs: Vec<(SegmentName, Position)>,
+    head: Option<Head>,
+    verdict: Verdict,
+}
+
+/// Consecutive entries of one segment, and the log root at each end.
+struct Run {
+    leaves: Range<u64>,
+    roots: (Hash, Hash),
+    proved_until: u64,
+}
+
+impl<'a> Audit<'a> {
+    fn new(open: Opener<'a>, trusted: &'a Checkpoint) -> Self {
+        Self {
+            open,
+            trusted,
+            statements: [(trusted.statement.position, trusted.statement)].into(),
+            later: [(trusted.epoch(), trusted.clone())].into(),
+            runs: Vec::new(),
+            logs: Vec::new(),
+            head: None,
+            verdict: Verdict { checkpoints: (trusted.epoch(), trusted.epoch()), ..Verdict::default() },
+        }
+    }
+
+    fn history(&mut self, names: &[String]) -> Result<()> {
+        self.checkpoints(names.iter().filter_map(|name| checkpoints::epoch_of(name)).collect())?;
+        let mut expected = BTreeMap::new();
+        for name in names {
+            let Some((segment, leaves)) = SegmentName::parse_beside(name, INDEX) else { continue };
+            expected.insert(segment, leaves);
+            if !frame::is_whole(&*(self.open)(name)?)? {
+                self.verdict.problems.push(format!("{name} is damaged"));
+            }
+        }
+        let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
+        segments.into_iter().try_for_each(|name| self.segment(name, expected.get(&name)))?;
+        self.link_runs();
+        Ok(())
+    }
+
+    fn checkpoints(&mut self, held: BTreeSet<Epoch>) -> Result<()> {
+        let read = |epoch, problems: &mut Vec<String>| -> Result<Option<CertifiedCheckpoint>> {
+            let name = checkpoints::file_name(epoch);
+            let read = held.contains(&epoch).then(|| frame::load(&*(self.open)(&name)?, 0)).transpose()?;
+            problems.extend(matches!(read, Some(None)).then(|| format!("{name} is damaged")));
+            Ok(read.flatten())
+        };
+        let problems = &mut self.verdict.problems;
+        let foreign = |epoch| format!("the checkpoint of epoch {epoch} is not of the trusted chain");
+        let mut wanted = self.trusted.digest();
+        for epoch in (0..=self.trusted.epoch().0).rev().map(Epoch) {
+            let checkpoint = match read(epoch, problems)? {
+                Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
+                None if epoch == self.trusted.epoch() => self.trusted.clone(),
+                None => break,
+            };
+            if checkpoint.digest() != wanted {
+                problems.push(foreign(epoch));
+                break;
+            }
+            self.statements.insert(checkpoint.statement.position, checkpoint.statement);
+            (wanted, self.verdict.checkpoints.0) = (checkpoint.previous, epoch);
+        }
+        let mut latest = self.trusted.clone();
+        while let Some(certified) = read(latest.epoch().next(), problems)? {
+            let Ok(verified) = latest.next_committee().and_then(|committee| certified.verify(&committee))
+            else {
+                problems.push(foreign(latest.epoch().next()));
+                break;
+            };
+            latest = verified.into_inner().checkpoint;
+            self.statements.insert(latest.statement.position, latest.statement);
+            self.later.insert(latest.epoch(), latest.clone());
+            self.verdict.checkpoints.1 = latest.epoch();
+        }
+        Ok(())
+    }
+
+    fn segment(&mut self, name: SegmentName, expected: Option<&Range<u64>>) -> Result<()> {
+        let mut runs = Vec::<Run>::new();
+        let found =
+            survey(&SegmentFile { name, file: (self.open)(&name.to_string())? }, |_, entries, growth| {
+                let (start, root) = (growth.before().leaves(), growth.before().root());
+                let fresh = Run { leaves: start..start, roots: (root, root), proved_until: start };
+                let mut run = runs.pop_if(|run| run.roots.1 == root).unwrap_or(fresh);
+                let end = growth.after().leaves();
+                // A checkpoint may fall in the middle of a record that was fetched from a peer.
+                for (position, statement) in
+                    self.statements.range(Position(start + 1)..).take_while(|(at, _)| at.0 <= end)
+                {
+                    let mut tree = growth.before().clone();
+                    entries[..(position.0 - start) as usize]
+                        .iter()
+                        .for_each(|entry| tree.push(entry.hash(), |_, _| ()));
+                    if tree.root() == statement.log_root {
+                        run.proved_until = position.0;
+                    } else {
+                        self.verdict
+                            .problems
+                            .push(format!("{name} contradicts the checkpoint of epoch {}", statement.epoch));
+                    }
+                }
+                (run.leaves.end, run.roots.1) = (end, growth.after().root());
+                runs.push(run);
+                Ok(())
+            })?;
+        if found.damaged
+            || expected.is_some_and(|leaves| !matches!(&runs[..], [run] if run.leaves == *leaves))
+        {
+            self.verdict.problems.push(format!("{name} is damaged"));
+        }
+        if let Some(head) = found.head.filter(|_| name.kind == Kind::Log) {
+            if let Some(run) = runs.last_mut()
+                && run.roots.1 == head.tip.statement.log_root
+                && self.is_certified(&head)
+            {
+                run.proved_until = run.leaves.end;
+            }
+            self.logs.push((name, head.position()));
+            self.head = Some(head);
+        }
+        self.runs.extend(runs);
+        Ok(())
+    }
+
+    /// The signatures of a committee from before the trusted checkpoint prove nothing.
+    fn is_certified(&self, head: &Head) -> bool {
+        let statement = &head.tip.statement;
+        let Some(Seal::Commit(qc)) = &head.seal else {
+            return self.statements.get(&statement.position) == Some(statement);
+        };
+        let seated_by = statement.epoch.0.checked_sub(1).and_then(|epoch| self.later.get(&Epoch(epoch)));
+        let committee = seated_by.and_then(|checkpoint| checkpoint.next_committee().ok());
+        qc.ballot.commits.is_some_and(|commit| commit.statement == *statement)
+            && committee.is_some_and(|committee| (**qc).clone().verify(&committee).is_ok())
+    }
+
+    /// A proved entry proves the log root before it, and so the run that ends in that root.
+    fn link_runs(&mut self) {
+        self.runs.sort_by_key(|run| run.leaves.start);
+        let mut roots = BTreeMap::new();
+        for run in self.runs.iter_mut().rev() {
+            match roots.get(&run.leaves.end) {
+                Some(root) if *root == run.roots.1 => run.proved_until = run.leaves.end,
+                Some(_) => self.verdict.problems.push(format!(
+                    "the entries up to position {} do not lead to those after it",
+                    run.leaves.end
+                )),
+                None => {}
+            }
+            if run.proved_until > run.leaves.start {
+                roots.insert(run.leaves.start, run.roots.0);
+            }
+        }
+        self.verdict.proved = merge(self.runs.iter().map(|run| run.leaves.start..run.proved_until));
+        self.verdict.unproved = merge(self.runs.iter().map(|run| run.proved_until..run.leaves.end));
+    }
+
+    /// Hashes every page as recovery would leave it.
+    fn state(&mut self, data: &dyn Disk, redo_from: Position) -> Result<()> {
+        let Some(head) = &self.head else { return Ok(()) };
+        let mut changed = BTreeMap::<PageIndex, Vec<_>>::new();
+        let whole = recovery::effects_between(data, &self.logs, redo_from..head.position(), |effects| {
+            effects
+                .words()
+                .for_each(|(page, offset, value)| changed.entry(page).or_default().push((offset, value)));
+            Ok(())
+        })?;
+        let redone = |mut page: Page, words: Vec<(usize, [u8; 8])>| {
+            words.iter().for_each(|(offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
+            page_hash(&page)
+        };
+        let mut hashes = Vec::new();
+        Pages::open(self.open)?.scan(|first, pages, found| {
+            for ((index, page), hash) in (first.0..).map(PageIndex).zip(pages).zip(found) {
+                hashes.push((index, changed.remove(&index).map_or(*hash, |words| redone(*page, words))));
+            }
+            Ok(())
+        })?;
+        hashes.extend(changed.into_iter().map(|(index, words)| (index, redone([0; PAGE_BYTES], words))));
+        hashes.sort_by_key(|&(index, _)| index);
+        if !whole || state_root(hashes) != head.tip.statement.state_root {
+            self.verdict.problems.push("the state's pages do not give the logged state root".into());
+        } else if self.is_certified(head) {
+            self.verdict.state = Some(head.position());
+        }
+        Ok(())
+    }
+}
+
+/// Ranges of leaves, as the fewest ranges of positions.
+fn merge(leaves: impl Iterator<Item = Range<u64>>) -> Vec<Range<Position>> {
+    let mut ranges: Vec<_> = leaves.filter(|leaves| !leaves.is_empty()).collect();
+    ranges.sort_by_key(|leaves| leaves.start);
+    ranges.dedup_by(|next, kept| {
+        let joined = next.start <= kept.end;
+        kept.end = if joined { kept.end.max(next.end) } else { kept.end };
+        joined
+    });
+    ranges.into_iter().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
+}

@@ -1,0 +1,107 @@
+//! A folder or an archive is judged against a checkpoint, and a backup is a folder that passes.
+
+use std::sync::Arc;
+
+use epochal_protocol::{Epoch, Position};
+use epochal_storage::{Disk, FaultyDisk, StoreError, copy_data, verify_archive, verify_data};
+
+use crate::archive::{archived, pruning};
+use crate::chain::{BLOCKS, CHAIN};
+use crate::node::{Node, founded};
+
+/// Holds the whole chain, under genuine certificates, and only the genesis checkpoint.
+fn certified() -> FaultyDisk {
+    let disk = founded(0);
+    Node::open(&disk).unwrap().run_to(BLOCKS).unwrap();
+    Node::open(&disk).unwrap();
+    (1..=BLOCKS / 5).for_each(|epoch| disk.remove(&format!("checkpoint-{epoch:010}")).unwrap());
+    disk
+}
+
+#[test]
+fn a_sound_folder_is_proved_to_its_last_entry_and_left_untouched() {
+    let (disk, end) = (certified(), CHAIN.statement(BLOCKS).position);
+    let changes = disk.changes();
+    let verdict = verify_data(&disk, &CHAIN.checkpoint).unwrap();
+    assert_eq!((verdict.problems, verdict.unproved), (vec![], vec![]));
+    assert_eq!((&verdict.proved[..], verdict.state), (&[Position(1)..end.next()][..], Some(end)));
+    assert_eq!(disk.changes(), changes);
+}
+
+#[test]
+fn pages_that_lag_the_log_are_no_problem() {
+    let disk = founded(0);
+    Node::open(&disk).unwrap().run_to(4).unwrap();
+    assert_eq!(verify_data(&disk, &CHAIN.checkpoint).unwrap().state, Some(CHAIN.statement(4).position));
+}
+
+#[test]
+fn a_bad_byte_in_a_segment_an_index_a_checkpoint_or_a_page_is_reported() {
+    let start = certified();
+    let index = start.list().unwrap().into_iter().find(|name| name.ends_with(".index")).unwrap();
+    for name in [index.split('.').next().unwrap(), &index, "checkpoint-0000000000", "accounts.pages"] {
+        let disk = start.copy(0);
+        assert!(disk.corrupt(name, 100));
+        assert!(!verify_data(&disk, &CHAIN.checkpoint).unwrap().problems.is_empty(), "{name}");
+    }
+}
+
+#[test]
+fn another_history_and_a_checkpoint_without_signatures_are_reported() {
+    let mut rival = CHAIN.checkpoint.clone();
+    rival.statement = CHAIN.statement(10);
+    rival.previous = CHAIN.checkpoint.digest();
+    let verdict = verify_data(&certified(), &rival).unwrap();
+    // The committee that signed the later entries is older than this checkpoint.
+    assert_eq!(verdict.problems, [""; 0]);
+    assert_eq!((verdict.proved[0].end, verdict.state), (rival.statement.position.next(), None));
+
+    rival.statement.log_root = CHAIN.statement(9).state_root;
+    let verdict = verify_data(&certified(), &rival).unwrap();
+    assert!(verdict.problems[0].contains("contradicts") && verdict.proved.is_empty());
+
+    let verdict = verify_data(&crate::node::finished(), &CHAIN.checkpoint).unwrap();
+    assert!(verdict.problems[0].contains("epoch 1 is not of the trusted chain"));
+    assert_eq!(verdict.checkpoints, (Epoch(0), Epoch(0)));
+}
+
+#[test]
+fn an_archive_is_proved_on_its_own_and_a_missing_segment_shows() {
+    let archive = FaultyDisk::new(0);
+    archived(&certified(), pruning(&archive)).unwrap();
+    let verify = || verify_archive(Arc::new(archive.clone()), &CHAIN.checkpoint).unwrap();
+    assert_eq!(verify().problems, [""; 0]);
+    assert_eq!(verify().proved[..], [Position(1)..CHAIN.statement(BLOCKS).position.next()][..]);
+
+    let segments = archive.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    archive.remove(&segments.step_by(2).nth(2).unwrap()).unwrap();
+    assert_eq!(verify().proved.len(), 2);
+}
+
+#[test]
+fn a_backup_taken_while_the_node_writes_restores_to_a_whole_state() {
+    for pace in 1..=4 {
+        let (disk, backup, restored) = (founded(0), FaultyDisk::new(0), FaultyDisk::new(0));
+        let mut node = Node::open(&disk).unwrap();
+        node.run_to(6).unwrap();
+        // The node commits, flushes and starts segments between any two chunks of the copy.
+        let copied = copy_data(&disk, Arc::new(backup.clone()), |_| {
+            node.run_to(BLOCKS.min(node.committed + pace)).unwrap()
+        });
+        backup.lose_power();
+        assert_eq!(copy_data(&backup, Arc::new(restored.clone()), |_| ()).unwrap(), copied.unwrap());
+        restored.lose_power();
+        let mut node = Node::open(&restored).unwrap();
+        assert!(node.committed > 6 && node.gap.is_none() && node.serves_all(node.committed));
+    }
+}
+
+#[test]
+fn a_backup_that_was_cut_short_is_not_restored_and_nothing_is_overwritten() {
+    let (disk, backup) = (certified(), FaultyDisk::new(0));
+    backup.fail_after(30);
+    copy_data(&disk, Arc::new(backup.clone()), |_| ()).unwrap_err();
+    backup.mend();
+    assert!(matches!(copy_data(&backup, Arc::new(FaultyDisk::new(0)), |_| ()), Err(StoreError::NoState)));
+    assert!(matches!(copy_data(&disk, Arc::new(backup), |_| ()), Err(StoreError::NotEmpty)));
+}
