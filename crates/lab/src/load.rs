@@ -26,6 +26,8 @@ use crate::workload::{Call, Step};
 
 /// Steps a second that one thread takes with ease, receipts and all.
 const STEPS_PER_THREAD: usize = 15_000;
+/// For the rush of retries when validators fail. Threads with nothing to do cost nothing.
+const SPARE_THREADS: usize = 4;
 const CONNECTING_AT_ONCE: usize = 128;
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const COMMITTEE_POLL: Duration = Duration::from_millis(100);
@@ -57,7 +59,7 @@ struct Prepared {
 pub fn threads_for(plan: &Plan) -> usize {
     let seconds = plan.workload.trace.chunk_by(|a, b| a.at_us / SECOND == b.at_us / SECOND);
     let busiest = seconds.map(<[Step]>::len).max().unwrap_or(0) / plan.layout.loaders.len();
-    (2 + busiest / STEPS_PER_THREAD).min(crate::process::cores())
+    (SPARE_THREADS + busiest / STEPS_PER_THREAD).min(crate::process::cores())
 }
 
 impl Load {
