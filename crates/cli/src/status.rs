@@ -51,6 +51,7 @@ fn describe(status: &Status) -> String {
             roll_call.called.difference(&roll_call.answered).map(|member| member.0).collect();
         format!("roll call   open; it waits for members {awaited:?}")
     }));
+    lines.extend(status.copy.iter().map(|progress| format!("state copy  {progress}")));
     lines.extend(
         status
             .history_gap

@@ -96,7 +96,7 @@ impl Replica {
             return copier.begin_pass();
         };
         let progress = copier.progress(self.out.now).finished();
-        tracing::info!(bytes = progress.received_bytes, ms = progress.elapsed_ms, "copied the state");
+        tracing::info!("copied the state: {progress}");
         self.copying = Copying::No(Some(progress));
 
         let statement = ledger.tip().statement;

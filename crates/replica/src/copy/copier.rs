@@ -7,37 +7,16 @@ use std::time::Duration;
 
 use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
 use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
-use serde::{Deserialize, Serialize};
 
 use super::check::{Claim, CopyJob, CopyWorked, Proved};
-use super::limits::{CopyTuning, LAST_POLL, POLL, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
+use super::limits::{CopyTuning, LAST_POLL, POLL, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
 use super::message::{Answer, CopyMessage, Want};
 use super::pace::Pace;
 use super::plan::Plan;
+use super::progress::CopyProgress;
 use super::sources::{Sources, Subject};
 use super::trail::Trail;
 use super::work::{CopyAction, CopyStored, CopyTask};
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CopyProgress {
-    /// What has crossed the wire.
-    pub received_bytes: u64,
-    /// How much of the state this pass has fetched, or found to be right already.
-    pub done_bytes: u64,
-    /// The size of the state, as a peer gave it.
-    pub total_bytes: u64,
-    /// Since the first chunk was asked for.
-    pub elapsed_ms: u64,
-    pub seconds_left: Option<u64>,
-    pub passes: u32,
-    pub finished: bool,
-}
-
-impl CopyProgress {
-    pub(crate) fn finished(self) -> Self {
-        Self { done_bytes: self.total_bytes, seconds_left: None, finished: true, ..self }
-    }
-}
 
 pub struct Copier {
     gathered_bytes: usize,
@@ -47,6 +26,7 @@ pub struct Copier {
     pass: Option<Pass>,
     began: Option<Time>,
     progress: CopyProgress,
+    next_report: Time,
     actions: Vec<CopyAction>,
     deadline: Time,
 }
@@ -78,6 +58,7 @@ impl Copier {
             pass: None,
             began: None,
             progress: CopyProgress::default(),
+            next_report: now + REPORT,
             actions: Vec::new(),
             deadline: now,
         };
@@ -176,7 +157,11 @@ impl Copier {
         for subject in self.sources.expire(now) {
             self.pass.iter_mut().for_each(|pass| pass.reopen(subject));
         }
-        self.deadline = Time::NEVER;
+        if now >= self.next_report {
+            self.next_report = now + REPORT;
+            tracing::info!("copying the state: {}", self.progress(now));
+        }
+        self.deadline = self.next_report;
         if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|(since, _)| now >= since + TRAIL_LOST) {
             self.begin_pass();
         }

@@ -17,6 +17,8 @@ pub const LEAST_COST_BYTES: usize = 16 << 10;
 /// The effects in one answer.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 
+/// How often a copier logs its progress.
+pub const REPORT: Duration = Duration::from_secs(5);
 /// How often a copier asks for new effects, and how soon once nothing else is missing.
 pub const POLL: Duration = Duration::from_millis(200);
 pub const LAST_POLL: Duration = Duration::from_millis(10);

@@ -14,6 +14,7 @@ mod limits;
 mod message;
 mod pace;
 mod plan;
+mod progress;
 mod recent;
 mod server;
 mod sources;
@@ -24,9 +25,9 @@ mod work;
 
 pub(crate) use check::{CopyJob, CopyWorked};
 pub(crate) use copier::Copier;
-pub use copier::CopyProgress;
 pub use limits::CopyTuning;
 pub use message::CopyMessage;
+pub use progress::CopyProgress;
 pub(crate) use server::CopyServer;
 pub(crate) use work::CopyAction;
 pub use work::{CopyStored, CopyTask};
