@@ -17,6 +17,8 @@ const SLOT_BYTES: u64 = 1 << 20;
 pub struct Slots {
     file: Arc<dyn DiskFile>,
     version: u64,
+    /// How far each pair of slots has been written since it was erased, if that was in this life.
+    used: [Option<usize>; 2],
 }
 
 impl Slots {
@@ -31,7 +33,7 @@ impl Slots {
         // Otherwise the next version could tear while the one before was still unsynced.
         file.sync()?;
         let (version, value) = Self::newest(&*file)?.unzip();
-        Ok((Self { file, version: version.unwrap_or(0) }, value))
+        Ok((Self { file, version: version.unwrap_or(0), used: [None; 2] }, value))
     }
 
     pub fn newest(file: &dyn DiskFile) -> Result<Option<(u64, Zeroizing<Vec<u8>>)>> {
@@ -53,22 +55,41 @@ impl Slots {
             if frame.len() as u64 > SLOT_BYTES {
                 return Err(StoreError::Misuse("save more than a slot holds"));
             }
+            let used = &mut self.used[self.version as usize % 2];
+            *used = used.map(|used| used.max(frame.len()));
             self.file.write_at(offset, &frame)?;
         }
         Ok(self.file.sync()?)
     }
 
     /// Overwrites the pair that the next version will use, and so every earlier version.
-    pub fn erase_earlier(&self) -> Result<()> {
-        let size = self.file.size()?;
-        for offset in pair(self.version + 1) {
-            let mut bytes = Zeroizing::new(vec![0; size.saturating_sub(offset).min(SLOT_BYTES) as usize]);
-            self.file.read_at(offset, &mut bytes)?;
-            if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
-                self.file.write_at(offset, &vec![0; last + 1])?;
+    pub fn erase_earlier(&mut self) -> Result<()> {
+        let next = self.version + 1;
+        for offset in pair(next) {
+            let used = match self.used[next as usize % 2] {
+                Some(used) => used,
+                None => self.measure(offset)?,
+            };
+            if used > 0 {
+                self.file.write_at(offset, &vec![0; used])?;
             }
         }
+        self.used[next as usize % 2] = Some(0);
         Ok(self.file.sync()?)
+    }
+
+    /// How far into a slot an earlier life may have written, torn frames included.
+    fn measure(&self, slot: u64) -> Result<usize> {
+        const STEP: usize = 16 << 10;
+        let size = self.file.size()?.saturating_sub(slot).min(SLOT_BYTES) as usize;
+        let mut bytes = Zeroizing::new(vec![0; STEP]);
+        for start in (0..size).step_by(STEP).rev() {
+            self.file.read_at(slot + start as u64, &mut bytes)?;
+            if **bytes != [0; STEP] {
+                return Ok(start + bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+            }
+        }
+        Ok(0)
     }
 
     /// Overwrites every version, the newest last, so that a crash cannot bring back an older one.
