@@ -34,6 +34,8 @@ pub(crate) struct Peers {
     known: BTreeMap<PublicKey, Acquaintance>,
     round_trip: Duration,
     next_ping: Time,
+    /// Whether we were able to lead when we last looked.
+    could_lead: bool,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +81,7 @@ impl Peers {
             known: BTreeMap::new(),
             round_trip: Duration::ZERO,
             next_ping: Time(0),
+            could_lead: false,
         }
     }
 
@@ -199,6 +202,11 @@ impl Replica {
     }
 
     pub(crate) fn watch_peers(&mut self) {
+        // Peers skip our turns for as long as they believe that we cannot take them.
+        let can_lead = self.can_lead();
+        if !std::mem::replace(&mut self.peers.could_lead, can_lead) && can_lead {
+            self.out.send_all(self.connected_seats(), Message::Pong(None, self.whereabouts()));
+        }
         if !self.out.every(PING_PERIOD, &mut self.peers.next_ping) {
             return;
         }
@@ -262,12 +270,16 @@ impl Replica {
         }
     }
 
+    fn can_lead(&self) -> bool {
+        self.can_vote() && !self.recovery.resigned
+    }
+
     fn whereabouts(&self) -> Whereabouts {
         Whereabouts {
             epoch: self.committee.epoch(),
             checkpoint: self.committee.checkpoint(),
             view: self.safety.view(),
-            can_lead: self.can_vote() && !self.recovery.resigned,
+            can_lead: self.can_lead(),
         }
     }
 }
