@@ -83,10 +83,6 @@ impl Clients {
             saved: BTreeMap::new(),
         }
     }
-
-    pub fn hang_up(&mut self, id: MachineId) {
-        self.open.retain(|_, (machine, ..)| *machine != id);
-    }
 }
 
 impl World {
@@ -249,6 +245,16 @@ impl World {
         let event = Event::Call { ticket, call };
         self.agenda.add(self.now + self.weather.delay, Happening::Event { id, life: process.life, event });
         true
+    }
+
+    /// The machine's connections break, so its callers go elsewhere.
+    pub(crate) fn hang_up(&mut self, id: MachineId) {
+        let broken: Vec<_> = self.clients.open.extract_if(.., |_, (machine, _)| *machine == id).collect();
+        for (_, (_, errand)) in broken {
+            if !self.is_finished(errand) {
+                self.try_again(errand, 4 * self.weather.delay);
+            }
+        }
     }
 
     pub(crate) fn replied(&mut self, from: MachineId, ticket: Ticket, reply: Reply) -> Verdict {

@@ -32,7 +32,7 @@ impl Coverage {
     pub fn note(&mut self, what: &str) {
         match self.0.get_mut(what) {
             Some(count) => *count += 1,
-            None => drop(self.0.insert(what.to_owned(), 1)),
+            None => self.0.extend([(what.to_owned(), 1)]),
         }
     }
 

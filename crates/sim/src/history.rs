@@ -125,7 +125,7 @@ impl History {
         ensure!(in_order, OneLog, "time runs backwards at {at}");
 
         let sitting = &self.closes.last().expect("genesis is one").1;
-        self.seating.follow(entry, sitting)?;
+        self.seating.follow(entry, sitting, &self.accused)?;
         match &entry.content {
             Content::Request { request, outcome } => {
                 let id = request.id();

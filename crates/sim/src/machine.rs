@@ -190,7 +190,7 @@ impl World {
     pub(crate) fn end_process(&mut self, id: MachineId) {
         let wake = self.machines[id].process.take().and_then(|process| process.wake);
         wake.into_iter().for_each(|slot| self.agenda.cancel(slot));
-        self.clients.hang_up(id);
+        self.hang_up(id);
         self.relink_soon();
     }
 
@@ -211,6 +211,12 @@ impl World {
         ensure!(process.idle_turns < MAX_IDLE_TURNS, KeepsRunning, "m{id} spins");
         self.wake_by(id, self.now + rest.max(Duration::from_micros(5)));
 
+        // A crash may come between two actions, and by then a receipt may have left.
+        for action in &actions {
+            if let Action::Store(task) = action {
+                self.history.observe(task).map_err(|wrong| wrong.at(id))?;
+            }
+        }
         for action in actions {
             if self.is_up(id) {
                 self.act(id, action)?;
@@ -236,7 +242,6 @@ impl World {
                     .add(done, Happening::Event { id, life: process.life, event: Event::Worked(job.run()) });
             }
             Action::Store(task) => {
-                self.history.observe(&task)?;
                 process.lanes.entry(task.lane()).or_default().waiting.push(task);
             }
             Action::Reached(milestone) => self.reached(id, milestone),

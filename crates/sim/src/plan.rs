@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_replica::Tuning;
+use epochal_replica::{CopyTuning, Tuning};
 use epochal_storage::Options;
 
 use crate::{Chance, Weather, ms};
@@ -73,6 +73,12 @@ impl Plan {
                 grace_ms: chance.one_of([20, 150, 500]),
                 far_blocks: chance.one_of([2, 8, 32]),
                 clock_drift_ms: chance.one_of([100, 2000]),
+                copy: CopyTuning {
+                    always_replay_entries: chance.one_of([20, 500_000]),
+                    served_effects_bytes: chance.one_of([4 << 10, 8 << 20]),
+                    gathered_effects_bytes: chance.one_of([1 << 10, 16 << 20]),
+                    ..CopyTuning::default()
+                },
                 ..Tuning::default()
             },
             store: Options {

@@ -10,7 +10,6 @@ use crate::Verdict;
 pub struct Seating {
     /// The stake that each member has asked for and not yet got; zero to leave.
     asked: BTreeMap<MemberId, u64>,
-    accused: bool,
     open: Option<RollCall>,
 }
 
@@ -21,7 +20,7 @@ struct RollCall {
 }
 
 impl Seating {
-    pub fn follow(&mut self, entry: &Entry, sitting: &[Seat]) -> Verdict {
+    pub fn follow(&mut self, entry: &Entry, sitting: &[Seat], accused: &BTreeSet<MemberId>) -> Verdict {
         let epoch = entry.epoch;
         match &entry.content {
             Content::Request { request, outcome: Outcome::Done } => {
@@ -36,9 +35,7 @@ impl Seating {
             Content::Close { next, .. } => {
                 let call =
                     self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
-                // An eviction may change who is called and who can be seated, and is the ledger's own tests' affair.
-                let evicts = std::mem::take(&mut self.accused);
-                if let Some(flaw) = call.flaw(sitting, next).filter(|_| !evicts) {
+                if let Some(flaw) = call.flaw(sitting, next, accused) {
                     return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
                 }
                 self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
@@ -50,29 +47,34 @@ impl Seating {
     fn note(&mut self, sender: Sender, operation: Operation) {
         match (sender, operation, &mut self.open) {
             (Sender::Operator(member), Operation::SetStake { stake, .. }, _) => {
-                drop(self.asked.insert(member, stake.0))
+                self.asked.insert(member, stake.0);
             }
-            (Sender::Operator(member), Operation::Leave, _) => drop(self.asked.insert(member, 0)),
+            (Sender::Operator(member), Operation::Leave, _) => {
+                self.asked.insert(member, 0);
+            }
             (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
-                drop(call.answers.insert(member, key))
+                call.answers.insert(member, key);
             }
             (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
-                drop(call.said_close.insert(member))
+                call.said_close.insert(member);
             }
-            (_, Operation::Accuse(_), _) => self.accused = true,
             _ => {}
         }
     }
 }
 
 impl RollCall {
-    fn flaw(&self, sitting: &[Seat], next: &[Seat]) -> Option<String> {
+    fn flaw(&self, sitting: &[Seat], next: &[Seat], accused: &BTreeSet<MemberId>) -> Option<String> {
         let answered = |member| self.answers.contains_key(&member);
         let weigh = |seats: &[Seat], counts: &dyn Fn(MemberId) -> bool| -> u64 {
             seats.iter().filter(|seat| counts(seat.member)).map(|seat| seat.stake.0).sum()
         };
         let joiners = self.frozen.iter().filter(|(_, stake)| **stake > 0).map(|(&member, _)| member);
-        let all_answered = sitting.iter().map(|seat| seat.member).chain(joiners).all(answered);
+        let all_answered = sitting
+            .iter()
+            .map(|seat| seat.member)
+            .chain(joiners)
+            .all(|member| answered(member) || accused.contains(&member));
         let impatient = weigh(sitting, &|member| self.said_close.contains(&member));
         if !all_answered && 3 * impatient <= 2 * weigh(sitting, &|_| true) {
             return Some("came before all had answered or a quorum had said so".into());
@@ -82,6 +84,12 @@ impl RollCall {
             let (before, after) = (stake_of(sitting, member), stake_of(next, member));
             let key =
                 |seats: &[Seat]| seats.iter().find(|seat| seat.member == member).map(|seat| seat.voting_key);
+            if accused.contains(&member) {
+                match after {
+                    0 => continue,
+                    _ => return Some(format!("seats member {member}, which signed twice")),
+                }
+            }
             shrinks |= after < before && answered(member);
             if after != before && self.frozen.get(&member) != Some(&after) {
                 return Some(format!(

@@ -163,7 +163,9 @@ impl Storm {
             (Fault::Join, _) if world.machines().len() < MAX_MACHINES => {
                 self.sound.insert(world.join(chance.within(5..=40)));
             }
-            (Fault::CallClose, _) => drop(world.call_close()),
+            (Fault::CallClose, _) => {
+                world.call_close();
+            }
             (Fault::Wipe, Some(id)) => world.wipe(id),
             (Fault::Restore, Some(id)) if chance.percent(50) => world.back_up(id),
             (Fault::Restore, Some(id)) => world.restore(id, chance.percent(30)),

@@ -120,7 +120,7 @@ pub mod ed25519 {
 
     fn mark(key: &[u8; 32], message: &[u8]) -> [u8; 64] {
         let mut signature = [0; 64];
-        signature[..32].copy_from_slice(blake3::keyed_hash(key, message).as_bytes());
+        blake3::Hasher::new_keyed(key).update(message).finalize_xof().fill(&mut signature);
         signature
     }
 
