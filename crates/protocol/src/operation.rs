@@ -176,9 +176,11 @@ impl Operation {
 
 /// Whether `text` can stand in a seat as `host:port`.
 pub fn is_address(text: &str) -> bool {
+    // `parse` alone would allow a sign.
+    let is_port = |port: &str| !port.starts_with('+') && port.parse::<u16>().is_ok();
     text.len() <= limits::MAX_ADDRESS_BYTES
         && text.bytes().all(|byte| byte.is_ascii_graphic())
-        && text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        && text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && is_port(port))
 }
 
 /// Whether `text` can name a member or a network.

@@ -1,0 +1,115 @@
+//! `sdk/vectors.json`: what every SDK must accept and refuse. It also pins the formats, the state's layout
+//! among them. After a change that is meant, write it again with `EPOCHAL_BLESS=1`.
+
+#[expect(dead_code, reason = "the tests of the rules use the rest")]
+#[path = "../rules/fixture.rs"]
+mod fixture;
+mod scenarios;
+mod values;
+
+use epochal_protocol::*;
+use serde_json::{Value, json};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/vectors.json");
+
+fn hex_of(value: &impl borsh::BorshSerialize) -> String {
+    hex::encode(codec::encode(value))
+}
+
+fn published() -> Value {
+    serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap()
+}
+
+fn bytes(value: &Value) -> Vec<u8> {
+    hex::decode(value.as_str().unwrap()).unwrap()
+}
+
+#[test]
+fn the_formats_have_not_changed() {
+    let (blobs, scenarios) = scenarios::all();
+    let vectors = json!({
+        "requests": values::requests(),
+        "malformed_requests": values::malformed_requests(),
+        "entries": values::entries(),
+        "blobs": blobs,
+        "scenarios": scenarios,
+    });
+    if std::env::var_os("EPOCHAL_BLESS").is_some() {
+        std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    assert!(vectors == published(), "a format has changed; if that is meant, run this with EPOCHAL_BLESS=1");
+}
+
+#[test]
+fn malformed_requests_are_refused() {
+    for (name, request) in published()["malformed_requests"].as_object().unwrap() {
+        assert!(Request::parse(bytes(request).into()).is_err(), "{name}");
+    }
+}
+
+#[test]
+fn trust_gives_every_verdict_that_the_scenarios_expect() {
+    let vectors = published();
+    let blob = |name: &Value| bytes(&vectors["blobs"][name.as_str().unwrap()]);
+    for (name, scenario) in vectors["scenarios"].as_object().unwrap() {
+        let pinned: CertifiedCheckpoint = codec::decode(&blob(&scenario["pinned"])).unwrap();
+        let digest = scenario["digest"].as_str().unwrap().parse().unwrap();
+        let mut trust = Trust::from_digest(digest, pinned.checkpoint).unwrap();
+        for step in scenario["steps"].as_array().unwrap() {
+            let verdict =
+                judge(&mut trust, step, &blob(&step["blob"])).unwrap_or_else(|error| error.0.into());
+            assert_eq!(verdict, step["expect"], "{name}: {}", step["blob"]);
+        }
+    }
+}
+
+/// A blob's name starts with what it claims to be.
+fn judge(trust: &mut Trust, step: &Value, blob: &[u8]) -> Result<Value, Rejection> {
+    let now = Time(step["now"].as_u64().unwrap_or(0));
+    Ok(match step["blob"].as_str().unwrap().split(' ').next().unwrap() {
+        "checkpoint" => json!(if trust.hear(codec::decode(blob)?, now)? { "moved" } else { "known" }),
+        "receipt" => {
+            let receipt: Receipt = codec::decode(blob)?;
+            receipt.verify(&trust.open(&receipt.seal, now)?)?;
+            json!({ "position": receipt.entry.position })
+        }
+        "page" => {
+            let LogPage { excerpt, seal } = codec::decode(blob)?;
+            excerpt.verify(&trust.open(&seal, now)?)?;
+            json!({ "positions": excerpt.entries.iter().map(|entry| entry.position).collect::<Vec<_>>() })
+        }
+        _ => {
+            let Balance { proof, seal } = codec::decode(blob)?;
+            let root = trust.open(&seal, now)?.state_root;
+            json!({ "account": proof.account(AccountId(step["account"].as_u64().unwrap()), &root)? })
+        }
+    })
+}
+
+struct Rejection(&'static str);
+
+impl From<codec::Malformed> for Rejection {
+    fn from(_: codec::Malformed) -> Self {
+        Self("malformed")
+    }
+}
+
+impl From<Invalid> for Rejection {
+    fn from(_: Invalid) -> Self {
+        Self("invalid")
+    }
+}
+
+impl From<Distrust> for Rejection {
+    fn from(distrust: Distrust) -> Self {
+        Self(match distrust {
+            Distrust::Behind { .. } => "behind",
+            Distrust::Retired { .. } => "retired",
+            Distrust::Overruled { .. } => "overruled",
+            Distrust::Diverges { .. } => "diverges",
+            Distrust::Expired { .. } => "expired",
+            Distrust::Conflict(_) => "conflict",
+            Distrust::Invalid(_) => "invalid",
+        })
+    }
+}

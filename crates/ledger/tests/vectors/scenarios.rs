@@ -1,0 +1,331 @@
+//! Three epochs of a real ledger, answers true and forged, and what Trust must say to each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
+use epochal_protocol::*;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::hex_of;
+
+/// Together they pass 64 bits. The last four seats are exactly two thirds, and any other makes a quorum.
+const STAKES: [u64; 9] = [2, 2, 2, 2, (2 << 62) - 8, 1 << 62, 1 << 62, 1 << 62, 1 << 62];
+/// Long enough for an SDK's tests to use the vectors with a real clock.
+const TRUSTING_SECONDS: u64 = 200 * 365 * 86_400;
+
+struct History {
+    net: Net,
+    log: Vec<Entry>,
+    tree: Growth,
+    blobs: BTreeMap<String, String>,
+}
+
+impl History {
+    fn run(&mut self, requests: &[Request]) {
+        for entry in self.net.block(requests).entries {
+            self.tree.push(entry.hash());
+            self.log.push(entry);
+        }
+    }
+
+    fn pay(&mut self, sequences: Range<u64>) {
+        let requests: Vec<_> =
+            sequences.map(|n| signed(&key(client(0)), client(0), n, &pay(0, 1, 100))).collect();
+        self.run(&requests);
+    }
+
+    fn close(&mut self, before: &Checkpoint) -> Checkpoint {
+        self.net.wait(RULES_SECONDS[0]);
+        let epoch = self.net.epoch;
+        let answer =
+            |id| signed(&key(node(id)), node(id), 0, &offer(epoch, voting_secret(id, epoch.0).public(), 1));
+        self.run(&(0..STAKES.len() as u32).map(answer).collect::<Vec<_>>());
+        let checkpoint = self.net.ledger.checkpoint(before.network, before.digest()).unwrap();
+        Checkpoint { trusting_seconds: TRUSTING_SECONDS, ..checkpoint }
+    }
+
+    fn ballot(&self) -> Ballot {
+        let block = |height| BlockRef { height: Height(height), id: BlockId([height as u8; 32]) };
+        let commits = Some(Commit { block: block(4), statement: self.net.ledger.tip().statement });
+        Ballot { epoch: self.net.epoch, view: View(3), block: block(5), last: false, commits }
+    }
+
+    fn excerpt(&self, leaves: Range<u64>) -> Excerpt {
+        let entries = self.log[leaves.start as usize..leaves.end as usize].to_vec();
+        let proof =
+            RangeProof::build(leaves, self.log.len() as u64, |subtree| self.tree.get(subtree).ok_or(()));
+        Excerpt { entries, proof: proof.unwrap() }
+    }
+
+    /// For the third transfer.
+    fn receipt(&self, seal: Seal) -> Receipt {
+        let Excerpt { mut entries, proof } = self.excerpt(2..3);
+        Receipt { entry: entries.remove(0), proof, seal }
+    }
+
+    fn balance(&mut self, account: u64, seal: Seal) -> Balance {
+        Balance { proof: self.net.ledger.prove(AccountId(account)).unwrap().unwrap(), seal }
+    }
+
+    fn keep(&mut self, name: &str, value: &impl borsh::BorshSerialize) {
+        assert!(self.blobs.insert(name.into(), hex_of(value)).is_none());
+    }
+
+    /// Keeps a forgery, and returns the step that expects its rejection.
+    fn forge<T: borsh::BorshSerialize + Clone>(
+        &mut self,
+        name: &str,
+        honest: &T,
+        spoil: impl FnOnce(&mut T),
+    ) -> Value {
+        let mut forgery = honest.clone();
+        spoil(&mut forgery);
+        self.keep(name, &forgery);
+        step(name, "invalid")
+    }
+}
+
+/// Signed by the first seats of the committee that `seating` seats, until they are a quorum.
+fn certify<T: Certifiable>(subject: T, seating: &Checkpoint) -> T::Certificate {
+    certify_by(subject, seating, 0..STAKES.len() as u16)
+}
+
+fn certify_by<T: Certifiable>(
+    subject: T,
+    seating: &Checkpoint,
+    seats: impl IntoIterator<Item = u16>,
+) -> T::Certificate {
+    let committee = seating.next_committee().unwrap();
+    let (message, mut tally) = (subject.message(&committee), Tally::new(subject));
+    let certificate = seats.into_iter().find_map(|seat| {
+        let share = voting_secret(seat.into(), seating.epoch().0).share(&message);
+        tally.add(&committee, SeatIndex(seat), &share, &mut BTreeSet::new())
+    });
+    certificate.unwrap().into_inner()
+}
+
+fn commit(qc: Qc) -> Seal {
+    Seal::Commit(Arc::new(qc))
+}
+
+fn step(blob: &str, expect: impl Into<Value>) -> Value {
+    json!({ "blob": blob, "expect": expect.into() })
+}
+
+fn with(mut step: Value, field: &str, value: u64) -> Value {
+    step[field] = value.into();
+    step
+}
+
+fn settled(blob: &str) -> Value {
+    step(blob, json!({ "position": 3 }))
+}
+
+fn forged_seals(history: &mut History, genesis: &Checkpoint) -> Vec<Value> {
+    let (ballot, qc) = (history.ballot(), certify(history.ballot(), genesis));
+    let signed = |ballot, seating| certify(ballot, seating);
+    let with_quorum = |signers: &[u8], signature| Qc {
+        ballot,
+        quorum: QuorumSignature { signers: signers.into(), signature },
+    };
+    let (signers, signature) = (&qc.quorum.signers, qc.quorum.signature);
+    let other_network = Checkpoint { network: NetworkId::ZERO, ..genesis.clone() };
+    // A tally stops at a quorum, so it is shown stakes by which that takes just the last four seats.
+    let mut reweighed = genesis.clone();
+    reweighed.next[4].stake.0 -= 8;
+    let mut identity = BlsSignature::ZERO;
+    identity.0[0] = 0xc0;
+    let forgeries = [
+        ("signed by just two thirds", certify_by(ballot, &reweighed, 5..9)),
+        ("signed for another network", signed(ballot, &other_network)),
+        ("signed in view 0", signed(Ballot { view: View(0), ..ballot }, genesis)),
+        ("whose ballot has another epoch", signed(Ballot { epoch: Epoch(2), ..ballot }, genesis)),
+        ("that commits nothing", signed(Ballot { commits: None, ..ballot }, genesis)),
+        ("whose ballot was changed", Qc { ballot: Ballot { last: true, ..ballot }, ..qc.clone() }),
+        ("that names one who did not sign", with_quorum(&[0xff, 0x01], signature)),
+        ("that names a signer with no seat", with_quorum(&[signers[0], signers[1] | 0x02], signature)),
+        ("with a byte too many of signers", with_quorum(&[signers[0], signers[1], 0], signature)),
+        ("signed with the identity", with_quorum(signers, identity)),
+        ("signed with no point at all", with_quorum(signers, BlsSignature::ZERO)),
+    ];
+    let receipt = history.receipt(commit(qc.clone()));
+    let forge =
+        |(how, qc)| history.forge(&format!("receipt {how}"), &receipt, |receipt| receipt.seal = commit(qc));
+    forgeries.map(forge).into()
+}
+
+fn forged_proofs(history: &mut History, seal: &Seal) -> Vec<Value> {
+    let (receipt, balance) = (history.receipt(seal.clone()), history.balance(1, seal.clone()));
+    let page = LogPage { excerpt: history.excerpt(1..6), seal: seal.clone() };
+    let refused = |receipt: &mut Receipt| {
+        let request = receipt.entry.request().unwrap().0.clone();
+        receipt.entry.content =
+            Content::Request { request, outcome: Outcome::Refused(Refusal::InsufficientFunds) };
+    };
+    history.keep("receipt with a byte left over", &(&receipt, 0u8));
+    history.keep("receipt cut short", &(&receipt.entry, &receipt.proof));
+    vec![
+        step("receipt with a byte left over", "malformed"),
+        step("receipt cut short", "malformed"),
+        history.forge("receipt with another outcome", &receipt, refused),
+        history.forge("receipt at another position", &receipt, |r| r.entry.position = Position(2)),
+        history.forge("receipt at position 0", &receipt, |r| r.entry.position = Position(0)),
+        history.forge("receipt beyond the log", &receipt, |r| r.entry.position = Position(u64::MAX)),
+        history.forge("receipt with a hash too many", &receipt, |r| r.proof.after.push(Hash::ZERO)),
+        history.forge("receipt with a hash too few", &receipt, |r| r.proof.before.clear()),
+        history.forge("page with a gap", &page, |p| drop(p.excerpt.entries.remove(2))),
+        history.forge("page out of order", &page, |p| p.excerpt.entries.swap(1, 2)),
+        history.forge("page that is empty", &page, |p| p.excerpt.entries.clear()),
+        with(history.forge("balance that was raised", &balance, |b| b.proof.leaf[33] += 1), "account", 1),
+        with(
+            history.forge("balance with a short path", &balance, |b| b.proof.path.truncate(36)),
+            "account",
+            1,
+        ),
+        with(step("balance in epoch 1", "invalid"), "account", 17),
+        with(step("balance in epoch 1", "invalid"), "account", (1 << 41) + 1),
+    ]
+}
+
+fn forged_checkpoints(history: &mut History, genesis: &Checkpoint, first: &Checkpoint) -> Vec<Value> {
+    let honest = certify(first.clone(), genesis);
+    type Spoil = fn(&mut Checkpoint);
+    let signed_all_the_same: [(&str, Spoil); 6] = [
+        ("of another network", |c| c.network = NetworkId::ZERO),
+        ("with no seats", |c| c.next.clear()),
+        ("with seats out of order", |c| c.next.swap(0, 1)),
+        ("with a seat of no stake", |c| c.next[0].stake = Stake(0)),
+        ("with one node key twice", |c| c.next[0].node_key = c.next[1].node_key),
+        ("with a key that is no point", |c| c.next[0].voting_key.bls = BlsKey::ZERO),
+    ];
+    let mut steps = Vec::from(signed_all_the_same.map(|(how, spoil)| {
+        history.forge(&format!("checkpoint {how}"), &honest, |certified| {
+            certified.checkpoint.next.truncate(2);
+            spoil(&mut certified.checkpoint);
+            *certified = certify(certified.checkpoint.clone(), genesis);
+        })
+    }));
+    steps.push(
+        history.forge("checkpoint with a stake changed", &honest, |c| c.checkpoint.next[0].stake = Stake(3)),
+    );
+    steps.push(
+        history.forge("checkpoint signed by those it seats", &honest, |c| *c = certify(first.clone(), first)),
+    );
+    steps
+}
+
+/// The blobs by name, and the scenarios that refer to them.
+pub fn all() -> (BTreeMap<String, String>, Value) {
+    let (log, tree, blobs) = (Vec::new(), Growth::new(Frontier::default()), BTreeMap::new());
+    let h = &mut History { net: Net::new(&STAKES), log, tree, blobs };
+    let genesis =
+        Checkpoint { trusting_seconds: TRUSTING_SECONDS, ..genesis(&STAKES).in_memory().unwrap().0 };
+    h.keep(
+        "checkpoint 0",
+        &CertifiedCheckpoint { checkpoint: genesis.clone(), quorum: QuorumSignature::NONE },
+    );
+
+    let answer = |h: &mut History, when: &str, seal: Seal| {
+        let (receipt, balance) = (h.receipt(seal.clone()), h.balance(1, seal.clone()));
+        h.keep(&format!("receipt {when}"), &receipt);
+        h.keep(&format!("balance {when}"), &balance);
+        h.keep(&format!("page {when}"), &LogPage { excerpt: h.excerpt(1..6), seal });
+    };
+    h.pay(0..11);
+    let seal = commit(certify(h.ballot(), &genesis));
+    answer(h, "in epoch 1", seal.clone());
+    h.keep(
+        "receipt signed by the least quorum",
+        &h.receipt(commit(certify_by(h.ballot(), &genesis, [0, 5, 6, 7, 8]))),
+    );
+    let nobodys = h.balance(1 << 30, seal.clone());
+    h.keep("balance of no account", &nobodys);
+    let (seals, proofs) = (forged_seals(h, &genesis), forged_proofs(h, &seal));
+
+    let first = h.close(&genesis);
+    h.keep("checkpoint 1", &certify(first.clone(), &genesis));
+    h.keep("receipt under checkpoint 1", &h.receipt(Seal::Checkpoint(Arc::new(first.statement))));
+    h.keep(
+        "receipt that commits the close",
+        &h.receipt(commit(certify(Ballot { epoch: Epoch(1), ..h.ballot() }, &genesis))),
+    );
+    let restated = Statement { time: Time(0), ..first.statement };
+    h.keep("receipt under a false checkpoint 1", &h.receipt(Seal::Checkpoint(Arc::new(restated))));
+    let checkpoints = forged_checkpoints(h, &genesis, &first);
+
+    h.pay(11..14);
+    answer(h, "in epoch 2", commit(certify(h.ballot(), &first)));
+    h.keep("receipt in epoch 2 by the keys of epoch 1", &h.receipt(commit(certify(h.ballot(), &genesis))));
+    let second = h.close(&first);
+    h.keep("checkpoint 2", &certify(second.clone(), &first));
+
+    let rival = Checkpoint { next_version: 2, ..first.clone() };
+    let rivals_heir = Checkpoint { previous: rival.digest(), ..second };
+    h.keep("checkpoint 1 of a rival", &certify(rival.clone(), &genesis));
+    h.keep("checkpoint 2 of a rival", &certify(rivals_heir, &rival));
+
+    let balance = |blob, balance: u64| {
+        with(
+            step(blob, json!({ "account": { "balance": balance, "owner": 1, "currency": "EUR" } })),
+            "account",
+            1,
+        )
+    };
+    let page = |blob| step(blob, json!({ "positions": [2, 3, 4, 5, 6] }));
+    let expiry = genesis.statement.time.0 + TRUSTING_SECONDS * SECOND;
+    let from = |pinned: &Checkpoint, steps: &[Value]| json!({ "pinned": format!("checkpoint {}", pinned.epoch()), "digest": pinned.digest(), "steps": steps });
+    let scenarios = json!({
+        "true answers": from(&genesis, &[
+            settled("receipt in epoch 1"),
+            settled("receipt signed by the least quorum"),
+            page("page in epoch 1"),
+            balance("balance in epoch 1", BALANCE + 1_100),
+            with(step("balance of no account", json!({ "account": null })), "account", 1 << 30),
+        ]),
+        "forged seals": from(&genesis, &seals),
+        "forged proofs": from(&genesis, &proofs),
+        "forged checkpoints": from(&genesis, &[checkpoints, vec![step("checkpoint 1", "moved")]].concat()),
+        "trust only moves forward": from(&genesis, &[
+            step("checkpoint 0", "known"),
+            step("receipt in epoch 2", "behind"),
+            step("receipt under checkpoint 1", "behind"),
+            step("checkpoint 2", "behind"),
+            step("checkpoint 1", "moved"),
+            step("checkpoint 1", "known"),
+            step("receipt in epoch 1", "retired"),
+            settled("receipt under checkpoint 1"),
+            settled("receipt that commits the close"),
+            step("receipt under a false checkpoint 1", "invalid"),
+            step("receipt in epoch 2 by the keys of epoch 1", "invalid"),
+            settled("receipt in epoch 2"),
+            page("page in epoch 2"),
+            balance("balance in epoch 2", BALANCE + 1_400),
+            step("checkpoint 2", "moved"),
+            step("receipt under checkpoint 1", "retired"),
+            step("receipt in epoch 2", "retired"),
+        ]),
+        "a fork stops trust": from(&genesis, &[
+            step("checkpoint 1", "moved"),
+            step("checkpoint 2 of a rival", "diverges"),
+            settled("receipt in epoch 2"),
+            step("checkpoint 1 of a rival", "conflict"),
+            step("receipt in epoch 2", "conflict"),
+            step("checkpoint 2", "conflict"),
+        ]),
+        "a pinned checkpoint overrules a fork": from(&first, &[
+            step("checkpoint 0", "known"),
+            step("checkpoint 1 of a rival", "overruled"),
+            step("checkpoint 2 of a rival", "overruled"),
+            step("checkpoint 2", "moved"),
+        ]),
+        "trust expires": from(&genesis, &[
+            with(settled("receipt in epoch 1"), "now", expiry),
+            with(step("receipt in epoch 1", "expired"), "now", expiry + 1),
+            with(step("checkpoint 1", "expired"), "now", expiry + 1),
+        ]),
+    });
+    (std::mem::take(&mut h.blobs), scenarios)
+}

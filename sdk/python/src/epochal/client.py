@@ -1,0 +1,206 @@
+"""The calls that a program makes, and what is verified before each returns."""
+
+import asyncio
+import base64
+import contextlib
+import functools
+import ssl
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
+
+from .asking import Asking
+from .codec import decode, require
+from .cross_check import CrossCheck
+from .endpoint import Answer, Endpoint, Problem, number, unbase64
+from .entry import Entry
+from .errors import Declined, Invalid, OutcomeUnknown, SequenceTaken
+from .limits import DEADLINE
+from .profile import Profile
+from .proofs import MAX_ACCOUNTS, Account, Balance, LogPage, Receipt
+from .request import Request, Sender
+from .trust import Trust
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Reading:
+    """An account as it stood after the entry at `position`."""
+
+    epoch: int
+    position: int
+    account: Account | None
+    """None if it is proved that there is no such account."""
+
+
+@dataclass(frozen=True)
+class Sequences:
+    floor: int
+    """The lowest unused."""
+    next: int
+    """One above the highest used."""
+
+
+class AsyncClient:
+    """Believes no validator: all that it returns as fact was verified under its trust.
+
+    It prefers its first endpoint, and uses the others while that one fails. Any number of calls may run at
+    once. A call that has no verified answer after `deadline` seconds raises `OutcomeUnknown`.
+    """
+
+    def __init__(self, endpoints: Sequence[Endpoint], cross_check: CrossCheck) -> None:
+        """Use `connect`."""
+        self._endpoints, self._cross_check = endpoints, cross_check
+        self.trust = cross_check.trust
+        self.seen = 0
+        """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
+
+    @classmethod
+    async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
+        require(profile.endpoints, "the profile names no endpoints")
+        tls = ssl.create_default_context(cafile=profile.ca_file)
+        endpoints = [Endpoint(url, profile.token, tls) for url in dict.fromkeys(profile.endpoints)]
+        try:
+            trust = await _first_trust(profile, endpoints, deadline)
+            trust.check()
+        except BaseException:
+            await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
+            raise
+        return cls(endpoints, CrossCheck(trust, endpoints, profile.trust_file))
+
+    async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
+        """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
+
+        Sending a request that already has its entry returns the receipt of that entry.
+        """
+
+        async def attempt(endpoint: Endpoint) -> Receipt:
+            answer = await endpoint.call("submit", {"request": base64.b64encode(bytes(request)).decode()})
+            return await self._verify_receipt(answer, request.sender, request.sequence, endpoint)
+
+        receipt = await self._ask(attempt, deadline)
+        if receipt.entry.request != request:
+            raise SequenceTaken(receipt)
+        return receipt
+
+    async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
+        """The receipt of whatever request used that sequence.
+
+        None if several validators know of none, which does not prove that there will be none.
+        """
+
+        async def attempt(endpoint: Endpoint) -> Receipt:
+            answer = await endpoint.call("get_receipt", {"sender": str(sender), "sequence": str(sequence)})
+            return await self._verify_receipt(answer, sender, sequence, endpoint)
+
+        try:
+            return await self._ask(attempt, deadline)
+        except Declined as declined:
+            if declined.code == "NOT_FOUND":
+                return None
+            raise
+
+    async def balance(self, account: int, deadline: float = DEADLINE) -> Reading:
+        """A proved reading, no older than anything that this client had verified when it was called."""
+        require(0 <= account < MAX_ACCOUNTS, "an account's number is below 2^40")
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> Reading:
+            answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
+            balance = decode(Balance, unbase64(answer.get("proof")))
+            statement = await self._cross_check.open(balance.seal, endpoint)
+            if statement.position < seen:
+                raise Invalid("the reading is older than was asked")
+            reading = Reading(statement.epoch, statement.position, balance.proof.account(account, statement))
+            self.seen = max(self.seen, statement.position)
+            return reading
+
+        return await self._ask(attempt, deadline)
+
+    async def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
+        """At least one verified entry from that position on, and at most `limit` unless that is 0."""
+        require(start >= 1, "the first entry is at position 1")
+
+        async def attempt(endpoint: Endpoint) -> list[Entry]:
+            answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
+            page = decode(LogPage, unbase64(answer.get("page")))
+            page.proof.verify(page.entries, await self._cross_check.open(page.seal, endpoint))
+            if page.entries[0].position != start:
+                raise Invalid("the page starts elsewhere than was asked")
+            entries = list(page.entries[: limit or None])
+            self.seen = max(self.seen, entries[-1].position)
+            return entries
+
+        return await self._ask(attempt, deadline)
+
+    async def follow(self, start: int) -> AsyncGenerator[list[Entry], None]:
+        """Page after verified page from that position on, with no gaps. It waits out any silence."""
+        while True:
+            entries = []
+            with contextlib.suppress(OutcomeUnknown):
+                entries = await self.log(start)
+            if entries:
+                start = entries[-1].position + 1
+                yield entries
+
+    async def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
+        """A hint, with no proof. A false one can waste a request or leave a gap, but never pay twice."""
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> Sequences:
+            answer = await endpoint.call("get_sequence", {"sender": str(sender)})
+            if number(answer, "position") < seen:
+                raise Problem("NOT_YET", "it has not reached a position that this client has seen")
+            return Sequences(number(answer, "floor"), number(answer, "next"))
+
+        return await self._ask(attempt, deadline)
+
+    async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
+        """What one validator says of itself, with no proof."""
+        return await Asking(self._endpoints, 0, lambda each: each.call("get_status", {})).run(deadline)
+
+    async def close(self) -> None:
+        await self._cross_check.close()
+        await asyncio.gather(*(endpoint.close() for endpoint in self._endpoints))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _ask(self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float) -> T:
+        # Nothing is sent once trust has failed, since no answer could be verified.
+        self.trust.check()
+        self._cross_check.poll_if_due()
+        return await Asking(self._endpoints, self.seen, attempt).run(deadline)
+
+    async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
+        receipt = decode(Receipt, unbase64(answer.get("receipt")))
+        logged = receipt.entry.request
+        if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
+            raise Invalid("the receipt is for another sequence")
+        statement = await self._cross_check.open(receipt.seal, by)
+        receipt.proof.verify([receipt.entry], statement)
+        self.seen = max(self.seen, statement.position)
+        return receipt
+
+
+async def _first_trust(profile: Profile, endpoints: Sequence[Endpoint], deadline: float) -> Trust:
+    if profile.trust_file and profile.trust_file.exists():
+        return Trust.load(profile.trust_file)
+    digest = bytes.fromhex(profile.digest or "")
+    require(len(digest) == 32, "there is no trust file, so the profile needs the digest of a checkpoint")
+    return await Asking(endpoints, 0, functools.partial(_find, digest)).run(deadline)
+
+
+async def _find(digest: bytes, endpoint: Endpoint) -> Trust:
+    """The digest is what is trusted, so the checkpoint itself may come from anyone."""
+    epoch = 0
+    while page := (await endpoint.checkpoints(epoch))[0]:
+        for certified in page:
+            if certified.checkpoint.digest == digest:
+                return Trust(certified.checkpoint)
+        epoch += len(page)
+    raise Problem("NOT_FOUND", f"no checkpoint has the digest {digest.hex()}; check it and the endpoints")

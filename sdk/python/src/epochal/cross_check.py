@@ -1,0 +1,116 @@
+"""Keeps trust up to date from several validators, so that one honest validator is enough to reveal a close
+that the others hide, or a fork."""
+
+import asyncio
+import itertools
+import math
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from . import limits
+from .asking import LIES, SETBACKS
+from .certificates import CertifiedCheckpoint, Statement
+from .endpoint import Endpoint
+from .errors import Invalid
+from .proofs import Seal
+from .trust import Behind, Conflict, Diverges, Expired, Trust
+
+
+class CrossCheck:
+    def __init__(self, trust: Trust, endpoints: Sequence[Endpoint], trust_file: Path | None) -> None:
+        self.trust, self._trust_file = trust, trust_file
+        self._turns, self._width = itertools.cycle(endpoints), min(len(endpoints), limits.POLL_WIDTH)
+        self._poll: asyncio.Task[None] | None = None
+        self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
+        self._due = self._stale = -math.inf
+
+    def poll_if_due(self) -> asyncio.Task[None]:
+        """Returns the latest poll."""
+        if self._poll is None or (self._poll.done() and time.monotonic() >= self._due):
+            self._due = time.monotonic() + limits.POLL_GAP
+            self._poll = asyncio.create_task(self._run_poll())
+        return self._poll
+
+    async def open(self, seal: Seal, sender: Endpoint) -> Statement:
+        """Whoever sent a seal of a later epoch has the checkpoints up to it."""
+        # Trust may have slept through a close, after which retired keys could forge answers.
+        if time.monotonic() >= self._stale:
+            await asyncio.shield(self.poll_if_due())
+        while True:
+            try:
+                return self.trust.open(seal)
+            except Behind:
+                page, _ = await sender.checkpoints(self.trust.latest.epoch + 1)
+                if not page:
+                    raise
+                await self._hear_or_find_fork(page, sender)
+
+    async def close(self) -> None:
+        tasks = [task for task in (self._poll, *self._comparisons.values()) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _run_poll(self) -> None:
+        """Those that are much slower than the first to answer are compared in the background."""
+        for endpoint in itertools.islice(self._turns, self._width):
+            if endpoint not in self._comparisons or self._comparisons[endpoint].done():
+                self._comparisons[endpoint] = asyncio.create_task(self._try_to_compare(endpoint))
+        running = [task for task in self._comparisons.values() if not task.done()]
+        for answered in asyncio.as_completed(running):
+            if await answered:
+                await asyncio.wait(running, timeout=limits.POLL_GRACE)
+                break
+        self._stale = time.monotonic() + limits.POLL_STALE
+
+    async def _try_to_compare(self, endpoint: Endpoint) -> bool:
+        try:
+            async with asyncio.timeout(limits.POLL_TIMEOUT):
+                await self._compare(endpoint)
+        except (Conflict, Expired):
+            pass  # Trust itself now says so to every call.
+        except SETBACKS as setback:
+            if isinstance(setback, LIES):
+                endpoint.shun(limits.SHUN_LIAR)
+            return False
+        return True
+
+    async def _compare(self, endpoint: Endpoint) -> None:
+        ours = self.trust.latest.epoch
+        page, theirs = await endpoint.checkpoints(ours)
+        if not page:
+            # It is behind us, or else we were led down a rival history that is longer than the true one.
+            page, _ = await endpoint.checkpoints(max(min(theirs, ours) - 1, 0))
+        while page:
+            await self._hear_or_find_fork(page, endpoint)
+            following = page[-1].checkpoint.epoch + 1
+            if not ours < following < theirs:
+                break
+            page, _ = await endpoint.checkpoints(following)
+
+    async def _hear_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:
+        try:
+            self._hear(page)
+        except Diverges:
+            # At the fork, trust either overrules the other history or stops with the evidence.
+            epoch = self.trust.pinned.epoch + 1
+            while epoch <= self.trust.latest.epoch and (page := (await sender.checkpoints(epoch))[0]):
+                self._hear(page)
+                epoch += len(page)
+            raise Invalid("its checkpoints do not follow one another") from None
+
+    def _hear(self, page: Iterable[CertifiedCheckpoint]) -> None:
+        changed = False
+        try:
+            for certified in page:
+                changed |= self.trust.hear(certified)
+        except Conflict:
+            changed = True
+            raise
+        finally:
+            if changed:
+                # A checkpoint that one validator gave is held against the others' at once.
+                self._due = -math.inf
+                if self._trust_file:
+                    self.trust.save(self._trust_file)

@@ -1,0 +1,97 @@
+"""One validator's JSON API. Nothing that it says is believed here."""
+
+import base64
+import json
+import ssl
+import time
+from typing import Any
+
+import httpx
+
+from . import limits
+from .certificates import CertifiedCheckpoint
+from .codec import decode, require
+from .errors import EpochalError, Malformed
+
+Answer = dict[str, Any]
+
+
+class Unreachable(EpochalError):
+    """The connection failed, or what answered was not the API."""
+
+
+class Problem(EpochalError):
+    """The validator named a problem, which proves nothing."""
+
+    def __init__(self, code: str, message: str, position: int = 0, retry_after: float = 0) -> None:
+        super().__init__(message)
+        self.code, self.position, self.retry_after = code, position, retry_after
+
+
+class Endpoint:
+    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
+        self.url = url
+        self._shunned_until = 0.0
+        self._http = httpx.AsyncClient(
+            base_url=url,
+            headers={"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {}),
+            verify=tls,
+            timeout=None,
+            limits=httpx.Limits(max_connections=limits.MAX_CONNECTIONS),
+            trust_env=False,
+        )
+
+    @property
+    def is_shunned(self) -> bool:
+        return time.monotonic() < self._shunned_until
+
+    def shun(self, seconds: float) -> None:
+        self._shunned_until = max(self._shunned_until, time.monotonic() + seconds)
+
+    async def call(self, method: str, fields: dict[str, str | int]) -> Answer:
+        body = bytearray()
+        try:
+            async with self._http.stream("POST", f"/v1/{method}", json=fields) as response:
+                async for chunk in response.aiter_raw():
+                    body += chunk
+                    require(len(body) <= limits.MAX_ANSWER_BYTES, "the answer is too long")
+        except httpx.HTTPError as error:
+            raise Unreachable(f"cannot be reached: {error!r}") from None
+        if response.status_code == httpx.codes.UNAUTHORIZED:
+            raise Problem("UNAUTHENTICATED", "the credential is missing or wrong")
+        try:
+            answer = json.loads(body)
+        except (ValueError, RecursionError):
+            answer = None
+        if isinstance(answer, dict) and isinstance(problem := answer.get("problem"), dict):
+            code, message = str(problem.get("code")), str(problem.get("message"))[:500]
+            raise Problem(code, message, number(answer, "position"), number(problem, "retry_after_ms") / 1000)
+        if not (response.is_success and isinstance(answer, dict)):
+            raise Unreachable(f"answers with HTTP status {response.status_code}: {bytes(body[:200])!r}")
+        return answer
+
+    async def checkpoints(self, from_epoch: int) -> tuple[list[CertifiedCheckpoint], int]:
+        """A page of checkpoints, and the epoch that the validator says it is in."""
+        answer = await self.call("get_checkpoints", {"from_epoch": str(from_epoch)})
+        encoded = answer.get("checkpoints", [])
+        require(isinstance(encoded, list), "the checkpoints are not a list")
+        page = [decode(CertifiedCheckpoint, unbase64(text)) for text in encoded]
+        in_order = all(each.checkpoint.epoch == epoch for epoch, each in enumerate(page, from_epoch))
+        require(in_order, "the checkpoints are not those asked for")
+        return page, number(answer, "epoch")
+
+    async def close(self) -> None:
+        await self._http.aclose()
+
+
+def number(answer: Answer, field: str) -> int:
+    text = str(answer.get(field, 0))
+    require(text.isascii() and text.isdigit() and len(text) <= 20 and int(text) < 1 << 64, f"bad `{field}`")
+    return int(text)
+
+
+def unbase64(text: Any) -> bytes:
+    try:
+        return base64.b64decode(text, validate=True)
+    except (TypeError, ValueError):
+        raise Malformed("a field is not base64") from None

@@ -1,0 +1,135 @@
+"""What stands at one position of the log."""
+
+import enum
+from dataclasses import dataclass
+
+from .certificates import Seat
+from .codec import U32, U64, encode
+from .domains import hash_as
+from .operations import Transfer, Transfers
+from .request import EncodedRequest, Request
+
+
+class Refusal(enum.StrEnum):
+    """Why the ledger said no. It is certified, and final."""
+
+    INSUFFICIENT_FUNDS = enum.auto()
+    UNKNOWN_ACCOUNT = enum.auto()
+    NOT_OWNER = enum.auto()
+    CURRENCY_MISMATCH = enum.auto()
+    OVERFLOW = enum.auto()
+    UNKNOWN_CLIENT = enum.auto()
+    UNKNOWN_MEMBER = enum.auto()
+    UNKNOWN_OBSERVER = enum.auto()
+    KEY_IN_USE = enum.auto()
+    STAKE_TOO_SMALL = enum.auto()
+    NOT_SEATED = enum.auto()
+    EVICTED = enum.auto()
+    NOTHING_TO_WITHDRAW = enum.auto()
+    NOT_ABSENT = enum.auto()
+    ALREADY_APPROVED = enum.auto()
+    TOO_MANY = enum.auto()
+
+
+@dataclass(frozen=True)
+class Done:
+    """All that was asked was done."""
+
+
+@dataclass(frozen=True)
+class Created:
+    """An account, a client or a member was created, with this number."""
+
+    number: U64
+
+
+@dataclass(frozen=True)
+class Approvals:
+    """A motion has this many approvals, which is not yet enough."""
+
+    count: U32
+
+
+@dataclass(frozen=True)
+class Refused:
+    """Nothing was done. A lone transfer is refused this way."""
+
+    refusal: Refusal
+
+
+@dataclass(frozen=True)
+class BatchRefused:
+    """No transfer of an all-or-nothing batch was made, because of the one at this index."""
+
+    index: U32
+    refusal: Refusal
+
+
+@dataclass(frozen=True)
+class RefusedAt:
+    index: U32
+    refusal: Refusal
+
+
+@dataclass(frozen=True)
+class PartlyRefused:
+    """The transfers of a batch were made, except these."""
+
+    refusals: tuple[RefusedAt, ...]
+
+
+Outcome = Done | Created | Approvals | Refused | BatchRefused | PartlyRefused
+
+
+@dataclass(frozen=True)
+class Executed:
+    request: EncodedRequest
+    outcome: Outcome
+
+
+@dataclass(frozen=True)
+class RollCall:
+    """The roll call opens."""
+
+
+@dataclass(frozen=True)
+class EpochClosed:
+    """The epoch's last entry."""
+
+    next: tuple[Seat, ...]
+    next_version: U32
+
+
+@dataclass(frozen=True)
+class Entry:
+    position: U64
+    epoch: U64
+    time: U64
+    """In microseconds since 1970."""
+    content: Executed | RollCall | EpochClosed
+
+    @property
+    def hash(self) -> bytes:
+        return hash_as("entry", encode(self))
+
+    @property
+    def request(self) -> Request | None:
+        return self.content.request if isinstance(self.content, Executed) else None
+
+    @property
+    def outcome(self) -> Outcome | None:
+        return self.content.outcome if isinstance(self.content, Executed) else None
+
+    def transfers(self) -> list[tuple[Transfer, Refusal | None]]:
+        """Each transfer that it asked for, with what kept it from being made; None if it was made."""
+        if self.request is None or not isinstance(self.request.operation, Transfers):
+            return []
+        transfers = self.request.operation.transfers
+        match self.outcome:
+            case Refused(refusal) | BatchRefused(_, refusal):
+                return [(transfer, refusal) for transfer in transfers]
+            case PartlyRefused(refusals):
+                by_index = {refused.index: refused.refusal for refused in refusals}
+                return [(transfer, by_index.get(index)) for index, transfer in enumerate(transfers)]
+            case _:
+                return [(transfer, None) for transfer in transfers]

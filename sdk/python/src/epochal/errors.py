@@ -1,0 +1,43 @@
+"""Why a call has no verified answer, and what to do about it."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .proofs import Receipt
+
+
+class EpochalError(Exception):
+    """The base of every error that this package raises."""
+
+
+class Malformed(EpochalError, ValueError):
+    """Bytes that are not the encoding of what was expected, or a value that has no encoding."""
+
+
+class Invalid(EpochalError):
+    """A signature or a proof that does not hold."""
+
+
+class OutcomeUnknown(EpochalError):
+    """The deadline passed. A request may yet get its entry: resend the same bytes, never a new sequence."""
+
+
+class Declined(EpochalError):
+    """Several validators would not take the call. They may be behind or lying: only a receipt is final."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{message} (only a receipt is final, so do not sign this under a new sequence)")
+        self.code = code
+
+
+class SequenceTaken(EpochalError):
+    """Final: these bytes will never get an entry. The receipt shows what got their sequence instead."""
+
+    def __init__(self, receipt: Receipt) -> None:
+        super().__init__(
+            f"the sequence went to another request, at position {receipt.entry.position}; "
+            "if that is not the same payment, sign this one again under a new sequence"
+        )
+        self.receipt = receipt

@@ -1,0 +1,27 @@
+"""Every bound and every delay of the clients. Times are in seconds."""
+
+DEADLINE = 30.0
+"""For a call that is given none."""
+PATIENCE = 1.0
+"""How long a call waits in silence before it also asks another validator."""
+MAX_ATTEMPTS = 3
+"""Validators that one call waits for at once."""
+ATTEMPT_TIMEOUT = 15.0
+REFUSALS = 3
+"""Validators that must decline a call before that is reported."""
+MIN_PAUSE, MAX_PAUSE = 0.01, 0.5
+"""Before asking the same validator again."""
+SHUN_DOWN, SHUN_SLOW, SHUN_LIAR = 1.0, 30.0, 300.0
+"""For how long other validators are preferred."""
+
+MAX_CONNECTIONS = 32
+"""To one validator. Further calls wait their turn."""
+MAX_ANSWER_BYTES = 24 << 20
+
+POLL_WIDTH, POLL_GAP = 7, 5.0
+"""How many validators are asked for their checkpoints, and how often."""
+POLL_GRACE = 0.2
+"""How long the rest are awaited once one has answered."""
+POLL_TIMEOUT = 3.0
+POLL_STALE = 30.0
+"""After this long without a poll, nothing is believed until the next has ended."""

@@ -1,0 +1,200 @@
+"""What a request can ask for. `docs/ledger.md` says what each does."""
+
+import re
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Annotated
+
+from .codec import REST, U32, U64, Key, fixed, require
+
+MAX_TRANSFERS = 1024
+
+
+def _currency(code: str) -> str:
+    require(re.fullmatch("[A-Z0-9]{3,4}", code), f"{code!r} is not a currency, such as EUR")
+    return code
+
+
+Currency = Annotated[
+    str,
+    fixed(4).mapped(
+        lambda code: _currency(code).encode().ljust(4, b"\0"),
+        lambda data: _currency(data.decode("latin-1").removesuffix("\0")),
+    ),
+]
+
+
+def _check_address(address: str) -> None:
+    match = len(address) <= 96 and re.fullmatch("[!-~]+:([0-9]+)", address)
+    require(match and int(match[1]) <= 65535, "an address is host:port, in at most 96 bytes")
+
+
+@dataclass(frozen=True)
+class Transfer:
+    payer: U64
+    payee: U64
+    amount: U64
+    """In minor units."""
+    reference: Annotated[bytes, fixed(16)] = field(default_factory=lambda: secrets.token_bytes(16))
+    """Your own name for it, such as a UUID's bytes."""
+
+
+@dataclass(frozen=True)
+class VotingKey:
+    bls: Annotated[bytes, fixed(96)]
+    ed25519: Key
+
+
+@dataclass(frozen=True)
+class Void:
+    """Uses up a sequence and does nothing else."""
+
+
+@dataclass(frozen=True)
+class Transfers:
+    all_or_nothing: bool
+    transfers: tuple[Transfer, ...]
+
+    def __post_init__(self) -> None:
+        require(1 <= len(self.transfers) <= MAX_TRANSFERS, "a request holds from 1 to 1024 transfers")
+
+    @classmethod
+    def of(cls, transfers: Iterable[Transfer], *, all_or_nothing: bool = False) -> "Transfers":
+        return cls(all_or_nothing, tuple(transfers))
+
+
+@dataclass(frozen=True)
+class OpenAccount:
+    currency: Currency
+
+
+@dataclass(frozen=True)
+class RegisterClient:
+    key: Key
+
+
+@dataclass(frozen=True)
+class RotateClient:
+    client: U32
+    key: Key
+
+
+@dataclass(frozen=True)
+class RevokeClient:
+    client: U32
+
+
+@dataclass(frozen=True)
+class SetStake:
+    stake: U64
+    account: U64
+
+
+@dataclass(frozen=True)
+class Leave:
+    pass
+
+
+@dataclass(frozen=True)
+class Withdraw:
+    account: U64
+
+
+@dataclass(frozen=True)
+class SetAddress:
+    address: str
+
+    def __post_init__(self) -> None:
+        _check_address(self.address)
+
+
+@dataclass(frozen=True)
+class RotateOperatorKey:
+    key: Key
+
+
+@dataclass(frozen=True)
+class RotateNodeKey:
+    key: Key
+
+
+@dataclass(frozen=True)
+class AddObserver:
+    key: Key
+
+
+@dataclass(frozen=True)
+class RemoveObserver:
+    key: Key
+
+
+@dataclass(frozen=True)
+class Admit:
+    name: str
+    operator_key: Key
+    node_key: Key
+    address: str
+
+    def __post_init__(self) -> None:
+        is_printable = re.fullmatch("[^\x00-\x1f\x7f-\x9f]+", self.name)
+        require(is_printable and len(self.name.encode()) <= 64, "a name is 1 to 64 printable bytes")
+        _check_address(self.address)
+
+
+@dataclass(frozen=True)
+class Remove:
+    member: U32
+
+
+@dataclass(frozen=True)
+class EarlyClose:
+    call: U64
+
+
+@dataclass(frozen=True)
+class Approve:
+    motion: Admit | Remove | EarlyClose
+
+
+@dataclass(frozen=True)
+class Answer:
+    epoch: U64
+    key: VotingKey
+    possession: Annotated[bytes, fixed(48)]
+    newest_version: U32
+
+
+@dataclass(frozen=True)
+class Close:
+    epoch: U64
+
+
+@dataclass(frozen=True)
+class HoldHistory:
+    epoch: U64
+    through: U64
+
+
+@dataclass(frozen=True)
+class Accuse:
+    evidence: Annotated[bytes, REST]
+
+
+ClientOperation = Transfers | OpenAccount
+OperatorOperation = (
+    RegisterClient
+    | RotateClient
+    | RevokeClient
+    | SetStake
+    | Leave
+    | Withdraw
+    | SetAddress
+    | RotateOperatorKey
+    | RotateNodeKey
+    | AddObserver
+    | RemoveObserver
+)
+NodeOperation = Answer | Close | HoldHistory | Accuse
+# The order gives the variants their numbers.
+Operation = Void | ClientOperation | OperatorOperation | Approve | NodeOperation

@@ -1,0 +1,43 @@
+"""Which network to talk to."""
+
+import tomllib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from os import PathLike
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Profile:
+    endpoints: Sequence[str]
+    """Validators' client APIs, as `https://host:port`. The first is preferred."""
+    digest: str | None = None
+    """Where trust starts while there is no trust file: a checkpoint's digest, from a source you trust."""
+    trust_file: Path | None = None
+    """Where trust is kept, so that a restart forgets neither a later checkpoint nor a conflict."""
+    token: str | None = field(default=None, repr=False)
+    ca_file: Path | None = None
+    """PEM certificates to accept, in place of the system's."""
+    client: int | None = None
+    """With `key`, who pays. The clients here do not use them."""
+    key: Path | None = None
+
+    @classmethod
+    def read(cls, path: str | PathLike[str]) -> "Profile":
+        """Reads an `epochal.toml`, such as the one that `epochal localnet` writes."""
+        path = Path(path)
+        settings = tomllib.loads(path.read_text())
+
+        def file(name: str) -> Path | None:
+            return path.parent / settings[name] if name in settings else None
+
+        token_file = file("token_file")
+        return cls(
+            endpoints=settings.get("endpoints", []),
+            digest=settings.get("digest"),
+            trust_file=file("trust_file") or path.with_suffix(".trust"),
+            token=token_file.read_text().strip() if token_file else None,
+            ca_file=file("ca_file"),
+            client=settings.get("client"),
+            key=file("key"),
+        )

@@ -1,0 +1,104 @@
+"""What a node answers: a claim, a proof of it under a statement, and a seal on that statement."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Annotated
+
+from .certificates import Qc, Statement
+from .codec import U32, U64, Hash, decode, fixed
+from .domains import hash_as
+from .entry import Entry
+from .errors import Invalid
+from .operations import Currency
+
+MAX_ACCOUNTS = 1 << 40
+_STATE_DEPTH, _RECORDS_PER_LEAF, _RECORD_BYTES = 37, 16, 32
+
+Seal = Qc | Statement
+"""A commit certificate, or the statement of a checkpoint. `Trust.open` judges it."""
+
+
+@dataclass(frozen=True)
+class RangeProof:
+    before: tuple[Hash, ...]
+    after: tuple[Hash, ...]
+
+    def verify(self, entries: Sequence[Entry], statement: Statement) -> None:
+        """An entry's hash covers its position, so this also proves that there are no gaps."""
+        first = entries[0].position - 1 if entries else -1
+        end = first + len(entries)
+        if first < 0 or end > statement.position:
+            raise Invalid("the entries are not within the certified log")
+        left, right = list(_cover(0, first)), list(_cover(end, statement.position))
+        if (len(left), len(right)) != (len(self.before), len(self.after)):
+            raise Invalid("the proof has the wrong number of hashes")
+
+        stack: list[tuple[int, bytes]] = []
+        hashes = [*self.before, *(entry.hash for entry in entries), *self.after]
+        for size, node in zip(left + [1] * len(entries) + right, hashes, strict=True):
+            while stack and stack[-1][0] == size:
+                size, node = 2 * size, hash_as("log node", stack.pop()[1] + node)
+            stack.append((size, node))
+        root = stack.pop()[1]
+        for _, peak in reversed(stack):
+            root = hash_as("log node", peak + root)
+        if root != statement.log_root:
+            raise Invalid("the proof does not lead to the certified log root")
+
+
+def _cover(start: int, end: int) -> Iterator[int]:
+    """The sizes of the fewest perfect subtrees over these leaves, from the left."""
+    while start < end:
+        fits = 1 << (end - start).bit_length() - 1
+        size = min(start & -start, fits) if start else fits
+        yield size
+        start += size
+
+
+@dataclass(frozen=True)
+class Account:
+    balance: U64
+    """In minor units."""
+    owner: U32
+    currency: Currency
+
+
+@dataclass(frozen=True)
+class LeafProof:
+    leaf: Annotated[bytes, fixed(_RECORDS_PER_LEAF * _RECORD_BYTES)]
+    path: tuple[Hash, ...]
+
+    def account(self, number: int, statement: Statement) -> Account | None:
+        """The account in that state; None if it is proved that there is none."""
+        if not 0 <= number < MAX_ACCOUNTS or len(self.path) != _STATE_DEPTH:
+            raise Invalid("the proof is not of an account")
+        index, nth = divmod(MAX_ACCOUNTS + number, _RECORDS_PER_LEAF)
+        node = hash_as("state leaf", self.leaf)
+        for level, sibling in enumerate(self.path):
+            node = hash_as("state node", sibling + node if index >> level & 1 else node + sibling)
+        if node != statement.state_root:
+            raise Invalid("the proof does not lead to the certified state root")
+        record = self.leaf[nth * _RECORD_BYTES :][:_RECORD_BYTES]
+        return decode(Account, record[:16]) if any(record) else None
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """An entry and the proof that it is final. The ledger may still have refused it: see `entry.outcome`."""
+
+    entry: Entry
+    proof: RangeProof
+    seal: Seal
+
+
+@dataclass(frozen=True)
+class LogPage:
+    entries: tuple[Entry, ...]
+    proof: RangeProof
+    seal: Seal
+
+
+@dataclass(frozen=True)
+class Balance:
+    proof: LeafProof
+    seal: Seal

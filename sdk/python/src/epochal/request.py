@@ -1,0 +1,137 @@
+"""A signed request, and the key that signs it."""
+
+import enum
+import threading
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+from typing import Annotated
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .codec import BYTES, U32, U64, decode, encode, require
+from .domains import frame
+from .errors import Malformed
+from .operations import (
+    Approve,
+    ClientOperation,
+    NodeOperation,
+    Operation,
+    OperatorOperation,
+    Transfer,
+    Transfers,
+    Void,
+)
+
+_KEY_BYTES, _SIGNATURE_BYTES, _MAX_BYTES = 32, 64, 48 << 10
+
+
+class Role(enum.StrEnum):
+    CLIENT = "client"
+    OPERATOR = "operator"
+    GOVERNOR = "governor"
+    NODE = "node"
+
+
+_MAY_ASK = {
+    Role.CLIENT: Void | ClientOperation,
+    Role.OPERATOR: Void | OperatorOperation,
+    Role.GOVERNOR: Void | Approve,
+    Role.NODE: NodeOperation,
+}
+
+
+@dataclass(frozen=True)
+class Sender:
+    role: Role
+    number: U32
+
+    @classmethod
+    def client(cls, number: int) -> "Sender":
+        return cls(Role.CLIENT, number)
+
+    def __str__(self) -> str:
+        return f"{self.role}:{self.number}"
+
+
+@dataclass(frozen=True)
+class _Body:
+    sender: Sender
+    sequence: U64
+    operation: Operation
+
+
+class Request:
+    """A well-formed request. Store `bytes(request)` before sending it; `Request(those)` brings it back."""
+
+    def __init__(self, data: bytes) -> None:
+        require(_KEY_BYTES + _SIGNATURE_BYTES <= len(data) <= _MAX_BYTES, "a request takes 96 to 49152 bytes")
+        self._data = bytes(data)
+        body = decode(_Body, self._data[_KEY_BYTES:-_SIGNATURE_BYTES])
+        role = body.sender.role
+        require(isinstance(body.operation, _MAY_ASK[role]), f"no {role} may ask for this operation")
+        require(role != Role.NODE or body.sequence == 0, "a node's requests have sequence 0")
+        self.key = self._data[:_KEY_BYTES]
+        self.sender, self.sequence, self.operation = body.sender, body.sequence, body.operation
+
+    def __bytes__(self) -> bytes:
+        return self._data
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Request) and self._data == other._data
+
+    def __hash__(self) -> int:
+        return hash(self._data)
+
+    def __repr__(self) -> str:
+        return f"Request({self.sender}#{self.sequence}, {self.operation})"
+
+
+EncodedRequest = Annotated[Request, BYTES.mapped(bytes, Request)]
+
+
+class SecretKey:
+    """An Ed25519 secret key."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public = self._key.public_key().public_bytes_raw()
+
+    @classmethod
+    def read(cls, path: str | PathLike[str]) -> "SecretKey":
+        """Reads a file that `epochal keygen` made."""
+        try:
+            return cls(bytes.fromhex(Path(path).read_text()))
+        except ValueError:
+            raise Malformed(f"{path} is not a key file, which holds 64 hexadecimal digits") from None
+
+    def sign(self, network: bytes, sender: Sender, sequence: int, operation: Operation) -> Request:
+        body = encode(_Body(sender, sequence, operation))
+        return Request(self.public + body + self._key.sign(frame(network, "request", body)))
+
+
+class Signer:
+    """Signs one sender's requests, each under the next sequence.
+
+    There must be only one for a sender. Whatever it signs must be submitted or voided, since a gap ends up
+    blocking the sender. `next_sequence` is one above the highest in your own store of requests or, if you
+    keep none, what `Client.sequences` says.
+    """
+
+    def __init__(self, network: bytes, key: SecretKey, sender: Sender, next_sequence: int) -> None:
+        self._network, self._key, self._lock = network, key, threading.Lock()
+        self.sender, self.next_sequence = sender, next_sequence
+
+    def sign(self, operation: Operation) -> Request:
+        """An operation that no ledger could accept uses no sequence."""
+        with self._lock:
+            request = self._key.sign(self._network, self.sender, self.next_sequence, operation)
+            self.next_sequence += 1
+            return request
+
+    def transfer(self, transfer: Transfer) -> Request:
+        return self.sign(Transfers.of([transfer]))
+
+    def void(self, sequence: int) -> Request:
+        """Fills a gap, or races a request that is in doubt: the receipt shows which got the sequence."""
+        return self._key.sign(self._network, self.sender, sequence, Void())

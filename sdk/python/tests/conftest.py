@@ -1,0 +1,116 @@
+"""A real localnet, and stand-ins for validators."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+
+import epochal
+
+Json = dict[str, Any]
+Behaviour = Callable[[str, Json], Any]
+"""From a method and its fields to the answer: JSON, or raw bytes."""
+Serve = Callable[[Behaviour], str]
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
+@pytest.fixture
+def serve() -> Iterator[Serve]:
+    """Starts an API that behaves so, and returns its URL."""
+    with contextlib.ExitStack() as servers:
+
+        def start(behaviour: Behaviour) -> str:
+            class Handler(BaseHTTPRequestHandler):
+                def do_POST(self) -> None:
+                    fields = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                    answer = behaviour(self.path.removeprefix("/v1/"), fields)
+                    with contextlib.suppress(ConnectionError):
+                        self.send_response_only(200)
+                        self.end_headers()
+                        self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
+
+            server = servers.enter_context(Server(("127.0.0.1", 0), Handler))
+            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+            servers.callback(server.shutdown)
+            return f"http://127.0.0.1:{server.server_port}"
+
+        yield start
+
+
+def wait_until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.05)
+
+
+@dataclass
+class Localnet:
+    """Client 0 owns accounts 0 to 9. An epoch lasts two seconds."""
+
+    folder: Path
+    profile: epochal.Profile
+    http: httpx.Client
+
+    def forward(self, method: str, fields: Json) -> Json:
+        """What the first validator truly answers."""
+        answer: Json = self.http.post(f"{self.profile.endpoints[0]}/v1/{method}", json=fields).json()
+        return answer
+
+    def signer(self, client: epochal.Client) -> epochal.Signer:
+        sender, key = epochal.Sender.client(0), epochal.SecretKey.read(self.folder / "client.key")
+        return epochal.Signer(client.trust.network, key, sender, client.sequences(sender).next)
+
+
+def balance_of(client: epochal.Client, number: int) -> int:
+    account = client.balance(number).account
+    assert account is not None
+    return account.balance
+
+
+@pytest.fixture(scope="session")
+def localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
+    if "EPOCHAL" not in os.environ:
+        pytest.fail("set EPOCHAL to the path of the epochal binary, or run ./check")
+    folder = tmp_path_factory.mktemp("net") / "localnet"
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        # Below the ports that the system hands out, and unlikely to be another run's.
+        port = 10_000 + probe.getsockname()[1] % 1_000 * 20
+    options = ["--dir", str(folder), "--epoch-length", "2s", "--listen", f"127.0.0.1:{port}"]
+    with subprocess.Popen([os.environ["EPOCHAL"], "localnet", *options]) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or (folder / "epochal.trust").exists(), "genesis")
+            assert process.poll() is None, "the localnet did not start"
+            profile = epochal.Profile.read(folder / "epochal.toml")
+            with epochal.Client(profile) as client:
+                # It makes a first transfer itself.
+                wait_until(lambda: client.receipt(epochal.Sender.client(0), 0, 120), "the first transfer")
+            with httpx.Client(timeout=60, trust_env=False) as http:
+                yield Localnet(folder, profile, http)
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def client(localnet: Localnet) -> Iterator[epochal.Client]:
+    with epochal.Client(localnet.profile) as client:
+        # So that no test reads from before the last one's end.
+        client.seen = max(
+            int(localnet.http.post(f"{url}/v1/get_status").json()["position"])
+            for url in localnet.profile.endpoints
+        )
+        yield client

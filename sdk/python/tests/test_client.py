@@ -1,0 +1,165 @@
+"""The client against validators that answer from the vectors, and so with retired and rival keys."""
+
+import base64
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import Behaviour, Json, Serve
+from vectors import VECTORS, blob
+
+import epochal
+from epochal import Client, Profile, Receipt, decode
+
+GENESIS = VECTORS["scenarios"]["true answers"]["digest"]
+FIRST = VECTORS["scenarios"]["a pinned checkpoint overrules a fork"]["digest"]
+TRUE_HISTORY = ("checkpoint 0", "checkpoint 1")
+RIVAL_HISTORY = ("checkpoint 0", "checkpoint 1 of a rival", "checkpoint 2 of a rival")
+REQUEST = decode(Receipt, blob("receipt in epoch 1")).entry.request or pytest.fail("it has no request")
+DEAD = "http://127.0.0.1:1"
+
+
+def text(name: str) -> str:
+    return base64.b64encode(blob(name)).decode()
+
+
+def validator(*answers: Any, history: tuple[str, ...] = ("checkpoint 0",)) -> Behaviour:
+    """Gives these answers in turn, and then the last again. A string is the name of a blob."""
+    queue = list(answers)
+
+    def behave(method: str, fields: Json) -> Any:
+        if method == "get_checkpoints":
+            page = history[int(fields["from_epoch"]) :][:2]
+            return {"epoch": str(len(history)), "checkpoints": [text(name) for name in page]}
+        answer = queue.pop(0) if len(queue) > 1 else queue[0]
+        return (
+            dict.fromkeys(["receipt", "proof", "page"], text(answer)) if isinstance(answer, str) else answer
+        )
+
+    return behave
+
+
+def problem(code: str, position: int = 0) -> Json:
+    return {"position": str(position), "problem": {"code": code, "message": code, "retry_after_ms": 10}}
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        "receipt with another outcome",
+        "receipt signed by just two thirds",
+        "receipt cut short",
+        "receipt in epoch 2",
+        problem("BAD_SIGNATURE"),
+        {"receipt": "not base64!"},
+        {"receipt": 7},
+        {"problem": {"retry_after_ms": "9" * 5000}},
+        b"[" * 100_000,
+        b"\xff",
+    ],
+    ids=lambda lie: repr(lie)[:40],
+)
+def test_a_liar_is_passed_over(serve: Serve, lie: Any) -> None:
+    endpoints = [DEAD, serve(validator(lie)), serve(validator("receipt in epoch 1"))]
+    with Client(Profile(endpoints, GENESIS)) as client:
+        assert client.submit(REQUEST) == decode(Receipt, blob("receipt in epoch 1"))
+
+
+def test_a_deadline_gives_unknown_and_the_reason(serve: Serve) -> None:
+    with Client(Profile([serve(validator("receipt with another outcome"))], GENESIS)) as client:
+        with pytest.raises(epochal.OutcomeUnknown, match="safe to resend.*log root"):
+            client.submit(REQUEST, deadline=1)
+        assert client.seen == 0
+
+
+def test_a_silent_validator_is_not_waited_for(serve: Serve) -> None:
+    release, honest = threading.Event(), validator("receipt in epoch 1")
+    silent = serve(lambda method, fields: release.wait() if method == "submit" else honest(method, fields))
+    try:
+        with Client(Profile([silent, serve(honest)], GENESIS)) as client:
+            assert client.submit(REQUEST, deadline=10).entry.position == 3
+    finally:
+        release.set()
+
+
+def test_a_busy_validator_is_asked_again(serve: Serve) -> None:
+    busy = validator(problem("BUSY"), problem("NO_QUORUM"), "receipt in epoch 1")
+    with Client(Profile([serve(busy)], GENESIS)) as client:
+        assert client.submit(REQUEST).entry.position == 3
+
+
+def test_it_takes_several_validators_that_are_not_behind_to_decline(serve: Serve) -> None:
+    with Client(Profile([serve(validator(problem("WRONG_KEY", 5))) for _ in range(4)], GENESIS)) as client:
+        with pytest.raises(epochal.Declined) as declined:
+            client.submit(REQUEST)
+        assert declined.value.code == "WRONG_KEY"
+        client.seen = 6
+        with pytest.raises(epochal.OutcomeUnknown):
+            client.submit(REQUEST, deadline=0.5)
+
+
+def test_a_true_receipt_counts_only_for_its_own_request(serve: Serve) -> None:
+    with Client(Profile([serve(validator("receipt in epoch 1"))], GENESIS)) as client:
+        signer = epochal.Signer(client.trust.network, epochal.SecretKey(bytes(32)), REQUEST.sender, 0)
+        with pytest.raises(epochal.SequenceTaken):
+            client.submit(signer.void(REQUEST.sequence))
+        with pytest.raises(epochal.OutcomeUnknown, match="another sequence"):
+            client.submit(signer.void(REQUEST.sequence + 1), deadline=1)
+
+
+def test_a_true_answer_to_another_question_is_no_answer(serve: Serve) -> None:
+    with Client(Profile([serve(validator("balance in epoch 1"))], GENESIS)) as client:
+        client.seen = client.balance(1).position + 1
+        with pytest.raises(epochal.OutcomeUnknown, match="older"):
+            client.balance(1, deadline=1)
+    with Client(Profile([serve(validator("page in epoch 1"))], GENESIS)) as client:
+        assert [entry.position for entry in client.log(2, limit=3)] == [2, 3, 4]
+        with pytest.raises(epochal.OutcomeUnknown, match="elsewhere"):
+            client.log(1, deadline=1)
+
+
+def test_retired_keys_prove_nothing_once_anyone_shows_the_close(serve: Serve) -> None:
+    honest = validator("receipt in epoch 2", history=TRUE_HISTORY)
+
+    def slower(method: str, fields: Json) -> Any:
+        time.sleep(0.05)
+        return honest(method, fields)
+
+    with Client(Profile([serve(validator("receipt in epoch 1")), serve(slower)], GENESIS)) as client:
+        assert client.submit(REQUEST) == decode(Receipt, blob("receipt in epoch 2"))
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["rival first", "honest first"])
+def test_a_fork_stops_the_client_until_it_is_given_a_later_digest(
+    serve: Serve, tmp_path: Path, order: int
+) -> None:
+    rival = serve(validator("receipt in epoch 2", history=RIVAL_HISTORY))
+    endpoints = [rival, serve(validator("receipt in epoch 2", history=TRUE_HISTORY))][::order]
+    profile = Profile(endpoints, GENESIS, tmp_path / "trust")
+    with Client(profile) as client, pytest.raises(epochal.Conflict):
+        client.submit(REQUEST)
+    with pytest.raises(epochal.Conflict):
+        Client(profile)
+    with Client(Profile(endpoints, FIRST)) as client:
+        assert client.submit(REQUEST).entry.position == 3
+
+
+def test_a_longer_rival_history_is_exposed_by_a_validator_that_seems_behind(
+    serve: Serve, tmp_path: Path
+) -> None:
+    trust = epochal.Trust(decode(epochal.CertifiedCheckpoint, blob("checkpoint 0")).checkpoint)
+    for name in RIVAL_HISTORY:
+        trust.hear(decode(epochal.CertifiedCheckpoint, blob(name)))
+    trust.save(tmp_path / "trust")
+    profile = Profile(
+        [serve(validator("receipt in epoch 2", history=TRUE_HISTORY))], trust_file=tmp_path / "trust"
+    )
+    with Client(profile) as client, pytest.raises(epochal.Conflict):
+        client.submit(REQUEST)
+
+
+def test_an_unknown_digest_is_no_start(serve: Serve) -> None:
+    with pytest.raises(epochal.Declined, match="no checkpoint has the digest"):
+        Client(Profile([serve(validator(None))], "00" * 32))

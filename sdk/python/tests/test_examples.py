@@ -1,0 +1,148 @@
+"""The examples and the README, run as a user would run them."""
+
+import contextlib
+import glob
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import httpx
+import psycopg
+import pytest
+from conftest import Json, Localnet, Serve, balance_of
+
+import epochal
+from epochal import Client, Transfer
+
+SDK = Path(__file__).parents[1]
+
+
+@contextlib.contextmanager
+def running(example: str, *arguments: object) -> Iterator[str]:
+    """Gives the example's first line of output, and then kills it without warning."""
+    command = [sys.executable, str(SDK / "examples" / example), *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        try:
+            yield process.stdout.readline().strip()
+        finally:
+            process.kill()
+
+
+def run(example: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, str(SDK / "examples" / example), *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def test_the_readme_pays(localnet: Localnet) -> None:
+    [code] = re.findall("```python\n(.*?)```", (SDK / "README.md").read_text(), re.DOTALL)
+    output = subprocess.check_output(
+        [sys.executable, "-c", code], cwd=localnet.folder.parent, text=True, timeout=120
+    )
+    assert "Done() at position" in output
+
+
+def test_a_service_killed_between_paying_and_hearing_of_it_pays_once(
+    localnet: Localnet, client: Client, serve: Serve, tmp_path: Path
+) -> None:
+    settled, before = threading.Event(), balance_of(client, 3)
+
+    def lose_receipts(method: str, fields: Json) -> Json:
+        answer = localnet.forward(method, fields)
+        if not answer.get("receipt"):
+            return answer
+        settled.set()
+        return {}
+
+    def put(url: str, name: str, amount: int) -> httpx.Response:
+        return localnet.http.put(f"{url}/payments/{name}", json={"from": 0, "to": 3, "amount": amount})
+
+    lossy, key = tmp_path / "lossy.toml", localnet.folder / "client.key"
+    lossy.write_text(
+        f"endpoints = ['{serve(lose_receipts)}']\n"
+        f"digest = '{localnet.profile.digest}'\nclient = 0\nkey = '{key}'"
+    )
+    with (
+        ThreadPoolExecutor() as pool,
+        running("payment_service.py", lossy, tmp_path / "db", "--port=0") as url,
+    ):
+        pool.submit(put, url, "rent", 70)
+        assert settled.wait(60)
+
+    with running("payment_service.py", localnet.folder / "epochal.toml", tmp_path / "db", "--port=0") as url:
+        first = put(url, "rent", 70).json()
+        assert first["outcome"] == "paid" and put(url, "rent", 70).json() == first
+        assert put(url, "rent", 71).status_code == 400
+        # Someone else takes the service's next sequence.
+        client.seen = first["position"]
+        client.submit(localnet.signer(client).sign(epochal.Void()))
+        client.seen = put(url, "water", 5).json()["position"]
+    assert balance_of(client, 3) == before + 75
+
+
+def test_a_payroll_that_is_run_twice_pays_once(localnet: Localnet, client: Client, tmp_path: Path) -> None:
+    before, payroll = balance_of(client, 5), tmp_path / "march.csv"
+    payroll.write_text("account,amount\n" + "5,2\n" * 2_500 + "999999,1\n")
+    for _ in range(2):
+        result = run("payroll.py", localnet.folder / "epochal.toml", 4, payroll)
+        assert (
+            result.stdout == "line 2502: account 999999 was not paid: unknown_account\n2500 paid, 1 refused\n"
+        )
+        assert "2501 of 2501" in result.stderr and result.returncode == 1
+    for line in payroll.with_suffix(".csv.signed").read_text().split():
+        client.submit(epochal.Request(bytes.fromhex(line)))
+    assert balance_of(client, 5) == before + 5_000
+
+    payroll.write_text("account,amount\n5,3\n")
+    assert "has changed" in run("payroll.py", localnet.folder / "epochal.toml", 4, payroll).stderr
+
+
+@pytest.fixture
+def postgres() -> Iterator[str]:
+    pg_ctl = shutil.which("pg_ctl") or max(glob.glob("/usr/lib/postgresql/*/bin/pg_ctl"), default=None)
+    if pg_ctl is None:
+        pytest.skip("PostgreSQL is not installed")
+    # It is meant to run under its own account, and will not run as root.
+    user = "postgres" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory() as folder:
+        if user:
+            shutil.chown(folder, user)
+
+        def control(*arguments: str) -> None:
+            subprocess.run(
+                [pg_ctl, "-s", "-D", f"{folder}/data", *arguments], check=True, user=user, cwd=folder
+            )
+
+        control("init", "-o", "--no-sync --auth=trust --username=mirror")
+        control("start", "-l", f"{folder}/log", "-o", f"-k {folder} -h ''")
+        try:
+            yield f"host={folder} user=mirror dbname=postgres"
+        finally:
+            control("stop", "-m", "immediate")
+
+
+def test_a_mirror_that_is_killed_holds_each_entry_once(
+    localnet: Localnet, client: Client, postgres: str
+) -> None:
+    signer, profile = localnet.signer(client), localnet.folder / "epochal.toml"
+    for _ in range(3):
+        with running("postgres_mirror.py", profile, postgres) as progress:
+            assert progress.startswith("mirrored through")
+            client.submit(signer.sign(epochal.Transfers.of([Transfer(0, 6, 9), Transfer(0, 6, 2**64 - 1)])))
+    reading = client.balance(6)
+    assert run("postgres_mirror.py", profile, postgres, "--until", reading.position).returncode == 0
+
+    with psycopg.connect(postgres) as db:
+        [(count, highest)] = db.execute("SELECT count(*), max(position) FROM entries")
+        received = list(
+            db.execute("SELECT amount, refusal FROM transfers WHERE payee = 6 ORDER BY position, nth")
+        )
+    assert count == highest >= reading.position
+    assert received == [(9, None), (2**64 - 1, "insufficient_funds")] * 3

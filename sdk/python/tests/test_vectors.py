@@ -1,0 +1,135 @@
+import dataclasses
+import random
+import re
+from pathlib import Path
+from typing import Any
+
+import pytest
+from vectors import VECTORS, blob
+
+import epochal
+from epochal import CertifiedCheckpoint, Entry, Receipt, Request, Trust, decode, encode, entry, operations
+from epochal.proofs import Balance, LogPage
+
+RENAMED = {"payer": "from", "payee": "to", "Executed": "Request", "EpochClosed": "Close"}
+UNNAMED_FIELDS = (operations.Approve, operations.Accuse, entry.Created, entry.Approvals, entry.Refused)
+UNNAMED_PAIRS = (entry.BatchRefused, entry.RefusedAt)
+NOT_VARIANTS = (Entry, epochal.Transfer, epochal.Seat, epochal.Account, operations.VotingKey, entry.RefusedAt)
+
+
+def reads(value: Any) -> Any:
+    """The value as the Rust types print it."""
+    match value:
+        case bytes():
+            return value.hex()
+        case tuple():
+            return [reads(item) for item in value]
+        case epochal.Sender(role, number):
+            return {role: number}
+        case Request():
+            return {name: reads(getattr(value, name)) for name in ("sender", "sequence", "key", "operation")}
+        case _ if not dataclasses.is_dataclass(value):
+            return value
+    fields: Any = {
+        RENAMED.get(f.name, f.name): reads(getattr(value, f.name)) for f in dataclasses.fields(value)
+    }
+    if isinstance(value, (*UNNAMED_FIELDS, entry.PartlyRefused)):
+        [fields] = fields.values()
+    elif isinstance(value, UNNAMED_PAIRS):
+        fields = list(fields.values())
+    kind = type(value).__name__
+    name = re.sub("(?<=.)([A-Z])", r"_\1", RENAMED.get(kind, kind)).lower()
+    return fields if isinstance(value, NOT_VARIANTS) else {name: fields} if fields else name
+
+
+def judge(trust: Trust, step: dict[str, Any], data: bytes) -> Any:
+    now = step.get("now", 0)
+    try:
+        match step["blob"].split()[0]:
+            case "checkpoint":
+                return "moved" if trust.hear(decode(CertifiedCheckpoint, data), now) else "known"
+            case "receipt":
+                trust.verify(receipt := decode(Receipt, data), now)
+                return {"position": receipt.entry.position}
+            case "page":
+                page = decode(LogPage, data)
+                page.proof.verify(page.entries, trust.open(page.seal, now))
+                return {"positions": [entry.position for entry in page.entries]}
+            case _:
+                balance = decode(Balance, data)
+                return {
+                    "account": reads(balance.proof.account(step["account"], trust.open(balance.seal, now)))
+                }
+    except epochal.EpochalError as error:
+        return type(error).__name__.lower()
+
+
+def trust_in(name: str) -> Trust:
+    return Trust(decode(CertifiedCheckpoint, blob(name)).checkpoint)
+
+
+@pytest.mark.parametrize("vector", VECTORS["requests"])
+def test_a_request_reads_and_signs_as_published(vector: dict[str, Any]) -> None:
+    request, key = Request(bytes.fromhex(vector["bytes"])), epochal.SecretKey(bytes.fromhex(vector["seed"]))
+    assert reads(request) == vector["reads"]
+    assert (
+        key.sign(bytes.fromhex(vector["network"]), request.sender, request.sequence, request.operation)
+        == request
+    )
+
+
+@pytest.mark.parametrize("name", VECTORS["malformed_requests"])
+def test_a_malformed_request_is_refused(name: str) -> None:
+    with pytest.raises(epochal.Malformed):
+        Request(bytes.fromhex(VECTORS["malformed_requests"][name]))
+
+
+@pytest.mark.parametrize("vector", VECTORS["entries"])
+def test_an_entry_reads_and_hashes_as_published(vector: dict[str, Any]) -> None:
+    entry = decode(Entry, bytes.fromhex(vector["bytes"]))
+    assert (reads(entry), entry.hash.hex(), encode(entry).hex()) == (
+        vector["reads"],
+        vector["hash"],
+        vector["bytes"],
+    )
+
+
+@pytest.mark.parametrize("name", VECTORS["scenarios"])
+def test_trust_gives_every_verdict_that_the_scenario_expects(name: str) -> None:
+    scenario = VECTORS["scenarios"][name]
+    trust = trust_in(scenario["pinned"])
+    assert trust.pinned.digest.hex() == scenario["digest"]
+    for step in scenario["steps"]:
+        assert judge(trust, step, blob(step["blob"])) == step["expect"], step["blob"]
+
+
+@pytest.mark.parametrize(
+    "name", ["receipt in epoch 1", "page in epoch 1", "balance in epoch 1", "checkpoint 1"]
+)
+def test_no_byte_of_an_answer_can_be_changed(name: str) -> None:
+    trust, rng = trust_in("checkpoint 0"), random.Random(1)
+    for index in range(len(blob(name))):
+        bent = bytearray(blob(name))
+        bent[index] ^= 1 << rng.randrange(8)
+        verdict = judge(trust, {"blob": name, "account": 1}, bytes(bent))
+        assert verdict in ("malformed", "invalid", "behind", "retired", "overruled"), index
+
+
+def test_a_trust_file_keeps_what_was_heard_and_a_conflict(tmp_path: Path) -> None:
+    trust, path = trust_in("checkpoint 0"), tmp_path / "trust"
+    trust.hear(decode(CertifiedCheckpoint, blob("checkpoint 1")))
+    trust.save(path)
+    assert Trust.load(path).latest == trust.latest
+    with pytest.raises(epochal.Conflict):
+        trust.hear(decode(CertifiedCheckpoint, blob("checkpoint 1 of a rival")))
+    trust.save(path)
+    with pytest.raises(epochal.Conflict):
+        Trust.load(path).check()
+
+
+@pytest.mark.parametrize("amount", [-1, 1 << 64, 2.5, True, "7"])
+def test_an_amount_with_no_encoding_uses_no_sequence(amount: Any) -> None:
+    signer = epochal.Signer(bytes(32), epochal.SecretKey(bytes(32)), epochal.Sender.client(0), 5)
+    with pytest.raises(epochal.Malformed):
+        signer.transfer(epochal.Transfer(0, 1, amount))
+    assert signer.transfer(epochal.Transfer(0, 1, 1)).sequence == 5

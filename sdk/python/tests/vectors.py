@@ -1,0 +1,10 @@
+"""The vectors that every SDK must pass. A test in `crates/ledger` writes them."""
+
+import json
+from pathlib import Path
+
+VECTORS = json.loads((Path(__file__).parents[2] / "vectors.json").read_text())
+
+
+def blob(name: str) -> bytes:
+    return bytes.fromhex(VECTORS["blobs"][name])
