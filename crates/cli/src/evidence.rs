@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_protocol::{Conflict, Evidence, NetworkId, Offence, codec};
 use serde_json::json;
 
@@ -14,8 +14,8 @@ use crate::output::Output;
 pub enum Command {
     /// Check two votes, two blocks or two checkpoints, and name who signed both
     Verify {
-        /// A conflict that this command saved, or one validator's offence in hexadecimal, as an `accuse` entry of
-        /// `epochal log --json` has it
+        /// In hexadecimal: a conflict that a command saved or a node logged, or the `accuse` field of an
+        /// entry in `epochal log --json`
         file: PathBuf,
         /// The network's id, which `epochal trust show` prints
         #[arg(long, value_name = "ID")]
@@ -26,19 +26,21 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         let Self::Verify { file, network } = self;
-        let text = String::from_utf8_lossy(&files::read(&file)?).trim().to_owned();
-        let verified = match text.starts_with('{') {
-            true => verify_conflict(codec::decode(&files::read_field(&file, "conflict")?)?, network, output),
-            false => verify_offence(&text.trim_matches('"').parse()?, network, output),
+        let bytes = hex::decode(files::read(&file)?.trim_ascii()).context("evidence is in hexadecimal")?;
+        let verified = match (codec::decode(&bytes), codec::decode(&bytes)) {
+            (Ok(evidence), _) => verify_offence(&evidence, network, output),
+            (_, Ok(conflict)) => verify_conflict(conflict, network, output),
+            _ => bail!("{} holds neither an offence nor a conflict", file.display()),
         };
         verified.context("the evidence does NOT hold")
     }
 }
 
 pub fn save_conflict(conflict: &Conflict, folder: &Path) -> Result<PathBuf> {
-    let path = folder.join(format!("conflict-{:.8}.json", conflict.rival.checkpoint.digest()));
-    let bytes = files::to_field(&codec::encode(conflict));
-    files::write_json(&path, &json!({ "network": conflict.parent.network, "conflict": bytes }))?;
+    let path = folder.join(format!("conflict-{:.8}.evidence", conflict.rival.checkpoint.digest()));
+    let written = std::fs::write(&path, hex::encode(codec::encode(conflict)));
+    written
+        .with_context(|| format!("trust has met a conflict, but cannot write it to {}", path.display()))?;
     Ok(path)
 }
 

@@ -106,9 +106,8 @@ fn evidence_holds_only_if_one_key_signed_two_different_things() {
                 Tally::new(one.clone()).add(&committee, SeatIndex(0), &share(one), &mut Default::default());
             certified.unwrap().into_inner()
         });
-        let conflict =
-            BASE64_STANDARD.encode(codec::encode(&Conflict { parent: genesis.clone(), ours, rival }));
-        fs::write(cluster.path().join("conflict"), json!({ "conflict": conflict }).to_string()).unwrap();
+        let conflict = Conflict { parent: genesis.clone(), ours, rival };
+        fs::write(cluster.path().join("conflict"), hex::encode(codec::encode(&conflict))).unwrap();
     };
     for (file, verdict) in
         [("offence", "in epoch 1, two checkpoints"), ("conflict", "members [0] signed both")]

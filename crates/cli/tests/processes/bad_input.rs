@@ -3,8 +3,10 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use epochal_node::{ApiTls, Config, Home};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -153,4 +155,32 @@ fn expired_trust_says_how_to_renew_and_a_recent_digest_renews_it() {
     cluster.fails(PAY, 1, "epochal trust renew");
     cluster.succeeds(&format!("trust renew {}", cluster.status(0).checkpoint));
     cluster.succeeds(PAY);
+}
+
+#[test]
+fn outside_a_localnet_a_caller_needs_the_certificate_and_a_credential() {
+    let mut cluster = Cluster::found(&[1000], "");
+    let address = cluster.api_address(0);
+    let tls = rcgen::generate_simple_self_signed([address.split_once(':').unwrap().0.to_owned()]).unwrap();
+    let (certificate, key) = (cluster.path().join("api.pem"), cluster.path().join("api.key"));
+    fs::write(&certificate, tls.cert.pem()).unwrap();
+    fs::write(&key, tls.signing_key.serialize_pem()).unwrap();
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
+    let home = Home::at(cluster.path().join("node-0"));
+    home.set_config(&Config {
+        localnet: false,
+        api_tls: Some(ApiTls { certificate, key }),
+        ..home.config().unwrap()
+    })
+    .unwrap();
+    let config = fs::read_to_string(home.config_file()).unwrap()
+        + &cluster.succeeds("credential payroll --out api.token");
+    fs::write(home.config_file(), config).unwrap();
+    cluster.start(0);
+
+    let secure = format!("--endpoint https://{address} --ca-file api.pem");
+    cluster.succeeds(&format!("status {secure} --token-file api.token"));
+    cluster.fails(&format!("{PAY} {secure}"), 1, "only callers with a credential");
+    cluster.fails(&format!("{PAY} --token-file api.token"), 1, "cannot be reached");
+    cluster.succeeds(&format!("{PAY} {secure} --token-file api.token"));
 }
