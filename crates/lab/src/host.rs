@@ -53,8 +53,8 @@ struct Host {
     proxy: Arc<Proxy>,
     probes: Arc<Probes>,
     line: Arc<Line>,
-    /// Runs the clients, apart from the main thread, which keeps time for the events.
-    clients: Handle,
+    /// The clients' threads, apart from the main thread, which keeps time for the events.
+    clients: Vec<Handle>,
     /// Runs the proxy, and then the exports.
     wires: Handle,
 }
@@ -75,12 +75,13 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
         .with_context(|| format!("cannot write to {}", machine.out.display()))?;
 
     let threads = machine.load_threads.map_or_else(|| load::threads_for(&plan), usize::from);
-    let (clients, wires) = (pool("clients", threads)?, pool("wires", process::cores().div_ceil(2))?);
+    let clients = (0..threads).map(|_| pool("clients", 1)).collect::<Result<Vec<_>>>()?;
+    let wires = pool("wires", process::cores().div_ceil(2))?;
     let main = Builder::new_current_thread().enable_all().build()?;
     let host = Host {
         probes: Arc::new(Probes::new(plan.clone(), wires.handle())?),
         line: Arc::new(Line::new(&plan, index)),
-        clients: clients.handle().clone(),
+        clients: clients.iter().map(|thread| thread.handle().clone()).collect(),
         wires: wires.handle().clone(),
         fleet: fleet.clone(),
         plan,
@@ -100,8 +101,7 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
     fleet.stop_all();
     // Dropping this one waits for any work on the homes.
     drop(main);
-    clients.shutdown_background();
-    wires.shutdown_background();
+    clients.into_iter().chain([wires]).for_each(Runtime::shutdown_background);
     if machine.keep || resume && outcome.is_err() {
         eprintln!("the validators' homes are kept in {}", fleet.homes.root().display());
     } else {
@@ -154,7 +154,7 @@ impl Host {
             failures: Default::default(),
         });
         let missed = plan.workload.events.partition_point(|event| resumed && event.at_us < clock.now());
-        let offering = OptionFuture::from(load.clone().map(|load| self.clients.spawn(load.offer(clock))));
+        let offering = OptionFuture::from(load.clone().map(|load| tokio::spawn(load.offer(clock))));
         let progress = load.clone().map(|load| tokio::spawn(show_progress(load, client.clone(), clock)));
         let watching = tokio::spawn(meter.clone().watch());
         let (offered, marks, window) =
@@ -209,11 +209,11 @@ impl Host {
             self.await_ready(founders).await?;
             return Ok((genesis, network, None));
         }
-        let (shared, shards) = (network.clone(), self.clients.metrics().num_workers());
+        let (shared, threads) = (network.clone(), self.clients.clone());
         let load =
-            Arc::new(self.clients.spawn_blocking(move || Load::prepare(plan, index, shared, shards)).await?);
+            Arc::new(self.wires.spawn_blocking(move || Load::prepare(plan, index, shared, threads)).await?);
         self.await_ready((0..self.plan.population().validators).collect()).await?;
-        self.clients.spawn(load.clone().connect()).await?.context("a client cannot connect")?;
+        load.connect().await.context("a client cannot connect")?;
         Ok((genesis, network, Some(load)))
     }
 

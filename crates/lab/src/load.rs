@@ -1,5 +1,8 @@
 //! One host's clients. The load is open loop: each step is taken when it is due, whatever became of
 //! those before, and its wait counts from then.
+//!
+//! Clients are dealt into shards of about equal work. A shard has one thread, on which its clients'
+//! connections and timers live too, so that a transfer never wakes another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +16,12 @@ use epochal_protocol::{
     AccountId, ClientId, Operation, Position, Reference, Request, RequestId, SecretKey, Sender, Sequence,
     Transfer,
 };
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 use crate::clock::{Clock, SECOND};
 use crate::plan::{Holder, Plan};
@@ -35,14 +39,14 @@ const COMMITTEE_POLL: Duration = Duration::from_millis(100);
 pub struct Load {
     plan: Arc<Plan>,
     network: Network,
-    clients: BTreeMap<ClientId, Client>,
     /// For each client, the validator that it prefers.
     homes: Mutex<BTreeMap<ClientId, u32>>,
     shards: Vec<Shard>,
 }
 
-/// Some clients' steps, paced by one task.
 struct Shard {
+    thread: Handle,
+    clients: BTreeMap<ClientId, Client>,
     steps: Vec<Prepared>,
     record: Mutex<LoadRecord>,
     sent: AtomicU64,
@@ -64,21 +68,23 @@ pub fn threads_for(plan: &Plan) -> usize {
 
 impl Load {
     /// Signs this host's share of the trace, on every core.
-    pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, shards: usize) -> Self {
-        let is_ours = |client| plan.layout.host_of_client(client) == host;
-        let ours: Vec<_> =
-            (0..plan.population().clients).map(ClientId).filter(|&client| is_ours(client)).collect();
-        let keys: BTreeMap<_, _> = ours.par_iter().map(|&id| (id, plan.key(Holder::Client(id)))).collect();
-        let mut steps = vec![Vec::new(); shards];
-        for step in plan.workload.trace.iter().filter(|step| is_ours(step.client)) {
-            steps[step.client.0 as usize / plan.layout.loaders.len() % shards].push(*step);
-        }
-        let shards = steps.into_par_iter().map(|steps| Shard::sign(steps, &keys, &network)).collect();
-        let client = |id| (id, Client::new(network.clone(), Vec::new(), Options::default()));
-        let clients = ours.into_iter().map(client).collect();
-        let load = Self { plan, network, clients, homes: Mutex::default(), shards };
+    pub fn prepare(plan: Arc<Plan>, host: usize, network: Network, threads: Vec<Handle>) -> Self {
+        let shard_of = deal(&plan, host, threads.len());
+        let sign = |(shard, thread)| {
+            let is_ours = |client: ClientId| shard_of[client.0 as usize] == Some(shard);
+            let ours = (0..plan.population().clients).map(ClientId).filter(|&client| is_ours(client));
+            let keys = ours.map(|client| (client, plan.key(Holder::Client(client)))).collect();
+            let steps = plan.workload.trace.iter().copied().filter(|step| is_ours(step.client));
+            Shard::sign(thread, steps, &keys, &network)
+        };
+        let shards = threads.into_par_iter().enumerate().map(sign).collect();
+        let load = Self { plan, network, homes: Mutex::default(), shards };
         load.spread();
         load
+    }
+
+    fn clients(&self) -> impl Iterator<Item = (&ClientId, &Client)> {
+        self.shards.iter().flat_map(|shard| &shard.clients)
     }
 
     /// Gives each client that lacks a seated home the least busy validator of its own site.
@@ -89,7 +95,7 @@ impl Load {
         homes.retain(|_, home| seated.contains(home));
         let mut guests = vec![0; layout.places.len()];
         homes.values().for_each(|&home| guests[home as usize] += 1);
-        for (&id, client) in &self.clients {
+        for (&id, client) in self.clients() {
             let home = *homes.entry(id).or_insert_with(|| {
                 let site = layout.site_of_client(id);
                 let is_far = |validator| self.plan.has_distance() && layout.place(validator).site != site;
@@ -106,12 +112,14 @@ impl Load {
     }
 
     /// Opens every client's connection, so that no first transfer pays for one.
-    pub async fn connect(self: Arc<Self>) -> Result<()> {
-        let calls =
-            self.clients.values().cloned().map(|client| async move { client.status(CONNECT_LIMIT).await });
-        let mut answers = stream::iter(calls.collect::<Vec<_>>()).buffer_unordered(CONNECTING_AT_ONCE);
+    pub async fn connect(&self) -> Result<()> {
+        let calls = self.shards.iter().flat_map(|shard| {
+            let clients = shard.clients.values().cloned();
+            clients.map(|client| shard.thread.spawn(async move { client.status(CONNECT_LIMIT).await }))
+        });
+        let mut answers = stream::iter(calls).buffer_unordered(CONNECTING_AT_ONCE);
         while let Some(answer) = answers.next().await {
-            answer?;
+            answer??;
         }
         Ok(())
     }
@@ -125,15 +133,14 @@ impl Load {
     }
 
     pub fn highest_seen(&self) -> Position {
-        self.clients.values().map(Client::seen).max().unwrap_or_default()
+        self.clients().map(|(_, client)| client.seen()).max().unwrap_or_default()
     }
 
     /// Ends when every step has its answer, or at the plan's deadline.
     pub async fn offer(self: Arc<Self>, clock: Clock) -> LoadRecord {
         let following = tokio::spawn(self.clone().follow_committee());
-        let pacers: JoinSet<_> =
-            (0..self.shards.len()).map(|shard| self.clone().pace(shard, clock)).collect();
-        pacers.join_all().await;
+        let pace = |(nth, shard): (usize, &Shard)| shard.thread.spawn(self.clone().pace(nth, clock));
+        join_all(self.shards.iter().enumerate().map(pace)).await;
         following.abort();
         let mut all = LoadRecord { end_us: clock.now(), ..LoadRecord::default() };
         for shard in &self.shards {
@@ -171,7 +178,7 @@ impl Load {
 
     async fn take(&self, shard: &Shard, nth: usize, clock: Clock) {
         let Prepared { step, request } = &shard.steps[nth];
-        let (client, sent_us) = (&self.clients[&step.client], clock.now());
+        let (client, sent_us) = (&shard.clients[&step.client], clock.now());
         let limit = crate::clock::span(self.plan.deadline_us() - sent_us);
         match (step.call, request) {
             (Call::Transfer { from, to, amount }, Some(request)) => {
@@ -210,17 +217,34 @@ impl Load {
     }
 }
 
+/// The shard of each client that is this host's: the busiest clients first, each to the least busy shard.
+fn deal(plan: &Plan, host: usize, shards: usize) -> Vec<Option<usize>> {
+    let mut sizes = vec![1; plan.population().clients as usize];
+    plan.workload.trace.iter().for_each(|step| sizes[step.client.0 as usize] += 1);
+    let is_ours = |&client: &usize| plan.layout.host_of_client(ClientId(client as u32)) == host;
+    let mut ours: Vec<_> = (0..sizes.len()).filter(is_ours).collect();
+    ours.sort_by_key(|&client| std::cmp::Reverse(sizes[client]));
+    let (mut work, mut shard_of) = (vec![0u64; shards], vec![None; sizes.len()]);
+    for client in ours {
+        let shard = (0..shards).min_by_key(|&shard| work[shard]).expect("there is a shard");
+        work[shard] += sizes[client];
+        shard_of[client] = Some(shard);
+    }
+    shard_of
+}
+
 impl Shard {
-    fn sign(steps: Vec<Step>, keys: &BTreeMap<ClientId, SecretKey>, network: &Network) -> Self {
+    fn sign(thread: Handle, steps: impl Iterator<Item = Step>, keys: &BTreeMap<ClientId, SecretKey>, network: &Network) -> Self {
         let mut next = BTreeMap::<ClientId, u64>::new();
         let mut number = |step: &Step| {
             let next = next.entry(step.client).or_default();
             *next += u64::from(matches!(step.call, Call::Transfer { .. }));
             Sequence(next.saturating_sub(1))
         };
-        let numbered: Vec<_> = steps.into_iter().map(|step| (number(&step), step)).collect();
+        let numbered: Vec<_> = steps.map(|step| (number(&step), step)).collect();
 
-        let network = network.id();
+        let client = |&id| (id, Client::new(network.clone(), Vec::new(), Options::default()));
+        let (clients, network) = (keys.keys().map(client).collect(), network.id());
         let sign = |(sequence, step): (Sequence, Step)| {
             let Call::Transfer { from, to, amount } = step.call else {
                 return Prepared { step, request: None };
@@ -249,7 +273,7 @@ impl Shard {
         // Growing under the lock would stall the shard in mid-run.
         let (transfers, lags_us) = (Vec::with_capacity(steps.len()), Vec::with_capacity(steps.len()));
         let record = Mutex::new(LoadRecord { transfers, lags_us, ..LoadRecord::default() });
-        Self { steps, record, sent: 0.into(), saved: 0.into() }
+        Self { thread, clients, steps, record, sent: 0.into(), saved: 0.into() }
     }
 }
 
