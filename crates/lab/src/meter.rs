@@ -42,6 +42,13 @@ struct Snapshot {
 #[derive(Deserialize)]
 struct Detail {
     traffic: Channels,
+    copy: Option<StateCopy>,
+}
+
+#[derive(Default, Deserialize)]
+struct StateCopy {
+    received_bytes: u64,
+    elapsed_ms: u64,
 }
 
 #[derive(Deserialize)]
@@ -62,8 +69,10 @@ struct Flow {
     bytes: u64,
 }
 
-fn traffic_in(status: &StatusResponse) -> Option<Channels> {
-    Some(serde_json::from_str::<Detail>(&status.detail).ok()?.traffic)
+impl Detail {
+    fn of(status: &StatusResponse) -> Option<Self> {
+        serde_json::from_str(&status.detail).ok()
+    }
 }
 
 impl Meter {
@@ -104,7 +113,7 @@ impl Meter {
         let (gauges, lab_cpu) = (self.gauges(), process::cpu_time(std::process::id()).unwrap_or_default());
         let running = gauges.iter().filter(|(_, gauge)| gauge.running);
         let ask = |(&validator, _)| async move {
-            Some((validator, traffic_in(&self.probes.of(validator).status().await?)?))
+            Some((validator, Detail::of(&self.probes.of(validator).status().await?)?.traffic))
         };
         let traffic = join_all(running.map(ask)).await.into_iter().flatten().collect();
         Snapshot { gauges, traffic, lab_cpu }
@@ -124,16 +133,16 @@ impl Meter {
         self.gauges().into_iter().map(usage).collect()
     }
 
-    /// From a newcomer's start until it holds the state and follows the log.
+    /// Waits until a newcomer holds the state and follows the log, and takes its own account of the copy.
     pub async fn time_join(self: Arc<Self>, validator: u32) {
         let started = Instant::now();
         loop {
             sleep(JOIN_POLL).await;
-            if let Some(status) = self.probes.of(validator).status().await.filter(|status| status.ready) {
-                let bytes =
-                    traffic_in(&status).map_or(0, |traffic| traffic.sum(|flows| flows.received.bytes));
-                let seconds = started.elapsed().as_millis() as f64 / 1e3;
-                return self.joins.lock().push(Join { validator, bytes, seconds });
+            let status = self.probes.of(validator).status().await.filter(|status| status.ready);
+            if let Some(detail) = status.as_ref().and_then(Detail::of) {
+                let StateCopy { received_bytes: bytes, elapsed_ms } = detail.copy.unwrap_or_default();
+                let (seconds, ready_seconds) = (elapsed_ms as f64 / 1e3, started.elapsed().as_millis() as f64 / 1e3);
+                return self.joins.lock().push(Join { validator, bytes, seconds, ready_seconds });
             }
         }
     }

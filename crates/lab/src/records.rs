@@ -106,6 +106,8 @@ pub struct Join {
     pub validator: u32,
     pub bytes: u64,
     pub seconds: f64,
+    /// From the start of its process until it answered clients.
+    pub ready_seconds: f64,
 }
 
 /// An event as it was carried out, with `leader` resolved.
