@@ -195,7 +195,10 @@ impl<'a> Asking<'a> {
         };
         Ok(match problem.code() {
             // The stream holds it back, in its place in the queue.
-            Code::Busy if self.patience.is_some() => Next::Again(Duration::ZERO),
+            Code::Busy if self.patience.is_some() => {
+                endpoint.said_busy(Instant::now());
+                Next::Again(Duration::ZERO)
+            }
             Code::Busy | Code::NotYet | Code::BeyondWindow => Next::Again(retry_after(problem)),
             Code::NoQuorum | Code::CatchingUp => {
                 endpoint.shun(Fault::Down);
@@ -249,6 +252,11 @@ impl<'a> Asking<'a> {
                 message: problem.message,
                 validators: self.refusers.len(),
             };
+        }
+        // A request that its stream held back was never refused itself, but the cause is the same.
+        let busy = self.waiting.iter().find(|(endpoint, sent)| endpoint.was_busy_since(*sent));
+        if let Some((endpoint, _)) = busy.filter(|_| self.patience.is_some()) {
+            return Error::Unknown { code: Some(Code::Busy), reason: format!("{} is busy", endpoint.url) };
         }
         match &self.last_setback {
             Some((endpoint, setback)) => {

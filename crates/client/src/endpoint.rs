@@ -22,6 +22,7 @@ struct Health {
     /// back to a paused validator would pay for it with a wait.
     shunned: Option<(Fault, Instant)>,
     last_receipt: Option<Instant>,
+    last_busy: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +69,14 @@ impl Endpoint {
         let mut health = self.health.lock();
         health.last_receipt = Some(now);
         health.shunned.take_if(|(fault, _)| *fault == Fault::Silent);
+    }
+
+    pub fn said_busy(&self, now: Instant) {
+        self.health.lock().last_busy = Some(now);
+    }
+
+    pub fn was_busy_since(&self, then: Instant) -> bool {
+        self.health.lock().last_busy >= Some(then)
     }
 
     /// True for one caller, once its term is over. That caller probes it.

@@ -234,7 +234,12 @@ fn deal(plan: &Plan, host: usize, shards: usize) -> Vec<Option<usize>> {
 }
 
 impl Shard {
-    fn sign(thread: Handle, steps: impl Iterator<Item = Step>, keys: &BTreeMap<ClientId, SecretKey>, network: &Network) -> Self {
+    fn sign(
+        thread: Handle,
+        steps: impl Iterator<Item = Step>,
+        keys: &BTreeMap<ClientId, SecretKey>,
+        network: &Network,
+    ) -> Self {
         let mut next = BTreeMap::<ClientId, u64>::new();
         let mut number = |step: &Step| {
             let next = next.entry(step.client).or_default();

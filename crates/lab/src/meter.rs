@@ -141,7 +141,8 @@ impl Meter {
             let status = self.probes.of(validator).status().await.filter(|status| status.ready);
             if let Some(detail) = status.as_ref().and_then(Detail::of) {
                 let StateCopy { received_bytes: bytes, elapsed_ms } = detail.copy.unwrap_or_default();
-                let (seconds, ready_seconds) = (elapsed_ms as f64 / 1e3, started.elapsed().as_millis() as f64 / 1e3);
+                let (seconds, ready_seconds) =
+                    (elapsed_ms as f64 / 1e3, started.elapsed().as_millis() as f64 / 1e3);
                 return self.joins.lock().push(Join { validator, bytes, seconds, ready_seconds });
             }
         }
