@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use epochal_replica::{Event, Milestone};
-use epochal_storage::{Disk, FaultyDisk};
+use epochal_replica::{Event, Milestone, Tuning};
+use epochal_storage::FaultyDisk;
 
 use crate::network::Filter;
 use crate::witness::Memory;
 use crate::world::Happening;
-use crate::{MachineId, World};
+use crate::{MachineId, Verdict, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {
@@ -81,10 +81,6 @@ impl World {
         self.traps.push(trap);
     }
 
-    pub fn has_traps(&self) -> bool {
-        !self.traps.is_empty()
-    }
-
     pub(crate) fn reached(&mut self, id: MachineId, milestone: Milestone) {
         let text = format!("{milestone:?}");
         let name = text.split(['(', ' ']).next().unwrap_or_default();
@@ -106,6 +102,13 @@ impl World {
                 _ => self.crash(id, trap.how),
             }
         }
+    }
+
+    /// Restarts it with settings of its own.
+    pub fn retune(&mut self, id: MachineId, tuning: Tuning) -> Verdict {
+        self.crash(id, Crash::Kill);
+        self.machines[id].tuning = tuning;
+        self.start(id)
     }
 
     pub fn pause(&mut self, id: MachineId, span: Duration) {
@@ -232,10 +235,5 @@ impl World {
         (copy.trusted, copy.memory, copy.corrupted) =
             (original.trusted.clone(), original.memory.clone(), original.corrupted);
         twin
-    }
-
-    /// The names of the files in a machine's data folder.
-    pub fn files(&self, id: MachineId) -> Vec<String> {
-        self.machines[id].data.list().unwrap_or_default()
     }
 }

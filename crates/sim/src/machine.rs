@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
-use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task};
+use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task, Tuning};
 use epochal_storage::{FaultyDisk, Store};
 
 use crate::agenda::Slot;
@@ -27,6 +27,7 @@ pub(crate) struct Machine {
     pub bank: usize,
     pub node_key: PublicKey,
     pub trusted: CertifiedCheckpoint,
+    pub tuning: Tuning,
     pub data: FaultyDisk,
     pub keys: FaultyDisk,
     pub memory: Memory,
@@ -70,6 +71,7 @@ impl World {
             bank,
             node_key: self.cast.banks[bank].node.public(),
             trusted: self.history.latest_checkpoint().clone(),
+            tuning: self.plan.tuning.clone(),
             data: FaultyDisk::new(self.chance.seed()),
             keys: FaultyDisk::new(self.chance.seed()),
             memory: Memory::default(),
@@ -136,7 +138,7 @@ impl World {
             node_key: self.cast.banks[machine.bank].node.clone(),
             trusted: machine.trusted.clone(),
             seeds: self.seeds(),
-            tuning: self.plan.tuning.clone(),
+            tuning: machine.tuning.clone(),
             entropy: self.chance.entropy(),
         };
         let replica =

@@ -122,7 +122,9 @@ impl Storm {
                 let victims =
                     chance.pick([Victims::WhoeverReachedIt, Victims::Everyone, some]).expect("three");
                 let lag = if chance.percent(40) { Duration::ZERO } else { chance.up_to(3 * world.plan.disk) };
-                world.set_trap(Trap { at: chance.one_of(MILESTONES), victims, how, lag });
+                for at in [(); 3].map(|()| chance.one_of(MILESTONES)) {
+                    world.set_trap(Trap { at, victims: victims.clone(), how, lag });
+                }
             }
             (Fault::CrashEveryone, _) => world.crash_everyone(how),
             (Fault::Stop, _) => world.stop(anyone),

@@ -17,7 +17,9 @@ use crate::{History, Verdict};
 #[derive(Default)]
 pub struct Witness {
     headers: BTreeMap<BlockId, Header>,
-    /// The same, in the order that they were signed.
+    /// How many headers their leaders have put in each place.
+    places: BTreeMap<(Epoch, Rank), u32>,
+    /// The headers, in the order that they were signed.
     order: Vec<BlockId>,
     /// For each view, the seats that voted for a `last` block.
     farewells: BTreeMap<(Epoch, View), BTreeSet<u16>>,
@@ -46,6 +48,12 @@ impl Witness {
         let id = header.id();
         self.headers.insert(id, header.clone());
         self.order.push(id);
+        *self.places.entry((header.epoch, header.rank())).or_default() += 1;
+    }
+
+    /// Whether any leader, a liar or not, has signed two blocks for one place.
+    pub fn saw_rivals(&self) -> bool {
+        self.places.values().any(|&headers| headers > 1)
     }
 
     /// Newest first.

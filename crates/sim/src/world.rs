@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::Keyring;
-use epochal_protocol::{NetworkId, Time};
+use epochal_protocol::{Epoch, NetworkId, Time};
 use epochal_replica::{Event, Lane, Message};
 use epochal_storage::{FaultyDisk, Store};
 
@@ -96,6 +96,15 @@ impl World {
     /// Since the run began.
     pub fn elapsed(&self) -> Duration {
         self.now - DAWN
+    }
+
+    /// Whether any leader has signed a block of this epoch, and none of another since.
+    pub fn has_block_of(&self, epoch: Epoch) -> bool {
+        self.witness.latest_headers(epoch).next().is_some()
+    }
+
+    pub fn has_rival_blocks(&self) -> bool {
+        self.witness.saw_rivals()
     }
 
     pub fn run_for(&mut self, span: Duration) -> Verdict {

@@ -1,0 +1,105 @@
+//! Old disks, empty disks and lost keys.
+
+use epochal_replica::{Message, Role};
+use epochal_sim::{Crash, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+/// Checks that a machine votes, by leaving the rest short of a quorum without it.
+fn is_needed(world: &mut World, id: usize) -> Verdict {
+    wait_for_role(world, id, Role::Voting)?;
+    world.crash((id + 1) % 4, Crash::Kill);
+    settle(world, Some(id))?;
+    serves_every_receipt(world, id)
+}
+
+#[test]
+fn a_validator_that_slept_through_two_epochs_replays_them() -> Verdict {
+    let mut world = four_equals()?;
+    world.crash(0, Crash::PowerLoss);
+    hand_over(&mut world)?;
+    hand_over(&mut world)?;
+    world.start(0)?;
+    is_needed(&mut world, 0)?;
+    assert!(world.coverage.count("ReplayBegan") > 0 && world.coverage.count("CopyBegan") == 0);
+    Ok(())
+}
+
+#[test]
+fn a_validator_with_an_empty_disk_copies_the_state_and_votes_again() -> Verdict {
+    let mut world = four_equals()?;
+    hand_over(&mut world)?;
+    world.wipe(0);
+    world.start(0)?;
+    is_needed(&mut world, 0)
+}
+
+#[test]
+fn a_validator_with_an_old_disk_catches_up_and_votes_again() -> Verdict {
+    let mut world = four_equals()?;
+    world.back_up(0);
+    hand_over(&mut world)?;
+    world.restore(0, false);
+    world.start(0)?;
+    is_needed(&mut world, 0)
+}
+
+#[test]
+fn a_validator_that_lost_its_key_observes_and_is_back_in_the_next_epoch() -> Verdict {
+    let mut world = four_equals()?;
+    world.lose_keys(0);
+    world.start(0)?;
+    wait_for_role(&mut world, 0, Role::Observing)?;
+    hand_over(&mut world)?;
+    is_needed(&mut world, 0)
+}
+
+#[test]
+fn a_restarted_validator_answers_nobody_until_a_quorum_has_reported() -> Verdict {
+    let mut world = four_equals()?;
+    world.crash(0, Crash::Kill);
+    world.lose_messages(Box::new(|from, _, message| from != 1 && matches!(message, Message::Report { .. })));
+    world.start(0)?;
+    let payment = world.pay(Some(0));
+    world.run_for(seconds(1))?;
+    assert!(world.saved(payment).is_none());
+    world.heal_network();
+    wait(&mut world, "the transfer is saved", |world| world.saved(payment).is_some())
+}
+
+/// The leader of a view is put back to before it led, while the others are still in that view.
+#[test]
+fn a_whole_machine_restored_does_not_sign_again_in_the_view_where_it_finds_the_rest() -> Verdict {
+    let mut world = four_equals()?;
+    wait(&mut world, "m1 leads", |world| leader(world, 1) == 1)?;
+    world.back_up(0);
+    wait(&mut world, "m0 leads", |world| leader(world, 1) == 0)?;
+    settle(&mut world, Some(0))?;
+    world.lose_messages(Box::new(|from, _, message| from != 0 && matches!(message, Message::Timeout { .. })));
+    world.restore(0, true);
+    let timeouts = world.coverage.count("TimedOut");
+    wait(&mut world, "the others give up on m0", |world| world.coverage.count("TimedOut") == timeouts + 3)?;
+    world.start(0)?;
+    world.run_for(ms(100))?;
+    world.heal_network();
+    is_needed(&mut world, 0)?;
+    assert!(!world.has_rival_blocks());
+    Ok(())
+}
+
+#[test]
+fn an_answer_outlives_the_data_that_held_its_roll_call() -> Verdict {
+    let mut world = four_equals()?;
+    world.crash(3, Crash::Kill);
+    world.lose_messages(Box::new(|from, _, message| from == 0 && matches!(message, Message::Answer(_))));
+    wait(&mut world, "m1 leads", |world| leader(world, 1) == 1)?;
+    world.call_close();
+    wait(&mut world, "three have answered", |world| world.coverage.count("Answered") == 3)?;
+    world.run_for(ms(10))?;
+    world.crash(0, Crash::Kill);
+    world.restore_genesis(0);
+    world.heal_network();
+    world.start(0)?;
+    wait_for_epoch(&mut world, epochal_protocol::Epoch(2))?;
+    settle(&mut world, Some(0)).map(drop)
+}

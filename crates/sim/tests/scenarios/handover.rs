@@ -1,0 +1,231 @@
+//! Changing the committee, with crashes at every step.
+
+use epochal_protocol::Epoch;
+use epochal_replica::{Message, Role};
+use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Copying,
+    RollCall,
+    CloseProposed,
+    CloseCommitted,
+    CheckpointHalfSigned,
+    /// Only this leaver holds the certified checkpoint, and it has erased its key.
+    CheckpointKnownOnlyTo(MachineId),
+    FirstBlock,
+}
+
+/// m1 and m2 leave, and m6 and m7 join.
+const OLD: [u64; 6] = [16, 16, 17, 17, 17, 17];
+const NEW: [u64; 8] = [16, 0, 0, 17, 17, 17, 16, 17];
+/// They hold 32 of the old committee's 100, and 32 of the new one's.
+const JUST_UNDER_A_THIRD: [MachineId; 3] = [0, 1, 6];
+
+fn reach(step: Step) -> Verdict<World> {
+    let mut world = running(Plan { accounts: 40_000, load: Some(ms(50)), ..Plan::calm(&OLD) })?;
+    let joiners = [world.join(NEW[6]), world.join(NEW[7])];
+    world.leave(1);
+    world.leave(2);
+    wait(&mut world, "every wish is on the log", World::wishes_are_logged)?;
+    start_everyone(&mut world)?;
+    if step != Step::Copying {
+        joiners.into_iter().try_for_each(|id| wait_for_role(&mut world, id, Role::Observing))?;
+    }
+    if let Step::CheckpointKnownOnlyTo(leaver) = step {
+        world.lose_messages(Box::new(move |_, to, message| match message {
+            Message::CheckpointShare { .. } => to != leaver,
+            other => matches!(other, Message::Checkpoints(_)),
+        }));
+    }
+    world.call_close();
+    wait(&mut world, &format!("{step:?}"), |world| match step {
+        Step::Copying => {
+            world.status(6).and_then(|status| status.copy).is_some_and(|copy| copy.received_bytes > 0)
+        }
+        Step::RollCall => world.coverage.count("RollCallOpened") > 0,
+        Step::CloseProposed => world.coverage.count("CloseProposed") > 0,
+        Step::CloseCommitted => world.coverage.count("CloseCommitted") > 0,
+        Step::CheckpointHalfSigned => world.coverage.count("SignedCheckpoint") >= 3,
+        Step::CheckpointKnownOnlyTo(_) => world.coverage.count("EnteredEpoch") > 0,
+        Step::FirstBlock => world.has_block_of(Epoch(2)),
+    })?;
+    if let Step::CheckpointKnownOnlyTo(_) = step {
+        world.run_for(ms(20))?;
+        assert_eq!(world.coverage.count("EnteredEpoch"), 1);
+        world.heal_network();
+    }
+    Ok(world)
+}
+
+fn closes_and_goes_on(world: &mut World) -> Verdict {
+    wait_for_epoch(world, Epoch(2))?;
+    assert_eq!(settle(world, None)?.epoch, Epoch(2));
+    Ok(())
+}
+
+fn changes_take_effect_within_two_closes(world: &mut World) -> Verdict {
+    for id in world.machines() {
+        wait(world, "everyone follows the head", |world| {
+            world.status(id).is_some_and(|status| status.ready)
+        })?;
+    }
+    hand_over(world)?;
+    hand_over(world)?;
+    assert_eq!(stakes(world), NEW);
+    serves_every_receipt(world, 6)
+}
+
+fn survives_crashes(step: Step) -> Verdict {
+    let mut world = reach(step)?;
+    JUST_UNDER_A_THIRD.into_iter().for_each(|id| world.crash(id, Crash::PowerLoss));
+    closes_and_goes_on(&mut world)?;
+    start_everyone(&mut world)?;
+    changes_take_effect_within_two_closes(&mut world)
+}
+
+fn survives_a_blackout(step: Step) -> Verdict {
+    let mut world = reach(step)?;
+    world.crash_everyone(Crash::PowerLoss);
+    start_everyone(&mut world)?;
+    closes_and_goes_on(&mut world)?;
+    changes_take_effect_within_two_closes(&mut world)
+}
+
+macro_rules! at_each_step {
+    ($($name:ident: $step:expr,)+) => {
+        mod just_under_a_third_crashes {
+            use super::*;
+            $(#[test] fn $name() -> Verdict { survives_crashes($step) })+
+        }
+        mod everyone_loses_power {
+            use super::*;
+            $(#[test] fn $name() -> Verdict { survives_a_blackout($step) })+
+        }
+    };
+}
+
+at_each_step! {
+    while_newcomers_copy: Step::Copying,
+    in_the_roll_call: Step::RollCall,
+    when_the_close_is_proposed: Step::CloseProposed,
+    when_the_close_is_committed: Step::CloseCommitted,
+    when_the_checkpoint_is_half_signed: Step::CheckpointHalfSigned,
+    when_only_a_doomed_leaver_knows_the_checkpoint: Step::CheckpointKnownOnlyTo(1),
+    when_only_a_surviving_leaver_knows_the_checkpoint: Step::CheckpointKnownOnlyTo(2),
+    at_the_first_block_of_the_new_epoch: Step::FirstBlock,
+}
+
+#[test]
+fn a_newcomer_that_never_starts_is_postponed_until_it_does() -> Verdict {
+    let mut world = four_equals()?;
+    let late = world.join(60);
+    hand_over(&mut world)?;
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [25, 25, 25, 25, 0]);
+    world.start(late)?;
+    wait_for_role(&mut world, late, Role::Observing)?;
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [25, 25, 25, 25, 60]);
+    Ok(())
+}
+
+#[test]
+fn slow_and_dead_newcomers_are_postponed_and_a_live_one_is_not() -> Verdict {
+    let mut world = four_equals()?;
+    let [slow, dead, _] = newcomers(&mut world, &[60, 60, 10])?[..] else { unreachable!() };
+    world.slow_down(slow, 2000);
+    world.crash(dead, Crash::Kill);
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [25, 25, 25, 25, 0, 0, 10]);
+    Ok(())
+}
+
+#[test]
+fn a_rise_in_stake_waits_for_its_owner_to_answer() -> Verdict {
+    let mut world = four_equals()?;
+    world.crash(0, Crash::Kill);
+    world.restake(0, 100);
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [25; 4]);
+    Ok(())
+}
+
+#[test]
+fn live_leavers_cannot_strand_the_network_on_a_dead_validator() -> Verdict {
+    let mut world = running(Plan::calm(&[20; 5]))?;
+    world.crash(0, Crash::Kill);
+    world.leave(1);
+    world.leave(2);
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [20; 5]);
+    world.start(0)?;
+    wait_for_role(&mut world, 0, Role::Voting)?;
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [20, 0, 0, 20, 20]);
+    Ok(())
+}
+
+#[test]
+fn a_leave_waits_once_for_an_absent_newcomer() -> Verdict {
+    let mut world = four_equals()?;
+    world.join(25);
+    world.leave(0);
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [25, 25, 25, 25, 0]);
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [0, 25, 25, 25, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_change_asked_for_during_a_roll_call_waits_for_the_next() -> Verdict {
+    let mut world = running(Plan::calm(&[30, 30, 30, 5]))?;
+    world.crash(3, Crash::Kill);
+    world.call_close();
+    wait(&mut world, "the roll call opens", |world| world.coverage.count("RollCallOpened") > 0)?;
+    world.restake(0, 40);
+    wait_for_epoch(&mut world, Epoch(2))?;
+    assert!(world.wishes_are_logged());
+    assert_eq!(world.stake(0), 30);
+    hand_over(&mut world)?;
+    assert_eq!(world.stake(0), 40);
+    Ok(())
+}
+
+#[test]
+fn two_closes_called_back_to_back_give_one_sequence_of_committees() -> Verdict {
+    let mut world = four_equals()?;
+    newcomers(&mut world, &[25])?;
+    world.leave(0);
+    wait(&mut world, "every wish is on the log", World::wishes_are_logged)?;
+    world.call_close();
+    world.call_close();
+    wait_for_epoch(&mut world, Epoch(3))?;
+    world.run_for(seconds(1))?;
+    assert_eq!(stakes(&world), [0, 25, 25, 25, 25]);
+    let digest = world.history.latest_checkpoint().checkpoint.digest();
+    for status in world.machines().filter_map(|id| world.status(id)) {
+        assert_eq!((status.epoch, status.checkpoint), (Epoch(3), digest));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_receipts_are_served_after_every_founder_has_left_and_is_wiped() -> Verdict {
+    let mut world = four_equals()?;
+    world.run_for(ms(500))?;
+    let heirs = newcomers(&mut world, &[25; 4])?;
+    (0..4).for_each(|id| world.leave(id));
+    hand_over(&mut world)?;
+    for id in 0..4 {
+        let may_go =
+            |world: &World| world.status(id).is_some_and(|status| status.members[id].safe_to_switch_off);
+        wait(&mut world, "a founder may switch off", may_go)?;
+        world.wipe(id);
+    }
+    hand_over(&mut world)?;
+    heirs.into_iter().try_for_each(|id| serves_every_receipt(&mut world, id))
+}

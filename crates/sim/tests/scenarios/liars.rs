@@ -1,0 +1,104 @@
+//! Just under a third of the stake lies. The witness objects to any honest signature that a lie obtains.
+
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{Chance, Lie, Plan, Verdict, Weather, World, ms};
+
+use crate::script::*;
+
+/// Terms are short and links come and go, so the liar meets every way into a view and many rival branches.
+fn withstands(lie: Lie, seeds: std::ops::Range<u64>) -> Verdict {
+    for seed in seeds {
+        let mut chance = Chance::new(seed, "liar");
+        let calm = Plan::calm(&[33, 23, 22, 22]);
+        let (window, term_ms) = (Some(chance.one_of([1, 4])), chance.one_of([10, 40]));
+        let tuning = Tuning { timeout_ms: 40, heartbeat_ms: 15, term_ms, window, ..calm.tuning.clone() };
+        let weather = Weather { reordering: chance.one_of([0, 20]), ..calm.weather };
+        let mut world = running(Plan { seed, tuning, weather, load: Some(ms(50)), ..calm })?;
+        world.lie(0, lie);
+        for _ in 0..30 {
+            world.run_for(chance.up_to(ms(60)))?;
+            world.heal_network();
+            if chance.percent(50) {
+                world.partition(&[chance.within(1..=3) as usize], chance.percent(30));
+            }
+        }
+        world.heal_network();
+        hand_over(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_forges_blocks_gets_no_improper_vote() -> Verdict {
+    withstands(Lie::ForgeBlocks, 0..2)
+}
+
+#[test]
+fn forged_requests_shares_and_certificates_count_for_nothing() -> Verdict {
+    withstands(Lie::ForgeSignatures, 0..2)
+}
+
+#[test]
+fn garbled_messages_harm_nobody() -> Verdict {
+    withstands(Lie::Garble, 0..1)
+}
+
+#[test]
+fn a_validator_that_withholds_stops_nobody() -> Verdict {
+    withstands(Lie::Withhold, 0..1)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn forgers_fail_over_many_seeds() -> Verdict {
+    withstands(Lie::ForgeBlocks, 2..150)?;
+    withstands(Lie::ForgeSignatures, 2..50)
+}
+
+/// Long enough for each machine to lead a few times.
+fn lead_in_turn(world: &mut World) -> Verdict {
+    world.run_for(ms(1500))
+}
+
+#[test]
+fn twins_on_two_sides_of_a_partition_cannot_fork_the_log() -> Verdict {
+    let mut world = four_equals()?;
+    let twin = world.twin(0);
+    world.start(twin)?;
+    lead_in_turn(&mut world)?;
+    for other in 1..4 {
+        world.heal_network();
+        world.partition(&[twin, other], false);
+        lead_in_turn(&mut world)?;
+    }
+    world.heal_network();
+    settle(&mut world, Some(1)).map(drop)
+}
+
+#[test]
+fn twins_that_both_lead_are_accused_and_lose_their_seat() -> Verdict {
+    let mut world = four_equals()?;
+    let twin = world.twin(0);
+    world.start(twin)?;
+    wait(&mut world, "there is evidence on the log", |world| world.history.was_accused(world.member(0)))?;
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [0, 25, 25, 25, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_roll_call_waits_for_an_answer_that_the_validators_have_heard() -> Verdict {
+    // m0 leads for long and has not heard m3's answer, and nobody else gets to lead within the grace.
+    let calm = Plan::calm(&[25; 4]);
+    let mut world =
+        running(Plan { tuning: Tuning { term_ms: 1500, grace_ms: 50, ..calm.tuning.clone() }, ..calm })?;
+    world.lose_messages(Box::new(|from, to, message| {
+        (from, to) == (3, 0) && matches!(message, Message::Answer(_))
+    }));
+    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
+    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    hand_over(&mut world)?;
+    let [old, new] = [1, 2].map(|epoch| world.history.seats(epochal_protocol::Epoch(epoch))[3].voting_key);
+    assert_ne!(old, new);
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Short scripts, each named for its fault. Every check of the simulator runs throughout each of them.
+//! `EPOCHAL_TRACE=steps` or `=messages` prints what happens.
+
+mod coming_back;
+mod handover;
+mod liars;
+mod ordering;
+mod regressions;
+mod script;
+mod seeds;

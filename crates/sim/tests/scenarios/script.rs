@@ -1,0 +1,80 @@
+//! The lines that most scripts share.
+
+use epochal_protocol::{Entry, Epoch};
+use epochal_replica::Role;
+use epochal_sim::{MachineId, Plan, Verdict, World, seconds};
+
+/// Long enough for anything that a script waits for, unless it is stuck.
+const LIMIT: std::time::Duration = seconds(10);
+
+/// A network that has settled its first transfer.
+pub fn running(plan: Plan) -> Verdict<World> {
+    let mut world = World::new(plan)?;
+    settle(&mut world, None)?;
+    Ok(world)
+}
+
+pub fn four_equals() -> Verdict<World> {
+    running(Plan::calm(&[25; 4]))
+}
+
+pub fn wait(world: &mut World, what: &str, goal: impl FnMut(&World) -> bool) -> Verdict {
+    world.run_until(what, LIMIT, goal)
+}
+
+/// Makes a transfer, and waits for its verified receipt.
+pub fn settle(world: &mut World, at: Option<MachineId>) -> Verdict<Entry> {
+    let payment = world.pay(at);
+    wait(world, "a transfer is saved", |world| world.saved(payment).is_some())?;
+    Ok(world.saved(payment).expect("just seen").clone())
+}
+
+/// Has a machine serve every receipt that clients hold, each of which is checked against the first.
+pub fn serves_every_receipt(world: &mut World, id: MachineId) -> Verdict {
+    let saved: Vec<_> = world.all_saved().collect();
+    let errands: Vec<_> = saved.into_iter().map(|request| world.look_up(request, Some(id))).collect();
+    wait(world, "every receipt is served", |world| errands.iter().all(|&errand| world.is_finished(errand)))
+}
+
+pub fn wait_for_role(world: &mut World, id: MachineId, role: Role) -> Verdict {
+    wait(world, &format!("m{id} is {role}"), |world| {
+        world.status(id).is_some_and(|status| status.role == role)
+    })
+}
+
+pub fn wait_for_epoch(world: &mut World, epoch: Epoch) -> Verdict {
+    wait(world, &format!("epoch {epoch} begins"), |world| world.history.checkpoints().len() as u64 >= epoch.0)
+}
+
+/// Calls a close, and waits until the next committee has saved a transfer.
+pub fn hand_over(world: &mut World) -> Verdict {
+    let next = world.history.epoch().next();
+    wait(world, "every wish is on the log", World::wishes_are_logged)?;
+    world.call_close();
+    wait_for_epoch(world, next)?;
+    assert_eq!(settle(world, None)?.epoch, next);
+    Ok(())
+}
+
+/// Newcomers that have copied the state and follow the head.
+pub fn newcomers(world: &mut World, stakes: &[u64]) -> Verdict<Vec<MachineId>> {
+    let ids: Vec<_> = stakes.iter().map(|&stake| world.join(stake)).collect();
+    ids.iter().try_for_each(|&id| world.start(id))?;
+    ids.iter().try_for_each(|&id| wait_for_role(world, id, Role::Observing))?;
+    Ok(ids)
+}
+
+pub fn start_everyone(world: &mut World) -> Verdict {
+    world.machines().try_for_each(|id| world.start(id))
+}
+
+/// The machine that leads, as `observer` sees it.
+pub fn leader(world: &World, observer: MachineId) -> MachineId {
+    let leader = world.status(observer).expect("running").leader;
+    world.machines().find(|&id| world.member(id) == Some(leader)).expect("someone runs it")
+}
+
+/// Each machine's stake in the latest committee.
+pub fn stakes(world: &World) -> Vec<u64> {
+    world.machines().map(|id| world.stake(id)).collect()
+}

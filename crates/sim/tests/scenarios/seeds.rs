@@ -1,0 +1,45 @@
+//! Whole runs, drawn from seeds.
+
+use std::sync::mpsc;
+
+use epochal_sim::{Campaign, Trace, Verdict, run_handovers, run_seed};
+
+fn campaign(seeds: std::ops::Range<u64>) -> Campaign {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let campaign = Campaign::run(seeds, cores, |_, _| ());
+    assert_eq!(campaign.failures, []);
+    campaign
+}
+
+fn story(seed: u64) -> Verdict<Vec<String>> {
+    let (sender, lines) = mpsc::channel();
+    run_seed(seed, Trace::to(move |line| sender.send(line).expect("still listening"), true))?;
+    Ok(lines.into_iter().collect())
+}
+
+#[test]
+fn a_seed_tells_the_same_story_every_time_and_no_other_seeds() -> Verdict {
+    let first = story(1)?;
+    assert!(first.len() > 1000);
+    assert!(first == std::thread::spawn(|| story(1)).join().expect("no panic")?);
+    assert!(first != story(2)?);
+    Ok(())
+}
+
+#[test]
+fn a_few_seeds_pass() {
+    assert_eq!(campaign(0..12).passed, 12);
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_fixed_set_of_seeds_passes_and_reaches_everything() {
+    let missing: Vec<_> = campaign(0..1000).coverage.missing().collect();
+    assert!(missing.is_empty(), "never reached: {missing:?}");
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn fifty_handovers_pass_with_churn_and_faults() -> Verdict {
+    run_handovers(0, 50, Trace::from_environment(), |_| ()).map(drop)
+}
