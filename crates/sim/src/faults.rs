@@ -225,6 +225,11 @@ impl World {
         }
     }
 
+    /// Flips one bit of this byte of its data.
+    pub fn corrupt_at(&mut self, id: MachineId, file: &str, offset: u64) {
+        self.machines[id].corrupted |= self.machines[id].data.corrupt(file, offset);
+    }
+
     /// A second machine with copies of the first one's disks, not yet started. Each is honest; together they lie.
     pub fn twin(&mut self, id: MachineId) -> MachineId {
         self.note(id, "twinned");

@@ -74,7 +74,7 @@ impl Plan {
                 far_blocks: chance.one_of([2, 8, 32]),
                 clock_drift_ms: chance.one_of([100, 2000]),
                 copy: CopyTuning {
-                    always_replay_entries: chance.one_of([20, 500_000]),
+                    far_entries: chance.one_of([Some(20), None]),
                     served_effects_bytes: chance.one_of([4 << 10, 8 << 20]),
                     gathered_effects_bytes: chance.one_of([1 << 10, 16 << 20]),
                     ..CopyTuning::default()

@@ -16,6 +16,8 @@ pub const MAX_READS: usize = 2;
 pub const LEAST_COST_BYTES: usize = 16 << 10;
 /// The effects in one answer.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// So few entries are replayed however small the state, since a copy leaves a gap in the history.
+const ALWAYS_REPLAYED: u64 = 500_000;
 
 /// How often a copier logs its progress.
 pub const REPORT: Duration = Duration::from_secs(5);
@@ -42,8 +44,9 @@ pub struct CopyTuning {
     pub served_effects_bytes: usize,
     /// The effects that a copier gathers before it visits their pages.
     pub gathered_effects_bytes: usize,
-    /// A node that is fewer entries behind than this replays them, however small its state.
-    pub always_replay_entries: u64,
+    /// A node that is more entries behind than this copies rather than replays. By default it grows with
+    /// the state.
+    pub far_entries: Option<u64>,
 }
 
 impl Default for CopyTuning {
@@ -53,7 +56,7 @@ impl Default for CopyTuning {
             serve_mib_per_second: 48,
             served_effects_bytes: 8 << 20,
             gathered_effects_bytes: 16 << 20,
-            always_replay_entries: 500_000,
+            far_entries: None,
         }
     }
 }
@@ -61,6 +64,6 @@ impl Default for CopyTuning {
 impl CopyTuning {
     /// Replaying an entry takes about as long as copying a KiB.
     pub(crate) fn prefers_copy(&self, entries_behind: u64, state_bytes: u64) -> bool {
-        entries_behind > self.always_replay_entries.max(state_bytes >> 10)
+        entries_behind > self.far_entries.unwrap_or(ALWAYS_REPLAYED.max(state_bytes >> 10))
     }
 }
