@@ -64,7 +64,7 @@ fn figures(summary: &Summary) -> String {
         ("p99 of the worst 10 s", summary.worst_window_p99_ms, "ms"),
         ("Settled", summary.settled_per_s, "a second"),
         ("Longest gap in receipts", summary.longest_gap_ms, "ms"),
-        ("CPU a transfer, each validator", summary.cpu_us_per_transfer_per_validator, "µs"),
+        ("Validator CPU a transfer", summary.cpu_us_per_transfer_per_validator, "µs"),
         ("p50", summary.p50_ms, "ms"),
         ("p99", summary.p99_ms, "ms"),
         ("Longest wait", summary.max_ms, "ms"),
@@ -90,12 +90,8 @@ fn tables(summary: &Summary) -> String {
     });
     let joins = summary.joins.iter().map(|join| {
         let megabytes = join.bytes as f64 / 1e6;
-        [
-            join.validator.to_string(),
-            number(megabytes),
-            number(join.seconds),
-            number(megabytes / join.seconds),
-        ]
+        [join.validator.into(), megabytes, join.seconds, megabytes / join.seconds, join.ready_seconds]
+            .map(number)
     });
     let events = summary.events.iter().map(|mark| {
         let validators: Vec<_> = mark.validators.iter().map(u32::to_string).collect();
@@ -107,7 +103,11 @@ fn tables(summary: &Summary) -> String {
         .map(|(name, value)| [name.replace('_', " "), value.to_string().replace(['"', '[', ']'], "")]);
     [
         table("Handovers", ["To epoch", "Roll call", "Close", "Joined", "Left", "Pause"], handovers),
-        table("Newcomers' copies", ["Validator", "MB", "Seconds", "MB a second"], joins),
+        table(
+            "Newcomers' copies",
+            ["Validator", "MB", "Seconds", "MB a second", "Seconds until ready"],
+            joins,
+        ),
         table("Events", ["At", "Action", "Validators"], events),
         table("Conditions", ["Name", "Value"], conditions),
     ]

@@ -152,7 +152,9 @@ impl Summary {
             (!silent.is_empty(), format!("These hosts handed in no record: {}.", silent.join(", "))),
             (
                 self.generator.fell_behind,
-                format!("The load generator itself fell behind: 1% of its sends were {lag} ms late or more."),
+                format!(
+                    "The load generator itself fell behind: 1% of its sends were {lag:.0} ms late or more."
+                ),
             ),
         ];
         let notes = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note));
