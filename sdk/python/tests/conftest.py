@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import re
+import signal
 import socket
 import subprocess
 import threading
@@ -65,6 +67,15 @@ class Localnet:
     folder: Path
     profile: epochal.Profile
     http: httpx.Client
+    pids: list[int]
+
+    @contextlib.contextmanager
+    def frozen(self, validator: int) -> Iterator[None]:
+        os.kill(self.pids[validator], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.pids[validator], signal.SIGCONT)
 
     def forward(self, method: str, fields: Json) -> Json:
         """What the first validator truly answers."""
@@ -91,7 +102,11 @@ def localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
         # Below the ports that the system hands out, and unlikely to be another run's.
         port = 10_000 + probe.getsockname()[1] % 1_000 * 20
     options = ["--dir", str(folder), "--epoch-length", "2s", "--listen", f"127.0.0.1:{port}"]
-    with subprocess.Popen([os.environ["EPOCHAL"], "localnet", *options]) as process:
+    output = folder.with_name("output")
+    with (
+        output.open("w") as file,
+        subprocess.Popen([os.environ["EPOCHAL"], "localnet", *options], stdout=file) as process,
+    ):
         try:
             wait_until(lambda: process.poll() is not None or (folder / "epochal.trust").exists(), "genesis")
             assert process.poll() is None, "the localnet did not start"
@@ -100,7 +115,8 @@ def localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
                 # It makes a first transfer itself.
                 wait_until(lambda: client.receipt(epochal.Sender.client(0), 0, 120), "the first transfer")
             with httpx.Client(timeout=60, trust_env=False) as http:
-                yield Localnet(folder, profile, http)
+                pids = [int(pid) for pid in re.findall(r"pid (\d+)", output.read_text())]
+                yield Localnet(folder, profile, http, pids)
         finally:
             process.terminate()
 

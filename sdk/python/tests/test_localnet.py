@@ -2,7 +2,10 @@
 
 import asyncio
 import base64
+import contextlib
 import dataclasses
+import os
+import subprocess
 import time
 from collections import Counter
 
@@ -13,7 +16,10 @@ import epochal
 from epochal import Client, Done, Receipt, Refusal, Refused, Transfer, decode, encode
 
 
-def test_transfers_settle_once_each_through_handovers(localnet: Localnet, client: Client) -> None:
+@pytest.mark.parametrize("freeze", [False, True], ids=["all up", "the preferred validator freezes"])
+def test_transfers_settle_once_each_through_handovers(
+    localnet: Localnet, client: Client, freeze: bool
+) -> None:
     signer, before = localnet.signer(client), balance_of(client, 2)
 
     async def pay_through_three_epochs() -> list[Receipt]:
@@ -30,7 +36,11 @@ def test_transfers_settle_once_each_through_handovers(localnet: Localnet, client
                     receipts.append(receipt := await many.submit(signer.transfer(Transfer(0, 2, 1))))
                     assert (await many.balance(2)).position >= receipt.entry.position
 
-            await asyncio.gather(*(keep_paying() for _ in range(16)))
+            paying = asyncio.gather(*(keep_paying() for _ in range(16)))
+            while len(receipts) < 16 and not paying.done():
+                await asyncio.sleep(0.01)
+            with localnet.frozen(0) if freeze else contextlib.nullcontext():
+                await paying
             first = min(receipt.entry.position for receipt in receipts)
             unseen = {receipt.entry.position: receipt.entry for receipt in receipts}
             assert len(unseen) == len(receipts)
@@ -76,6 +86,13 @@ def test_outcomes_are_certified_whatever_they_are(localnet: Localnet, client: Cl
     )
     with pytest.raises(epochal.Declined, match="key"):
         client.submit(thief.transfer(Transfer(0, 1, 1)))
+
+
+def test_the_command_reads_a_trust_file_that_the_sdk_wrote(localnet: Localnet, client: Client) -> None:
+    client.balance(0)
+    client.trust.save(path := localnet.folder / "python.trust")
+    options = ["--profile", str(localnet.folder / "epochal.toml"), "--trust-file", str(path)]
+    subprocess.run([os.environ["EPOCHAL"], "balance", "0", *options], check=True, timeout=120)
 
 
 def test_a_lying_proxy_is_caught_in_every_lie(localnet: Localnet, client: Client, serve: Serve) -> None:
