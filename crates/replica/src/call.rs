@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use epochal_ledger::Sequences;
 use epochal_protocol::{
-    AccountId, Balance, CertifiedCheckpoint, Epoch, LogPage, Position, Receipt, Request, RequestId, Sender,
+    AccountId, Balance, CertifiedCheckpoint, Epoch, LogPage, Position, Receipt, Request, RequestId, Seal,
+    Sender,
 };
 
 use crate::Status;
@@ -50,6 +51,18 @@ pub enum Answer {
     Checkpoints(Vec<Arc<CertifiedCheckpoint>>),
     Sequences(Sequences),
     Status(Box<Status>),
+}
+
+impl Answer {
+    /// What makes it final, if it is of a kind that is proved under a statement.
+    pub fn seal(&self) -> Option<&Seal> {
+        match self {
+            Self::Receipt(Receipt { seal, .. })
+            | Self::Balance(Balance { seal, .. })
+            | Self::Log(LogPage { seal, .. }) => Some(seal),
+            Self::Checkpoints(_) | Self::Sequences(_) | Self::Status(_) => None,
+        }
+    }
 }
 
 /// Why there is no answer. None of these is final; only a certificate is.

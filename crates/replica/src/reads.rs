@@ -34,7 +34,10 @@ impl Replica {
     }
 
     pub(crate) fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Problem>) {
-        let reply = Reply { epoch: self.committee.epoch(), position: self.position(), answer };
+        // The ledger may have been given up for a copy while the disk was finding the answer.
+        let statement = answer.as_ref().ok().and_then(Answer::seal).and_then(Seal::statement);
+        let sealed = statement.map_or(Position(0), |statement| statement.position);
+        let reply = Reply { epoch: self.committee.epoch(), position: self.position().max(sealed), answer };
         self.out.push(Action::Reply { ticket, reply });
     }
 

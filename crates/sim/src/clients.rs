@@ -131,7 +131,12 @@ impl World {
         !self.clients.errands.contains_key(&errand)
     }
 
-    pub fn give_up(&mut self, errand: ErrandId) {
+    /// Clients leave their calls open, and make no more for what they have begun.
+    pub fn stop_retrying(&mut self) {
+        self.clients.errands.clear();
+    }
+
+    pub(crate) fn give_up(&mut self, errand: ErrandId) {
         self.clients.errands.remove(&errand);
     }
 
@@ -269,9 +274,6 @@ impl World {
         let Some(errand) = self.clients.errands.get(&number) else { return Ok(()) };
         let (client, call) = (errand.client, errand.call.clone());
         let seal = match &reply.answer {
-            Ok(Answer::Receipt(receipt)) => &receipt.seal,
-            Ok(Answer::Balance(balance)) => &balance.seal,
-            Ok(Answer::Log(page)) => &page.seal,
             Ok(Answer::Checkpoints(page)) => {
                 for certified in page {
                     let heard = self.clients.clients[client].trust.hear((**certified).clone(), self.now);
@@ -282,7 +284,9 @@ impl World {
                 self.try_again(number, Duration::ZERO);
                 return Ok(());
             }
-            Ok(other) => return Err(broken!(OneReply, "{call:?} was answered with {other:?}")),
+            Ok(answer) => {
+                answer.seal().ok_or_else(|| broken!(OneReply, "{call:?} was answered with {answer:?}"))?
+            }
             Err(problem) => return self.hear_problem(number, &call, *problem),
         };
         match self.clients.clients[client].open(seal, self.now) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use epochal_consensus::Opening;
 use epochal_protocol::{
-    Block, BlockRef, Certifiable, Committee, Epoch, Header, Height, Payload, Proposal, Qc, QuorumSignature,
-    Rank, Request, Share, Tc, Time, Timeout, View, VotingSecret, codec,
+    Block, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Committee, Epoch, Header, Height, Payload,
+    Proposal, Qc, QuorumSignature, Rank, Request, Tc, Time, Timeout, View, VotingSecret, codec,
 };
 use epochal_replica::Message;
 use epochal_storage::{FaultyDisk, Store};
@@ -14,7 +14,7 @@ use epochal_storage::{FaultyDisk, Store};
 use crate::{MachineId, World};
 
 /// How far back a forger looks for parents and justifies.
-const RECENT: usize = 5;
+const RECENT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -22,6 +22,8 @@ pub enum Lie {
     ForgeBlocks,
     /// Signs blocks that no one should accept, and sends false shares and certificates.
     ForgeSignatures,
+    /// Reports a QC that nobody has, in every timeout.
+    Boast,
     /// Flips a bit in some messages, of whatever kind.
     Garble,
     /// Tells only some of its peers.
@@ -43,15 +45,20 @@ impl World {
     pub(crate) fn send_lies(&mut self, id: MachineId, peers: &[MachineId], truth: &Message) {
         let lie = self.machines[id].liar.as_ref().expect("a liar").lie;
         let lies = match lie {
+            Lie::Boast => self.forge(id, lie, truth),
             _ if !self.chance.percent(30) => None,
             Lie::Withhold => Some(Vec::new()),
             Lie::Garble => self.garble(truth).map(|garbled| vec![garbled]),
             Lie::ForgeBlocks | Lie::ForgeSignatures => self.forge(id, lie, truth),
         };
-        let (deceived, truth_first) = (self.chance.one_of([50, 100]), self.chance.percent(40));
+        let (deceived, truth_first) = match lie {
+            Lie::Boast => (100, false),
+            Lie::Withhold => (50, false),
+            _ => (self.chance.one_of([50, 100]), self.chance.percent(40)),
+        };
         for &peer in peers {
             let lies = lies.as_ref().filter(|_| self.chance.percent(deceived));
-            if lies.is_none() || (truth_first && lie != Lie::Withhold) {
+            if lies.is_none() || truth_first {
                 self.carry(id, peer, truth);
             }
             lies.into_iter().flatten().for_each(|lie| self.carry(id, peer, lie));
@@ -69,7 +76,9 @@ impl World {
         let (committee, key) = self.voting_key(id, truth.epoch()?)?;
         let seat = committee.seat_of(&self.machines[id].node_key)?;
         match (lie, truth.clone()) {
-            (_, Message::Block(block)) if committee.leader(block.header().view) == seat => {
+            (Lie::ForgeBlocks | Lie::ForgeSignatures, Message::Block(block))
+                if committee.leader(block.header().view) == seat =>
+            {
                 let blocks = match lie {
                     Lie::ForgeBlocks => self.forge_branch(block.header(), &key),
                     _ => vec![self.forge_invalid(block, &committee, &key)],
@@ -89,13 +98,21 @@ impl World {
                 let tc = Tc { view, timeouts: vec![(seat, own.high, own.signature); copies], high_qc };
                 Some(vec![Message::Certificate(Opening::Tc(Arc::new(tc)))])
             }
-            (Lie::ForgeSignatures, Message::Timeout { timeout, high_qc }) => {
+            (Lie::ForgeSignatures, Message::Vote(vote)) if self.chance.percent(5) => {
+                let statement = vote.ballot.commits?.statement;
+                let (previous, next) = (committee.checkpoint(), vec![committee[seat].clone()]);
+                let latest = self.history.latest_checkpoint().checkpoint.clone();
+                let checkpoint = Checkpoint { statement, next, previous, ..latest };
+                let coup = CertifiedCheckpoint { checkpoint, quorum: false_quorum(&committee, &key) };
+                Some(vec![Message::Checkpoints(vec![Arc::new(coup)])])
+            }
+            (Lie::Boast, Message::Timeout { timeout, high_qc }) => {
                 let boast = Rank { view: timeout.view, height: Height(u64::MAX) };
                 let timeout = Timeout::sign(&committee, seat, &key, timeout.view, boast);
                 Some(vec![Message::Timeout { timeout, high_qc }])
             }
             (Lie::ForgeSignatures, Message::CheckpointShare { digest, seal, .. }) => {
-                let share: Share = key.share(&seal.ballot.message(&committee));
+                let share = key.share(&seal.ballot.message(&committee));
                 Some(vec![Message::CheckpointShare { digest, share, seal }])
             }
             _ => None,
@@ -110,10 +127,10 @@ impl World {
             true => &truth.justify,
             false => self.chance.pick(justifies()).expect("there is the true one"),
         };
-        let mut parent = match self.chance.within(0..=3) {
-            0 => justify.ballot.block,
-            1 => BlockRef { height: Height(truth.height.0 - 1), id: truth.parent },
-            2 => truth.reference(),
+        let mut parent = match self.chance.within(0..=4) {
+            0 | 1 => justify.ballot.block,
+            2 => BlockRef { height: Height(truth.height.0 - 1), id: truth.parent },
+            3 => truth.reference(),
             _ => self.chance.pick(&recent).unwrap_or(truth).reference(),
         };
         let mut blocks = Vec::new();
@@ -151,15 +168,7 @@ impl World {
                 "a forged request"
             }
             (1, _) if header.justify.ballot.view > View(0) => {
-                let everyone = committee.indices().fold(
-                    vec![0; committee.seats().len().div_ceil(8)],
-                    |mut bits, seat| {
-                        bits[usize::from(seat.0 / 8)] |= 1 << (seat.0 % 8);
-                        bits
-                    },
-                );
-                let signature = key.prove_possession(committee.network(), Default::default(), header.epoch);
-                header.justify.quorum = QuorumSignature { signers: everyone, signature };
+                header.justify.quorum = false_quorum(committee, key);
                 "a forged justify"
             }
             _ => {
@@ -198,4 +207,12 @@ impl World {
         }
         known.clone()
     }
+}
+
+/// Claims that everyone signed. The signature is a sound one, of something else.
+fn false_quorum(committee: &Committee, key: &VotingSecret) -> QuorumSignature {
+    let mut signers = vec![0; committee.seats().len().div_ceil(8)];
+    committee.indices().for_each(|seat| signers[usize::from(seat.0 / 8)] |= 1 << (seat.0 % 8));
+    let signature = key.prove_possession(committee.network(), Default::default(), committee.epoch());
+    QuorumSignature { signers, signature }
 }

@@ -186,7 +186,13 @@ impl Storm {
             (Fault::Lie, Some(id)) => {
                 world.lie(
                     id,
-                    chance.one_of([Lie::ForgeBlocks, Lie::ForgeSignatures, Lie::Garble, Lie::Withhold]),
+                    chance.one_of([
+                        Lie::ForgeBlocks,
+                        Lie::ForgeSignatures,
+                        Lie::Boast,
+                        Lie::Garble,
+                        Lie::Withhold,
+                    ]),
                 );
             }
             _ => {}

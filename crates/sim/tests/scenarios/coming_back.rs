@@ -74,8 +74,11 @@ fn a_whole_machine_restored_does_not_sign_again_in_the_view_where_it_finds_the_r
     wait(&mut world, "m1 leads", |world| leader(world, 1) == 1)?;
     world.back_up(0);
     wait(&mut world, "m0 leads", |world| leader(world, 1) == 0)?;
-    settle(&mut world, Some(0))?;
-    world.lose_messages(Box::new(|from, _, message| from != 0 && matches!(message, Message::Timeout { .. })));
+    world.lose_messages(Box::new(|from, _, message| match message {
+        Message::Timeout { .. } => from != 0,
+        other => matches!(other, Message::Vote(_)),
+    }));
+    world.run_for(ms(50))?;
     world.restore(0, true);
     let timeouts = world.coverage.count("TimedOut");
     wait(&mut world, "the others give up on m0", |world| world.coverage.count("TimedOut") == timeouts + 3)?;

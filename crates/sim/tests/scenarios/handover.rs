@@ -1,6 +1,6 @@
 //! Changing the committee, with crashes at every step.
 
-use epochal_protocol::Epoch;
+use epochal_protocol::{Epoch, Position};
 use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
@@ -217,13 +217,19 @@ fn two_closes_called_back_to_back_give_one_sequence_of_committees() -> Verdict {
 fn the_first_receipts_are_served_after_every_founder_has_left_and_is_wiped() -> Verdict {
     let mut world = four_equals()?;
     world.run_for(ms(500))?;
+    let may_go =
+        |world: &World, id| world.status(id).is_some_and(|status| status.members[id].safe_to_switch_off);
+    world.lose_messages(Box::new(|_, _, message| {
+        matches!(message, Message::FetchEntries { from: Position(1), .. })
+    }));
     let heirs = newcomers(&mut world, &[25; 4])?;
     (0..4).for_each(|id| world.leave(id));
     hand_over(&mut world)?;
+    world.run_for(ms(500))?;
+    assert!(!may_go(&world, 0), "nobody else holds the first entries yet");
+    world.heal_network();
     for id in 0..4 {
-        let may_go =
-            |world: &World| world.status(id).is_some_and(|status| status.members[id].safe_to_switch_off);
-        wait(&mut world, "a founder may switch off", may_go)?;
+        wait(&mut world, "a founder may switch off", |world| may_go(world, id))?;
         world.wipe(id);
     }
     hand_over(&mut world)?;

@@ -1,9 +1,22 @@
 //! Just under a third of the stake lies. The witness objects to any honest signature that a lie obtains.
 
+use epochal_protocol::{Epoch, Qc, View};
 use epochal_replica::{Message, Tuning};
-use epochal_sim::{Chance, Lie, Plan, Verdict, Weather, World, ms};
+use epochal_sim::{Chance, Filter, Lie, Plan, Verdict, Weather, World, ms};
 
 use crate::script::*;
+
+/// Every other leader keeps its QCs to itself, and those in between get only their first blocks certified.
+/// Nothing commits, and certified branches of all heights pile up.
+fn rival_certificates(parity: u64) -> Filter {
+    let hides = move |view: View, qc: &Qc| view.0 % 2 == parity && qc.ballot.view == view;
+    Box::new(move |_, _, message| match message {
+        Message::Block(block) => hides(block.header().view, &block.header().justify),
+        Message::Timeout { timeout, high_qc } => hides(timeout.view, high_qc),
+        Message::Vote(vote) => vote.ballot.commits.is_some(),
+        _ => false,
+    })
+}
 
 /// Terms are short and links come and go, so the liar meets every way into a view and many rival branches.
 fn withstands(lie: Lie, seeds: std::ops::Range<u64>) -> Verdict {
@@ -18,7 +31,9 @@ fn withstands(lie: Lie, seeds: std::ops::Range<u64>) -> Verdict {
         for _ in 0..30 {
             world.run_for(chance.up_to(ms(60)))?;
             world.heal_network();
-            if chance.percent(50) {
+            if seed % 2 == 1 {
+                world.lose_messages(rival_certificates(seed / 2 % 2));
+            } else if chance.percent(50) {
                 world.partition(&[chance.within(1..=3) as usize], chance.percent(30));
             }
         }
@@ -46,6 +61,34 @@ fn garbled_messages_harm_nobody() -> Verdict {
 #[test]
 fn a_validator_that_withholds_stops_nobody() -> Verdict {
     withstands(Lie::Withhold, 0..1)
+}
+
+#[test]
+fn a_timeout_that_boasts_of_a_qc_spoils_no_tc() -> Verdict {
+    let mut world = World::new(Plan::calm(&[25; 4]))?;
+    world.retune(0, Tuning { timeout_ms: 1, ..world.plan.tuning.clone() })?;
+    world.lie(0, Lie::Boast);
+    (1..4).for_each(|id| world.slow_down(id, 5));
+    settle(&mut world, Some(1)).map(drop)
+}
+
+/// The leader after a `last` block gets one QC and no more. The liar leads next, and builds on the `last` block.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn the_end_of_an_older_term_opens_no_view() -> Verdict {
+    for seed in 0..20 {
+        let calm = Plan::calm(&[33, 23, 22, 22]);
+        let tuning = Tuning { timeout_ms: 40, heartbeat_ms: 15, term_ms: 10, ..calm.tuning.clone() };
+        let mut world = running(Plan { seed, tuning, ..calm })?;
+        let committee = world.history.latest_checkpoint().checkpoint.next_committee().expect("genesis");
+        world.lie(0, Lie::ForgeBlocks);
+        world.lose_messages(Box::new(move |_, _, message| {
+            let Message::Vote(vote) = message else { return false };
+            vote.ballot.commits.is_some() && committee.leader(vote.ballot.view.next()).0 == 0
+        }));
+        world.run_for(ms(3000))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -98,7 +141,7 @@ fn a_roll_call_waits_for_an_answer_that_the_validators_have_heard() -> Verdict {
     wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
     wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
     hand_over(&mut world)?;
-    let [old, new] = [1, 2].map(|epoch| world.history.seats(epochal_protocol::Epoch(epoch))[3].voting_key);
+    let [old, new] = [1, 2].map(|epoch| world.history.seats(Epoch(epoch))[3].voting_key);
     assert_ne!(old, new);
     Ok(())
 }

@@ -112,6 +112,16 @@ fn exactly_two_thirds_of_the_stake_commits_nothing() -> Verdict {
 }
 
 #[test]
+fn without_a_quorum_a_patient_client_is_told_to_retry() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    (2..4).for_each(|id| world.crash(id, Crash::Kill));
+    world.pay(Some(0));
+    world.stop_retrying();
+    let answered = world.calls_so_far();
+    wait(&mut world, "the call is answered", answered)
+}
+
+#[test]
 fn a_minority_of_heads_with_a_quorum_of_stake_commits() -> Verdict {
     let mut world = running(Plan::calm(&[31, 30, 10, 10, 10]))?;
     (2..5).for_each(|id| world.crash(id, Crash::Kill));
