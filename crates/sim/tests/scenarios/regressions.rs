@@ -16,12 +16,12 @@ fn leaders_that_have_just_recovered_are_not_skipped() -> Verdict {
 #[test]
 fn a_receipt_found_while_the_state_is_given_up_still_reports_its_position() -> Verdict {
     let mut plan = Plan { load: Some(ms(2)), ..Plan::calm(&[25; 4]) };
-    plan.tuning.copy.always_replay_entries = 0;
+    plan.tuning.copy.far_entries = Some(20);
     let mut world = running(plan)?;
     let payment = settle(&mut world, Some(0))?.request().expect("a transfer").0.id();
     world.run_for(ms(50))?;
     world.partition(&[0], true);
-    wait(&mut world, "m0 is far behind", |world| world.history.position().0 > 1000)?;
+    wait(&mut world, "m0 is far behind", |world| world.history.position().0 > 100)?;
     world.slow_down(0, 500);
     let errand = world.look_up(payment, Some(0));
     world.heal_network();
