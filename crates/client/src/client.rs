@@ -115,7 +115,7 @@ impl Client {
 
     /// As [`Self::submit`], but starting with another validator than the usual one.
     pub async fn resend_elsewhere(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        // An old receipt comes back at once, even in a stall, so it must not count as a sign of progress.
+        // An old receipt comes back at once, which says nothing of how long a new request waits.
         self.submit_by(Asking::new(&self.0.routes, None).elsewhere(), request, deadline).await
     }
 

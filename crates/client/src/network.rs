@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, Options};
 use crate::endpoint::Endpoint;
@@ -129,8 +129,29 @@ impl Network {
             belief.trust.check(now)?;
             belief.verdict(seal)
         };
-        let verdict = known.unwrap_or_else(|| self.0.belief.write().start_check(seal, now));
+        let verdict = known.unwrap_or_else(|| self.start_check(seal, now));
         verdict.wait().await.clone()
+    }
+
+    fn start_check(&self, seal: &Seal, now: Time) -> Verdict {
+        let mut belief = self.0.belief.write();
+        if let Some(verdict) = belief.verdict(seal) {
+            return verdict;
+        }
+        let verdict = Verdict::default();
+        belief.seals.truncate(limits::SEALS - 1);
+        belief.seals.push_front((seal.clone(), verdict.clone()));
+        let (network, trust, seal, shared) =
+            (self.clone(), belief.trust.clone(), seal.clone(), verdict.clone());
+        drop(belief);
+        spawn_blocking(move || {
+            let opened = trust.open(&seal, now);
+            if let Ok(statement) = &opened {
+                network.patience().verified(statement.time, Instant::now());
+            }
+            shared.set(opened).is_ok()
+        });
+        verdict
     }
 
     /// Returns as soon as trust holds that checkpoint, whoever fetched it.
@@ -209,17 +230,6 @@ impl Network {
 impl Belief {
     fn verdict(&self, seal: &Seal) -> Option<Verdict> {
         self.seals.iter().find(|(known, _)| known == seal).map(|(_, verdict)| verdict.clone())
-    }
-
-    fn start_check(&mut self, seal: &Seal, now: Time) -> Verdict {
-        self.verdict(seal).unwrap_or_else(|| {
-            let verdict = Verdict::default();
-            self.seals.truncate(limits::SEALS - 1);
-            self.seals.push_front((seal.clone(), verdict.clone()));
-            let (trust, seal, shared) = (self.trust.clone(), seal.clone(), verdict.clone());
-            spawn_blocking(move || shared.set(trust.open(&seal, now)).is_ok());
-            verdict
-        })
     }
 }
 

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use epochal_protocol::Time;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -23,13 +24,26 @@ struct Waits {
     deviation: Duration,
     /// When the youngest of the submissions that have their receipts was sent.
     youngest_answered: Option<Instant>,
+    /// The time in the newest statement verified, and when that was.
+    newest_statement: Option<(Time, Instant)>,
     last_scout: Option<Instant>,
 }
 
 impl Patience {
+    pub fn verified(&self, statement_time: Time, now: Instant) {
+        let newest = &mut self.0.lock().newest_statement;
+        if newest.is_none_or(|(time, _)| time < statement_time) {
+            *newest = Some((statement_time, now));
+        }
+    }
+
     pub fn answered(&self, sent: Instant, now: Instant) {
         let wait = now - sent;
         let mut waits = self.0.lock();
+        // A request that had its entry already is answered at once, even while nothing commits.
+        if waits.newest_statement.is_none_or(|(_, verified)| verified < sent) {
+            return;
+        }
         waits.deviation = (waits.deviation * 15 + waits.mean.abs_diff(wait)) / 16;
         waits.mean = (waits.mean * 31 + wait) / 32;
         waits.youngest_answered = waits.youngest_answered.max(Some(sent));

@@ -104,3 +104,22 @@ async fn a_deadline_gives_the_reason_and_says_to_resend() {
     assert!(error.to_string().contains("safe to resend"));
     assert!(scene.submissions().iter().sum::<usize>() < 20, "{:?}", scene.submissions());
 }
+
+#[tokio::test]
+async fn an_old_receipt_that_comes_during_a_stall_is_not_taken_for_progress() {
+    let scene = Scene::new(2);
+    let (clients, old) = (vec![scene.client(0); 500], scene.request());
+    clients[0].submit(&old, DEADLINE).await.unwrap();
+    scene.chain.lock().stalled = true;
+    let watch = async {
+        until(|| scene.submissions()[1] > 0).await;
+        clients[0].submit(&old, DEADLINE).await.unwrap();
+        let before = scene.submissions()[1];
+        until(|| scene.submissions()[1] >= before + 10).await;
+        let resent = scene.submissions()[1];
+        scene.chain.lock().stalled = false;
+        resent
+    };
+    let (_, resent) = tokio::join!(round(&scene, &clients), watch);
+    assert!(resent < 250, "{resent} resends");
+}
