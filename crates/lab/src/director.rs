@@ -175,6 +175,7 @@ impl Director {
             Action::Join { .. } if !fleet.homes.exists(validator) => self.welcome(validator).await,
             Action::Start | Action::Join { .. } => fleet.start(validator),
             Action::Pause | Action::Resume => fleet.set_paused(validator, action == Action::Pause).map(drop),
+            Action::Lie(lie) => fleet.homes.lie(validator, lie),
             Action::Backup => {
                 // A copy of files that are changing is no state that the disk was ever in.
                 let was_running = fleet.set_paused(validator, true)?;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use epochal_liars::Lie;
 use epochal_node::{Config, Home};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint};
 use rayon::prelude::*;
@@ -14,8 +15,8 @@ use serde_json::Value;
 
 use crate::options::Machine;
 use crate::plan::{Holder, Plan};
-use crate::process;
 use crate::proxy::Proxy;
+use crate::{lying, process};
 
 /// Under a home: the old copy of its `data` and `keys`.
 const BACKUP: &str = "backup";
@@ -80,7 +81,19 @@ impl Homes {
     }
 
     pub fn command(&self, validator: u32) -> Vec<OsString> {
-        vec![self.binary.clone().into(), "node".into(), "--home".into(), self.of(validator).path().into()]
+        let may_lie = self.plan.workload.events.iter().any(|event| event.may_corrupt(validator));
+        let (program, verb) =
+            if may_lie { (Path::new(process::OWN_BINARY), "liar") } else { (&*self.binary, "node") };
+        vec![program.into(), verb.into(), "--home".into(), self.of(validator).path().into()]
+    }
+
+    pub fn lie(&self, validator: u32, lie: Lie) -> Result<()> {
+        lying::tell(&self.of(validator), lie)
+    }
+
+    /// Returns whether the validator had been lying.
+    pub fn stop_lying(&self, validator: u32) -> bool {
+        lying::stop(&self.of(validator))
     }
 
     /// Founds those of `founders` that have no home yet, and returns the checkpoint of genesis.

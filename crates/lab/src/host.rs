@@ -29,7 +29,7 @@ use crate::probe::Probes;
 use crate::proxy::Proxy;
 use crate::records::{HostRecord, Mark, Records};
 use crate::workload::{Action, Call};
-use crate::{export, process};
+use crate::{export, lying, process};
 
 /// How long hosts wait for one another to be ready.
 pub const SETUP_LIMIT: Duration = Duration::from_secs(600);
@@ -163,7 +163,7 @@ impl Host {
 
         let seen = load.map_or(Position(0), |load| load.highest_seen());
         let through = self.drain(desk.as_deref(), &client, seen, clock).await?;
-        self.revive()?;
+        self.revive().await?;
         let exports = self.export(&client, through).await;
         watching.abort();
         let record = HostRecord {
@@ -298,8 +298,11 @@ impl Host {
     }
 
     /// Ends every fault, so that validators which the events left dead can show their logs too.
-    fn revive(&self) -> Result<()> {
+    async fn revive(&self) -> Result<()> {
         self.proxy.heal();
+        if self.fleet.validators().filter(|&validator| self.fleet.homes.stop_lying(validator)).count() > 0 {
+            sleep(10 * lying::NOTICE).await;
+        }
         for validator in self.fleet.validators().filter(|&validator| self.fleet.homes.exists(validator)) {
             self.fleet.start(validator)?;
             self.fleet.set_paused(validator, false)?;

@@ -13,6 +13,7 @@ mod homes;
 mod host;
 mod layout;
 mod load;
+mod lying;
 mod meter;
 mod options;
 mod plan;
@@ -71,6 +72,12 @@ enum Command {
         /// Leaves out transfers.csv and reads.csv, which are large
         #[arg(long)]
         brief: bool,
+    },
+    /// Runs a node that lies when it is told to
+    #[command(hide = true)]
+    Liar {
+        #[arg(long)]
+        home: PathBuf,
     },
     /// Becomes a command that dies when the lab does
     #[command(hide = true)]
@@ -145,6 +152,7 @@ impl Command {
             Self::Merge { records, out, brief } => {
                 results::judge(Records::load(&records)?, &out.unwrap_or(records), brief)
             }
+            Self::Liar { home } => lying::run(&epochal_node::Home::at(home)).map(|()| true),
             Self::Tied { parent, command } => match process::become_tied(parent, &command)? {},
         }
     }

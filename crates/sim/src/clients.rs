@@ -273,6 +273,13 @@ impl World {
     fn hear(&mut self, number: ErrandId, from: MachineId, reply: Reply) -> Verdict {
         let Some(errand) = self.clients.errands.get(&number) else { return Ok(()) };
         let (client, call) = (errand.client, errand.call.clone());
+        let trust = &self.clients.clients[client].trust;
+        let exposed = |answer| crate::attackers::is_exposed(&call, answer, trust, self.now);
+        if self.machines[from].has_attacked && reply.answer.as_ref().is_ok_and(exposed) {
+            self.coverage.note("client refused a forgery");
+            self.try_again(number, ms(20));
+            return Ok(());
+        }
         let seal = match &reply.answer {
             Ok(Answer::Checkpoints(page)) => {
                 for certified in page {

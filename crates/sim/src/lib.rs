@@ -5,7 +5,7 @@
 //! | `world`, `agenda`, `machine`, `network` | time, and the shell round each replica |
 //! | `plan`, `cast`, `chance` | what a seed draws before anything happens |
 //! | `clients`, `churn` | those who use the network, and those who change its committee |
-//! | `faults`, `liar`, `bound` | what can go wrong, and how much of it at once |
+//! | `faults`, `liar`, `attackers`, `bound` | what can go wrong, and how much of it at once |
 //! | `history`, `books`, `seating`, `witness`, `audit` | the checks, which run all the time |
 //! | `storm`, `handovers`, `campaign` | whole runs |
 
@@ -13,6 +13,7 @@
 mod violation;
 
 mod agenda;
+mod attackers;
 mod audit;
 mod books;
 mod bound;
@@ -39,6 +40,7 @@ pub use campaign::Campaign;
 pub use chance::{Chance, ms, seconds};
 pub use clients::ErrandId;
 pub use coverage::Coverage;
+pub use epochal_liars::Lie as Attack;
 pub use faults::{Crash, Trap, Victims};
 pub use handovers::run_handovers;
 pub use history::History;

@@ -1,6 +1,6 @@
 //! A machine, and the shell that runs a real replica and a real store on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::agenda::Slot;
 use crate::liar::Liar;
 use crate::witness::Memory;
 use crate::world::Happening;
-use crate::{Crash, Verdict, World, ms};
+use crate::{Attack, Crash, Verdict, World, attackers, ms};
 
 /// Founders come first, in order of member.
 pub type MachineId = usize;
@@ -41,6 +41,9 @@ pub(crate) struct Machine {
     /// Synced bytes have changed under it, so it may stop, and may have lost what it promised to keep.
     pub corrupted: bool,
     pub liar: Option<Liar>,
+    pub attacks: BTreeSet<Attack>,
+    /// Then a false answer of its may still be on the way.
+    pub has_attacked: bool,
     pub process: Option<Process>,
     lives: u64,
 }
@@ -48,6 +51,7 @@ pub(crate) struct Machine {
 pub(crate) struct Process {
     pub life: u64,
     pub replica: Replica,
+    pub attacker: Option<epochal_liars::Liar>,
     store: Store,
     /// Whom it lets in, and whether it can dial them.
     pub peers: BTreeMap<PublicKey, bool>,
@@ -81,6 +85,8 @@ impl World {
             fuse: None,
             corrupted: false,
             liar: None,
+            attacks: BTreeSet::new(),
+            has_attacked: false,
             process: None,
             lives: 0,
         });
@@ -148,6 +154,7 @@ impl World {
         machine.process = Some(Process {
             life: machine.lives,
             replica,
+            attacker: None,
             store,
             peers: BTreeMap::new(),
             paused_until: self.now,
@@ -157,6 +164,7 @@ impl World {
             lanes: BTreeMap::new(),
         });
         self.agenda.add(self.now + UPKEEP_PERIOD, Happening::Upkeep { id, life: machine.lives });
+        self.arm(id);
         self.wake_by(id, self.now);
         Ok(())
     }
@@ -198,16 +206,23 @@ impl World {
 
     pub(crate) fn wake(&mut self, id: MachineId) -> Verdict {
         let now = self.clock(id);
-        let process = self.machines[id].process.as_mut().expect("a wake ends with its process");
+        let Machine { process, keys, .. } = &mut self.machines[id];
+        let process = process.as_mut().expect("a wake ends with its process");
         process.wake = None;
         if self.now < process.paused_until {
             self.wake_by(id, self.now);
             return Ok(());
         }
         let had_events = !process.inbox.is_empty();
-        process.inbox.drain(..).for_each(|event| process.replica.handle(now, event));
-        let actions = process.replica.advance(now);
-        let rest = process.replica.deadline() - now;
+        let (replica, events) = (&mut process.replica, process.inbox.drain(..));
+        let (actions, deadline) = match &mut process.attacker {
+            Some(attacker) => attackers::take_turn(attacker, replica, keys, events, now),
+            None => {
+                events.for_each(|event| replica.handle(now, event));
+                (replica.advance(now), replica.deadline())
+            }
+        };
+        let rest = deadline - now;
         let idle = !had_events && actions.is_empty() && rest.is_zero();
         process.idle_turns = if idle { process.idle_turns + 1 } else { 0 };
         ensure!(process.idle_turns < MAX_IDLE_TURNS, KeepsRunning, "m{id} spins");

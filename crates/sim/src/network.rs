@@ -58,6 +58,13 @@ impl World {
                 bytes.len() <= limits::MAX_MESSAGE_BYTES && codec::decode::<Message>(&bytes).is_ok();
             ensure!(survives, KeepsRunning, "{message:?} does not survive the wire");
         }
+        if !self.machines[from].attacks.is_empty() {
+            match message {
+                Message::Block(block) => self.witness.saw_header(block.header()),
+                Message::Stripe(stripe) => self.witness.saw_header(&stripe.proposal.header),
+                _ => {}
+            }
+        }
         let ways = self.network.links.range((from, 0)..(from + 1, 0)).map(|(&(_, peer), _)| peer);
         let peers: Vec<_> = ways.filter(|&peer| to.contains(&self.machines[peer].node_key)).collect();
         if self.machines[from].liar.is_some() {

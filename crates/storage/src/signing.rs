@@ -55,6 +55,12 @@ impl SigningFolder {
     }
 }
 
+/// The newest keyring, read without changing anything.
+pub fn read_keyring(disk: &dyn Disk) -> Result<Option<Keyring>> {
+    let newest = disk.open("keyring")?.map(|file| Slots::newest(&*file)).transpose()?.flatten();
+    Ok(newest.and_then(|(_, bytes)| Keyring::decode(bytes.get(size_of::<u64>()..)?).ok()))
+}
+
 fn decode(mut keyring: &[u8], record: &[u8]) -> Option<(u64, Keyring, Record)> {
     let generation = u64::deserialize(&mut keyring).ok()?;
     let (recorded, record): (u64, Record) = codec::decode(record).ok()?;

@@ -74,6 +74,11 @@ impl Store {
         }
     }
 
+    /// Shows which voting keys a folder holds, even while a node is using it.
+    pub fn read_keyring(keys: &dyn Disk) -> Result<Option<Keyring>, StoreError> {
+        crate::signing::read_keyring(keys)
+    }
+
     /// Recovers from whatever happened last. Either folder may be empty.
     pub fn open(
         data: Arc<dyn Disk>,

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
+use epochal_liars::Lie;
 
 use super::Population;
 use super::table::{number, rows};
@@ -33,6 +34,7 @@ pub enum Action {
     Leave,
     Stake { stake: u64 },
     CloseEpoch,
+    Lie(Lie),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +42,14 @@ pub enum Whom {
     Listed(Vec<u32>),
     /// Whoever leads just then.
     Leader,
+}
+
+impl Event {
+    /// Whether it could have this validator lie.
+    pub fn may_corrupt(&self, validator: u32) -> bool {
+        matches!(self.action, Action::Lie(_))
+            && (self.whom == Whom::Leader || self.whom.listed().contains(&validator))
+    }
 }
 
 impl Whom {
@@ -148,7 +158,7 @@ impl Action {
             "leave" => Self::Leave,
             "stake" => Self::Stake { stake: stake()? },
             "close-epoch" => Self::CloseEpoch,
-            "lie" => bail!("this lab has no lying validators yet, so it cannot carry out `lie`"),
+            "lie" => Self::Lie(value.parse().map_err(Error::msg)?),
             _ => bail!("`{name}` is not an action; docs/lab.md lists them"),
         })
     }
@@ -170,6 +180,7 @@ impl fmt::Display for Action {
             Self::Leave => "leave",
             Self::Stake { .. } => "stake",
             Self::CloseEpoch => "close-epoch",
+            Self::Lie(lie) => return write!(f, "lie {lie}"),
         })
     }
 }
@@ -203,6 +214,7 @@ mod tests {
             ("6,wipe,1,", "kill validator 1 before"),
             ("6,restore,0,", "no backup"),
             ("6,join,4,", "`value`"),
+            ("6,lie,1,fib", "not a lie"),
             ("6,explode,1,", "not an action"),
         ] {
             let error = format!("{:#}", parsed(&format!("5,kill,0,\n{row}")).unwrap_err());

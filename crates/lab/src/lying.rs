@@ -1,0 +1,99 @@
+//! A validator that lies when it is told to: the real node, with a [`Liar`] round its replica.
+//!
+//! Whoever a `lie` event might name runs this from the start, so that it need not restart in order to lie.
+//! It tells the lies that a file in its home lists, and leaves a copy of every keyring beside that file.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use epochal_consensus::Keyring;
+use epochal_liars::{Liar, Lie};
+use epochal_node::{Home, Machine};
+use epochal_protocol::Time;
+use epochal_replica::{Action, Event, Replica};
+use epochal_storage::{Folder, Store};
+
+/// How long it may take a validator to notice that its lies have changed.
+pub const NOTICE: Duration = Duration::from_millis(20);
+
+pub fn run(home: &Home) -> Result<()> {
+    fs::create_dir_all(hoard_of(home))?;
+    let hoarded = fs::read_dir(hoard_of(home))?.map(|file| Ok(Keyring::decode(&fs::read(file?.path())?)?));
+    let hoarded = hoarded.filter_map(Result::<_>::ok);
+    Ok(epochal_node::run_with(home, |setup, recovered, now| {
+        let mut liar = Liar::new(setup.node_key.clone(), &setup.trusted.checkpoint, &setup.tuning);
+        hoarded.for_each(|keyring| liar.steal(&keyring));
+        Ok(Lying { replica: Replica::new(setup, recovered, now)?, liar, home: home.clone(), next_look: now })
+    })?)
+}
+
+/// Adds to what the validator tells.
+pub fn tell(home: &Home, lie: Lie) -> Result<()> {
+    let mut file = fs::File::options().create(true).append(true).open(lies_of(home))?;
+    Ok(file.write_all(format!("{lie}\n").as_bytes())?)
+}
+
+/// Returns whether it had been lying.
+pub fn stop(home: &Home) -> bool {
+    fs::remove_file(lies_of(home)).is_ok()
+}
+
+fn lies_of(home: &Home) -> PathBuf {
+    home.path().join("lies")
+}
+
+fn hoard_of(home: &Home) -> PathBuf {
+    home.path().join("hoard")
+}
+
+struct Lying {
+    replica: Replica,
+    liar: Liar,
+    home: Home,
+    next_look: Time,
+}
+
+impl Lying {
+    fn look_for_lies(&mut self) {
+        let listed = fs::read_to_string(lies_of(&self.home)).unwrap_or_default();
+        let lies = listed.lines().filter_map(|name| name.parse().ok()).collect();
+        if lies != *self.liar.lies() {
+            eprintln!("has told {} lies, and from now on tells {lies:?}", self.liar.told());
+            self.liar.tell(lies);
+        }
+    }
+
+    fn steal_keys(&mut self, now: Time) -> Result<()> {
+        if let Some(keyring) = Store::read_keyring(&Folder::open(self.home.keys())?)? {
+            self.liar.steal(&keyring);
+            fs::write(hoard_of(&self.home).join(now.to_string()), keyring.encode())?;
+        }
+        Ok(())
+    }
+}
+
+impl Machine for Lying {
+    fn handle(&mut self, now: Time, event: Event) {
+        self.liar.handle(&mut self.replica, now, event);
+    }
+
+    fn advance(&mut self, now: Time) -> Vec<Action> {
+        if now >= self.next_look {
+            self.next_look = now + NOTICE;
+            self.look_for_lies();
+        }
+        if self.liar.wants_keys()
+            && let Err(error) = self.steal_keys(now)
+        {
+            return vec![Action::Halt(format!("a liar cannot read its own keys: {error:#}"))];
+        }
+        self.liar.advance(&mut self.replica, now)
+    }
+
+    fn deadline(&self) -> Time {
+        self.liar.deadline(&self.replica).min(self.next_look)
+    }
+}

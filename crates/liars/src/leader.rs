@@ -1,0 +1,112 @@
+//! Lies about its own blocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_consensus::Opening;
+use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
+use epochal_protocol::{Block, Domain, Header, Payload, Proposal, PublicKey, Request, Striping, Time};
+use epochal_replica::{Message, Stripe};
+
+use crate::liar::Sending;
+use crate::{Liar, Lie};
+
+impl Liar {
+    /// What to send instead of one of its own blocks or stripes, if this lie has a say.
+    pub(crate) fn as_leader(&mut self, lie: Lie, to: &[PublicKey], truth: &Message) -> Option<Vec<Sending>> {
+        let (header, payload) = match truth {
+            Message::Block(block) => (block.header(), block.payload.clone()),
+            Message::Stripe(stripe) => (&stripe.proposal.header, Payload::default()),
+            _ => return None,
+        };
+        if header.epoch != self.committee.epoch() || !self.leads(header.view) {
+            return None;
+        }
+        let instead = |block| vec![(to.to_vec(), Message::Block(block))];
+        let odd_view = header.view.0 % 2 == 1;
+        match lie {
+            Lie::Equivocate => {
+                let rival =
+                    self.sign_block(Header { time: header.time.next(), ..header.clone() }, payload)?;
+                // The halves overlap in one peer, who gets the evidence.
+                let (some, others) = (&to[..=to.len() / 2], &to[to.len() / 2..]);
+                Some(vec![(some.to_vec(), truth.clone()), (others.to_vec(), Message::Block(rival))])
+            }
+            Lie::Withhold if odd_view => Some(Vec::new()),
+            Lie::Withhold => Some(vec![(to[to.len() / 3..].to_vec(), truth.clone())]),
+            Lie::Slow => {
+                let late = (self.now + self.timeout * 4 / 5, (to.to_vec(), truth.clone()));
+                self.outbox.extend((!header.last).then_some(late));
+                Some(Vec::new())
+            }
+            Lie::BadStripes => self.miscode(header, payload, to),
+            Lie::BadRequests => self.sign_block(header.clone(), with_forgery(&payload)?).map(instead),
+            Lie::WrongTimes => {
+                let time = if odd_view { Time(0) } else { header.time + Duration::from_secs(86_400 * 365) };
+                self.sign_block(Header { time, ..header.clone() }, payload).map(instead)
+            }
+            Lie::LateQc if header.justify.ballot.view == header.view => {
+                self.hidden_qc = Some(header.justify.clone());
+                Some(Vec::new())
+            }
+            _ => None,
+        }
+    }
+
+    /// Another leader's block has come.
+    pub(crate) fn see(&mut self, header: &Header) {
+        if header.epoch != self.committee.epoch() || self.leads(header.view) {
+            return;
+        }
+        if let Some(qc) = self.hidden_qc.take_if(|qc| qc.ballot.view < header.view) {
+            self.announce(Message::Certificate(Opening::Qc(Arc::new(qc))));
+        }
+        // One that stands on the block's parent at most, so that every peer can link it.
+        let (view, base) = (header.view.next(), header.justify.ballot.block);
+        if self.tells(Lie::EarlyBlocks) && self.leads(view) && header.justify.ballot.view == header.view {
+            let early =
+                Header { view, height: base.height.next(), parent: base.id, last: false, ..header.clone() };
+            self.sign_block(early, Payload::default())
+                .into_iter()
+                .for_each(|block| self.announce(Message::Block(block)));
+        }
+    }
+
+    pub(crate) fn sign_block(&self, header: Header, payload: Payload) -> Option<Block> {
+        let header = Header {
+            payload_hash: payload.hash(),
+            payload_len: payload.bytes().len() as u32,
+            striping: None,
+            ..header
+        };
+        Some(Block { proposal: Proposal::sign(self.committee.network(), header, self.key()?), payload })
+    }
+
+    /// Stripes that each prove true against the header, and together decode to nothing.
+    fn miscode(&self, header: &Header, payload: Payload, to: &[PublicKey]) -> Option<Vec<Sending>> {
+        const TOTAL: u16 = 3;
+        let len = payload.bytes().len().div_ceil(2).max(1).next_multiple_of(2);
+        let stripe = |index: u16| vec![0xf0 | index as u8; len];
+        let mut tree = Growth::new(Frontier::default());
+        (0..TOTAL).for_each(|index| tree.push(Domain::STRIPE.hash(&stripe(index))));
+        let striping = Some(Striping { needed: 2, total: TOTAL, root: tree.after().root() });
+        let header = Header { striping, payload_len: payload.bytes().len() as u32, ..header.clone() };
+        let proposal = Proposal::sign(self.committee.network(), header, self.key()?);
+        let sending = |index: u16| {
+            let leaf = u64::from(index);
+            let proof =
+                RangeProof::build(leaf..leaf + 1, TOTAL.into(), |subtree| tree.get(subtree).ok_or(()))
+                    .ok()?;
+            let stripe = Stripe { proposal: proposal.clone(), index, bytes: stripe(index).into(), proof };
+            Some((to.to_vec(), Message::Stripe(stripe)))
+        };
+        (0..TOTAL).map(sending).collect()
+    }
+}
+
+/// The same requests, and then the first again with its signature spoiled.
+pub(crate) fn with_forgery(payload: &Payload) -> Option<Payload> {
+    let mut bytes = payload.requests().first()?.bytes().to_vec();
+    *bytes.iter_mut().nth_back(10)? ^= 1;
+    Some(Payload::new(payload.requests().iter().chain([&Request::parse(bytes.into()).ok()?])))
+}

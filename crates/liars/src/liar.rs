@@ -1,0 +1,215 @@
+//! What a liar knows, and the way that events and actions take through it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use epochal_consensus::{Keyring, Signed};
+use epochal_protocol::{Checkpoint, Committee, Epoch, PublicKey, Qc, SecretKey, Time, View, VotingSecret};
+use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, Stored, Task, Tuning};
+
+use crate::{Hoard, Lie};
+
+/// A message, and whom it is for.
+pub(crate) type Sending = (Vec<PublicKey>, Message);
+
+pub struct Liar {
+    lies: BTreeSet<Lie>,
+    pub(crate) node_key: SecretKey,
+    pub(crate) hoard: Hoard,
+    /// The replica has made a key since the hoard was last added to.
+    wants_keys: bool,
+    pub(crate) checkpoints: BTreeMap<Epoch, Checkpoint>,
+    pub(crate) committee: Committee,
+    pub(crate) view: View,
+    pub(crate) now: Time,
+    /// How long honest validators wait for a leader.
+    pub(crate) timeout: Duration,
+    /// Counts up, to vary a lie.
+    pub(crate) told: u64,
+    pub(crate) hidden_qc: Option<Qc>,
+    has_answered: bool,
+    next_outburst: Time,
+    /// Calls that the replica gets only when the lying ends.
+    swallowed: Vec<Event>,
+    /// What it says of its own accord, or has held back, and when to send it.
+    pub(crate) outbox: VecDeque<(Time, Sending)>,
+}
+
+impl Liar {
+    /// It is honest until it is [told to lie](Self::tell). `latest` may be any true checkpoint.
+    pub fn new(node_key: SecretKey, latest: &Checkpoint, tuning: &Tuning) -> Self {
+        Self {
+            lies: BTreeSet::new(),
+            node_key,
+            hoard: Hoard::default(),
+            wants_keys: true,
+            checkpoints: [(latest.epoch(), latest.clone())].into(),
+            committee: latest.next_committee().expect("a true checkpoint seats a committee"),
+            view: View(1),
+            now: Time(0),
+            timeout: Duration::from_millis(tuning.timeout_ms),
+            told: 0,
+            hidden_qc: None,
+            has_answered: false,
+            next_outburst: Time(0),
+            swallowed: Vec::new(),
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// Tells these lies from now on, and no others.
+    pub fn tell(&mut self, lies: BTreeSet<Lie>) {
+        self.lies = lies;
+    }
+
+    pub fn lies(&self) -> &BTreeSet<Lie> {
+        &self.lies
+    }
+
+    /// How many messages, calls and replies it has made up, altered or dropped.
+    pub fn told(&self) -> u64 {
+        self.told
+    }
+
+    /// Whether to read its keys folder and [`steal`](Self::steal) from it, before the next advance.
+    pub fn wants_keys(&mut self) -> bool {
+        std::mem::take(&mut self.wants_keys)
+    }
+
+    pub fn steal(&mut self, keyring: &Keyring) {
+        self.hoard.steal(keyring);
+        self.note_checkpoint(&keyring.checkpoint().checkpoint);
+    }
+
+    pub fn handle(&mut self, replica: &mut Replica, now: Time, event: Event) {
+        self.now = now;
+        match &event {
+            Event::Call { call: Call::Submit(_), .. }
+                if self.tells(Lie::DropRequests) || self.has_vanished() =>
+            {
+                self.told += 1;
+                return self.swallowed.push(event);
+            }
+            Event::Message { message: Message::Forward(_) | Message::Answer(_), .. }
+                if self.tells(Lie::Censor) =>
+            {
+                self.told += 1;
+                return;
+            }
+            Event::Message { message: Message::Block(block), .. } => self.see(block.header()),
+            Event::Message { message: Message::Stripe(stripe), .. } => self.see(&stripe.proposal.header),
+            Event::Stored(Stored::Signed(all)) => {
+                self.wants_keys |= all.iter().any(|signed| matches!(signed, Signed::Answer(_)));
+            }
+            _ => {}
+        }
+        replica.handle(now, event);
+    }
+
+    pub fn advance(&mut self, replica: &mut Replica, now: Time) -> Vec<Action> {
+        self.now = now;
+        if self.lies.is_empty() {
+            self.swallowed.drain(..).for_each(|call| replica.handle(now, call));
+        }
+        let mut actions = Vec::new();
+        for mut action in replica.advance(now) {
+            match &mut action {
+                Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
+                Action::Reached(Milestone::EnteredView(view)) => self.view = *view,
+                Action::Reply { reply, .. } => {
+                    reply.answer.iter_mut().for_each(|answer| self.forge_answer(answer))
+                }
+                _ => {}
+            }
+            match action {
+                Action::Send { to, message } => {
+                    actions.extend(self.rewrite((to, message)).into_iter().map(send))
+                }
+                other => actions.push(other),
+            }
+        }
+        if let Some(period) = self.outburst_period().filter(|_| now >= self.next_outburst) {
+            self.next_outburst = now + period;
+            self.flood();
+            self.spread_rival_history();
+        }
+        while let Some((_, sending)) = self.outbox.pop_front_if(|(due, _)| *due <= now) {
+            actions.push(send(sending));
+        }
+        actions
+    }
+
+    pub fn deadline(&self, replica: &Replica) -> Time {
+        let own =
+            [self.outbox.front().map(|(due, _)| *due), self.outburst_period().map(|_| self.next_outburst)];
+        own.into_iter().flatten().fold(replica.deadline(), Time::min)
+    }
+
+    /// Each lie in turn works on what the one before has left.
+    fn rewrite(&mut self, truth: Sending) -> Vec<Sending> {
+        let mut sendings = vec![truth];
+        for lie in self.lies.clone() {
+            let mut rewrite = |(to, message): Sending| {
+                let rewritten = match lie {
+                    Lie::AnswerAndVanish => self.vanish(&message),
+                    _ => None
+                        .or_else(|| self.as_leader(lie, &to, &message))
+                        .or_else(|| self.as_voter(lie, &to, &message))
+                        .or_else(|| self.as_server(lie, &to, &message)),
+                };
+                self.told += u64::from(rewritten.is_some());
+                rewritten.unwrap_or_else(|| vec![(to, message)])
+            };
+            sendings = sendings.into_iter().flat_map(&mut rewrite).collect();
+        }
+        sendings
+    }
+
+    fn vanish(&mut self, message: &Message) -> Option<Vec<Sending>> {
+        let silence = self.has_answered.then(Vec::new);
+        self.has_answered |= matches!(message, Message::Answer(_));
+        silence
+    }
+
+    fn has_vanished(&self) -> bool {
+        self.tells(Lie::AnswerAndVanish) && self.has_answered
+    }
+
+    fn outburst_period(&self) -> Option<Duration> {
+        let flood = self.tells(Lie::Flood).then(|| self.timeout / 75);
+        flood.or(self.tells(Lie::StaleKeys).then(|| self.timeout / 3))
+    }
+
+    fn note_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.checkpoints.insert(checkpoint.epoch(), checkpoint.clone());
+        if checkpoint.epoch() >= self.committee.epoch() {
+            self.committee = checkpoint.next_committee().expect("a true checkpoint seats a committee");
+            (self.view, self.hidden_qc) = (View(1), None);
+        }
+    }
+
+    pub(crate) fn tells(&self, lie: Lie) -> bool {
+        self.lies.contains(&lie)
+    }
+
+    /// Sends something of its own to every other seat.
+    pub(crate) fn announce(&mut self, message: Message) {
+        let seats = self.committee.seats().iter().map(|seat| seat.node_key);
+        let others = seats.filter(|key| *key != self.node_key.public()).collect();
+        self.outbox.push_front((self.now, (others, message)));
+        self.told += 1;
+    }
+
+    /// The key of its seat in the present epoch.
+    pub(crate) fn key(&self) -> Option<&VotingSecret> {
+        self.hoard.get(&self.committee[self.committee.seat_of(&self.node_key.public())?].voting_key)
+    }
+
+    pub(crate) fn leads(&self, view: View) -> bool {
+        self.committee[self.committee.leader(view)].node_key == self.node_key.public()
+    }
+}
+
+fn send((to, message): Sending) -> Action {
+    Action::Send { to, message }
+}

@@ -1,0 +1,15 @@
+//! Validators that lie. The simulator and the lab both use them; the `epochal` binary does not link them.
+//!
+//! A [`Liar`] stands between an honest replica and its shell, and rewrites, delays or drops what passes.
+//! It keeps every voting key that the replica ever had, so it can sign whatever it likes.
+
+mod hoard;
+mod leader;
+mod liar;
+mod lie;
+mod server;
+mod voter;
+
+pub use hoard::Hoard;
+pub use liar::Liar;
+pub use lie::Lie;

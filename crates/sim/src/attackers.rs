@@ -1,0 +1,75 @@
+//! The named attackers, which the lab has too. Each pursues one plan, where those of `liar` act at random.
+
+use epochal_liars::{Liar, Lie as Attack};
+use epochal_protocol::{Time, Trust};
+use epochal_replica::{Action, Answer, Call, Event, Replica};
+use epochal_storage::{FaultyDisk, Store};
+
+use crate::{MachineId, World};
+
+impl World {
+    /// From now on, and after a restart too. With no attacks the machine is honest again.
+    pub fn attack(&mut self, id: MachineId, attacks: &[Attack]) {
+        attacks.iter().for_each(|attack| self.note(id, &format!("began to attack: {attack}")));
+        self.machines[id].attacks = attacks.iter().copied().collect();
+        self.machines[id].has_attacked |= !attacks.is_empty();
+        self.arm(id);
+        self.wake_by(id, self.now);
+    }
+
+    /// How many things its present process has made up, altered or dropped.
+    pub fn lies_told(&self, id: MachineId) -> u64 {
+        self.machines[id].process.as_ref().and_then(|process| process.attacker.as_ref()).map_or(0, Liar::told)
+    }
+
+    pub(crate) fn arm(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id];
+        let Some(process) = &mut machine.process else { return };
+        if process.attacker.is_none() && !machine.attacks.is_empty() {
+            let node_key = self.cast.banks[machine.bank].node.clone();
+            process.attacker = Some(Liar::new(node_key, &machine.trusted.checkpoint, &self.plan.tuning));
+        }
+        process.attacker.iter_mut().for_each(|attacker| attacker.tell(machine.attacks.clone()));
+    }
+}
+
+/// One turn of a replica, by way of its attacker. Returns the actions and the deadline.
+pub(crate) fn take_turn(
+    attacker: &mut Liar,
+    replica: &mut Replica,
+    keys: &FaultyDisk,
+    events: impl Iterator<Item = Event>,
+    now: Time,
+) -> (Vec<Action>, Time) {
+    events.for_each(|event| attacker.handle(replica, now, event));
+    if attacker.wants_keys()
+        && let Ok(Some(keyring)) = Store::read_keyring(&keys.copy(0))
+    {
+        attacker.steal(&keyring);
+    }
+    (attacker.advance(replica, now), attacker.deadline(replica))
+}
+
+/// Whether a client would see through this answer. One that it would not is held against the history.
+pub(crate) fn is_exposed(call: &Call, answer: &Answer, trust: &Trust, now: Time) -> bool {
+    use epochal_protocol::Distrust::{Behind, Retired};
+    let seal = match answer {
+        Answer::Receipt(receipt) => &receipt.seal,
+        Answer::Balance(balance) => &balance.seal,
+        Answer::Log(page) => &page.seal,
+        Answer::Checkpoints(page) => {
+            let mut trust = trust.clone();
+            return page.iter().any(|certified| trust.hear((**certified).clone(), now).is_err());
+        }
+        _ => return false,
+    };
+    match (trust.open(seal, now), call, answer) {
+        (Err(distrust), ..) => !matches!(distrust, Behind { .. } | Retired { .. }),
+        (Ok(statement), _, Answer::Receipt(receipt)) => receipt.verify(&statement).is_err(),
+        (Ok(statement), _, Answer::Log(page)) => page.excerpt.verify(&statement).is_err(),
+        (Ok(statement), Call::Balance { account, .. }, Answer::Balance(balance)) => {
+            balance.proof.account(*account, &statement.state_root).is_err()
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,130 @@
+//! Each named attacker, with a quarter of the stake, through a handover at which a newcomer joins.
+
+use std::time::Duration;
+
+use epochal_protocol::MemberId;
+use epochal_sim::{Attack, MachineId, Plan, Verdict, World, ms, seconds};
+
+const LIARS: [MachineId; 2] = [1, 6];
+const HONEST: MachineId = 0;
+/// The lab allows five seconds, and timers here are a fifth of its.
+const LONGEST_WAIT: Duration = seconds(1);
+
+/// Enough seats for stripes, and enough distance for several blocks in flight.
+fn attacked(attacks: &[Attack]) -> Verdict<World> {
+    let mut plan = Plan::calm(&[10; 8]);
+    if attacks.contains(&Attack::CorruptChunks) {
+        // More chunks than peers, so that the liars are asked for some.
+        plan.accounts = 400_000;
+    }
+    (plan.tuning.direct_bytes, plan.tuning.window) = (1500, Some(4));
+    let mut world = World::new(plan)?;
+    world.run_for(ms(300))?;
+    LIARS.iter().for_each(|&id| world.attack(id, attacks));
+    Ok(world)
+}
+
+fn pay_for(world: &mut World, span: Duration) -> Verdict {
+    let end = world.elapsed() + span;
+    while world.elapsed() < end {
+        let payment = world.pay(Some(HONEST));
+        world.run_until("a transfer is saved", LONGEST_WAIT, |world| world.saved(payment).is_some())?;
+    }
+    Ok(())
+}
+
+fn outlast(attacks: &[Attack]) -> Verdict<World> {
+    let mut world = attacked(attacks)?;
+    let newcomer = world.join(10);
+    world.start(newcomer)?;
+    world.run_until("the newcomer is ready", seconds(10), |world| {
+        world.wishes_are_logged() && world.status(newcomer).is_some_and(|status| status.ready)
+    })?;
+    pay_for(&mut world, seconds(1))?;
+    let epoch = world.history.epoch();
+    world.call_close();
+    world.run_until("the epoch closes", seconds(5), |world| world.history.epoch() > epoch)?;
+    pay_for(&mut world, seconds(2))?;
+
+    assert!(world.stake(newcomer) > 0, "the newcomer was shut out");
+    assert!(LIARS.iter().any(|&id| world.lies_told(id) > 0), "nobody lied");
+    let mut honest = world.machines().filter(|id| !LIARS.contains(id));
+    assert!(honest.all(|id| !world.history.was_accused(world.member(id))), "an honest validator was framed");
+    Ok(world)
+}
+
+macro_rules! outlasts {
+    ($($name:ident: $($attack:ident)&+,)*) => {$(
+        #[test]
+        fn $name() -> Verdict {
+            outlast(&[$(Attack::$attack),+]).map(drop)
+        }
+    )*};
+}
+
+outlasts! {
+    withheld_blocks_and_votes: Withhold,
+    censors: Censor,
+    forged_reads: ForgeReads,
+    corrupt_chunks: CorruptChunks,
+    stale_keys: StaleKeys,
+    slow_leaders: Slow,
+    slow_censors: Slow & Censor,
+    bad_stripes: BadStripes,
+    forged_client_signatures: BadRequests,
+    wrong_statements: WrongStatements,
+    wrong_times: WrongTimes,
+    silent_relays: SilentRelay,
+    spoiled_sums: SpoilVotes,
+    rogue_keys: RogueKeys,
+    answering_and_vanishing: AnswerAndVanish,
+    floods: Flood,
+    dropped_requests: DropRequests,
+}
+
+#[test]
+fn those_who_sign_twice_lose_their_seats() -> Verdict {
+    let world = outlast(&[Attack::Equivocate])?;
+    let seated: Vec<_> = world.history.seats(world.history.epoch()).iter().map(|seat| seat.member).collect();
+    assert!(LIARS.iter().all(|&id| !seated.contains(&MemberId(id as u32))), "{seated:?}");
+    Ok(())
+}
+
+#[test]
+fn signing_two_checkpoints_is_put_on_the_log_in_the_next_epoch() -> Verdict {
+    let mut world = attacked(&[])?;
+    world.call_close();
+    world
+        .run_until("the close is proposed", seconds(5), |world| world.coverage.count("CloseCommitted") > 0)?;
+    let liar = world.machines().find(|&id| world.status(id).is_some_and(|status| status.roll_call.is_some()));
+    let liar = liar.expect("one has yet to hear of the close");
+    world.attack(liar, &[Attack::Equivocate]);
+    world.run_until("the liar has signed twice", seconds(1), |world| {
+        world.coverage.count("FoundEvidence") > 0
+    })?;
+    world.attack(liar, &[]);
+    world.run_until("it is accused", seconds(2), |world| world.history.was_accused(world.member(liar)))
+}
+
+#[test]
+fn early_blocks_cost_the_present_leader_nothing() -> Verdict {
+    let mut world = attacked(&[Attack::EarlyBlocks])?;
+    // A view is lost to each liar, once its early block is found to have a rival.
+    let is_honest = |world: &World| {
+        world.status(HONEST).is_some_and(|status| !LIARS.contains(&(status.leader.0 as usize)))
+    };
+    let mut timeouts_under_honest_leaders = 0;
+    for _ in 0..3000 {
+        let (before, honest) = (world.coverage.count("TimedOut"), is_honest(&world));
+        world.run_for(ms(1))?;
+        timeouts_under_honest_leaders += if honest { world.coverage.count("TimedOut") - before } else { 0 };
+    }
+    assert!(LIARS.iter().all(|&id| world.lies_told(id) > 0));
+    assert_eq!(timeouts_under_honest_leaders, 0);
+    Ok(())
+}
+
+#[test]
+fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
+    outlast(&[Attack::LateQc]).map(drop)
+}
