@@ -1,7 +1,8 @@
 # `make test` runs every check. It needs Rust and a C compiler, and installs whatever else it lacks.
 
 # Each of these is a script that prepares what it needs and then checks its own folder.
-FOLDERS := $(patsubst %/check,%,$(wildcard crates/sim/check spec/check sdk/python/check deploy/check fuzz/check))
+FOLDERS := crates/sim spec sdk/python proto deploy crates/node/console fuzz
+FOLDERS := $(patsubst %/check,%,$(wildcard $(FOLDERS:=/check)))
 
 .PHONY: test tools format lint cargo-test $(FOLDERS)
 .NOTPARALLEL:

@@ -129,6 +129,12 @@ function showRollCall({ status, margin }, nameOf) {
   );
 }
 
+function copying({ done_bytes, total_bytes, seconds_left }) {
+  const [done, total] = [done_bytes, total_bytes].map((bytes) => whole(bytes / 2 ** 20));
+  const left = seconds_left === null ? "" : `, ${whole(seconds_left)} s to go`;
+  return progress(`This node is copying the state: ${done} of ${total} MiB${left}`, done_bytes, total_bytes);
+}
+
 function showNewcomers({ status, links }) {
   const steps = status.members.filter((member) => member.asked?.join).flatMap((member) => {
     const [step, text] =
@@ -138,6 +144,7 @@ function showNewcomers({ status, links }) {
       : [1, "asked for a seat; not connected"];
     return progress(`${member.name}: ${text}`, step, 4);
   });
+  if (status.copy && !status.copy.finished) steps.unshift(...copying(status.copy));
   $("newcomers").replaceChildren(...(steps.length ? steps : [note("Nobody has asked for a seat.")]));
 }
 

@@ -114,6 +114,7 @@ fn milestone_name(milestone: Milestone) -> &'static str {
         Milestone::FetchedBlock => "fetched_block",
         Milestone::RebuiltFromStripes => "rebuilt_from_stripes",
         Milestone::ReplayBegan => "replay_began",
+        Milestone::CopyBegan => "copy_began",
         Milestone::RollCallOpened => "roll_call_opened",
         Milestone::Answered => "answered",
         Milestone::EnteredEpoch(_) => "entered_epoch",

@@ -16,6 +16,7 @@ pub fn render(desk: &Desk, status: &Status) -> String {
     let mut registry = Registry::with_prefix("epochal");
     let (seats, stake) = (|| status.committee.iter(), |seat: &SeatStatus| seat.stake.0 as f64);
     let seated = seats().any(|seat| Some(seat.member) == status.member);
+    let uncopied = status.copy.as_ref().map_or(0, |copy| copy.total_bytes.saturating_sub(copy.done_bytes));
     for (name, help, value) in [
         ("epoch", "The current epoch", status.epoch.0 as f64),
         ("view", "The current view of the epoch", status.view.0 as f64),
@@ -25,6 +26,7 @@ pub fn render(desk: &Desk, status: &Status) -> String {
         ("voting", "1 if the node votes", (status.role == Role::Voting).into()),
         ("trouble", "1 if the node waits for its operator", status.trouble.is_some().into()),
         ("history_complete", "1 if it holds every entry", status.history_gap.is_none().into()),
+        ("copy_left_bytes", "What is still to be copied of the state", uncopied as f64),
         ("held_requests", "Requests of clients that wait for an entry", status.held_requests as f64),
         ("round_trip_seconds", "To the farther validators", status.round_trip_us as f64 / 1e6),
         ("roll_call_open", "1 during a roll call", status.roll_call.is_some().into()),

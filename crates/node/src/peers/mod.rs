@@ -178,7 +178,8 @@ impl Peers {
         let mut lobby = Lobby::default();
         loop {
             let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
-            let peers = self.clone();
+            // A stranger can make us do a handshake, so that is kept off the thread that carries votes.
+            let (peers, _elsewhere) = (self.clone(), self.runtimes[Channel::Bulk as usize].enter());
             lobby.host(from.ip(), |_| async move {
                 match peers.greeter.answer(socket, |key| peers.known.lock().contains_key(key)).await {
                     Ok(connection) => peers.install(connection, None),

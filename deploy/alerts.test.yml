@@ -1,0 +1,55 @@
+# Every alert fires for the node that has its fault, and none for the well one.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="epochal", instance="well"}', values: 1x20}
+      - {series: 'up{job="epochal", instance="ill"}', values: 0x20}
+      - {series: 'epochal_ready{instance="well"}', values: 1x20}
+      - {series: 'epochal_ready{instance="ill"}', values: 0x20}
+      - {series: 'epochal_trouble{instance="well"}', values: 0x20}
+      - {series: 'epochal_trouble{instance="ill"}', values: 1x20}
+      - {series: 'epochal_seated{instance="well"}', values: 1x20}
+      - {series: 'epochal_seated{instance="ill"}', values: 1x20}
+      - {series: 'epochal_voting{instance="well"}', values: 1x20}
+      - {series: 'epochal_voting{instance="ill"}', values: 0x20}
+      - {series: 'epochal_stake{instance="well"}', values: 90x20}
+      - {series: 'epochal_stake{instance="ill"}', values: 90x20}
+      - {series: 'epochal_stake_quorum{instance="well"}', values: 61x20}
+      - {series: 'epochal_stake_quorum{instance="ill"}', values: 61x20}
+      - {series: 'epochal_stake_up{instance="well"}', values: 80x20}
+      - {series: 'epochal_stake_up{instance="ill"}', values: 65x20}
+      - {series: 'epochal_epoch{instance="well"}', values: 1+1x20}
+      - {series: 'epochal_epoch{instance="ill"}', values: 7x20}
+      - {series: 'epochal_roll_call_open{instance="well"}', values: 1x20}
+      - {series: 'epochal_roll_call_open{instance="ill"}', values: 1x20}
+      - {series: 'epochal_milestones_total{milestone="found_evidence", instance="well"}', values: 0x20}
+      - {series: 'epochal_milestones_total{milestone="found_evidence", instance="ill"}', values: 0 1x19}
+      - {series: 'epochal_milestones_total{milestone="timed_out", instance="well"}', values: 0+1x20}
+      - {series: 'epochal_milestones_total{milestone="timed_out", instance="ill"}', values: 0+30x20}
+      - {series: 'epochal_problems_total{code="BUSY", instance="well"}', values: 5x20}
+      - {series: 'epochal_problems_total{code="BUSY", instance="ill"}', values: 0+600x20}
+      - {series: 'epochal_wait_seconds_bucket{le="0.16", instance="well"}', values: 0+100x20}
+      - {series: 'epochal_wait_seconds_bucket{le="0.16", instance="ill"}', values: 0+90x20}
+      - {series: 'epochal_wait_seconds_bucket{le="2.56", instance="well"}', values: 0+100x20}
+      - {series: 'epochal_wait_seconds_bucket{le="2.56", instance="ill"}', values: 0+90x20}
+      - {series: 'epochal_wait_seconds_bucket{le="+Inf", instance="well"}', values: 0+100x20}
+      - {series: 'epochal_wait_seconds_bucket{le="+Inf", instance="ill"}', values: 0+100x20}
+      - {series: 'epochal_stake{instance="alone"}', values: 90x20}
+      - {series: 'epochal_stake_quorum{instance="alone"}', values: 61x20}
+      - {series: 'epochal_stake_up{instance="alone"}', values: 60x20}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="EpochalDown", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalNotReady", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalNeedsOperator", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalSeatIdle", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalQuorumUnreachable", instance="alone"}', value: 1}
+          - {labels: '{alertname="EpochalMarginThin", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalEvidence", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalRollCallStuck", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalTimeouts", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalSlow", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalOverloaded", instance="ill"}', value: 1}

@@ -1,0 +1,68 @@
+# `page` means that someone must act now. docs/operating.md says what to do about each.
+groups:
+  - name: epochal
+    rules:
+      - alert: EpochalDown
+        expr: up{job="epochal"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The node is not running, or its replica is stuck."}
+
+      - alert: EpochalNotReady
+        expr: epochal_ready == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The node has no recent certificate, and is turning clients away."}
+
+      - alert: EpochalNeedsOperator
+        expr: epochal_trouble == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The node cannot go on by itself. The console says what it needs."}
+
+      - alert: EpochalSeatIdle
+        expr: epochal_seated == 1 and epochal_voting == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The node has a seat but does not vote, so it counts as a fault."}
+
+      - alert: EpochalQuorumUnreachable
+        expr: epochal_stake_up < epochal_stake_quorum
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The node has links to less than a quorum of the stake."}
+
+      - alert: EpochalMarginThin
+        expr: (epochal_stake_up - epochal_stake_quorum) / epochal_stake < 0.1 >= 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Losing another tenth of the stake would stop the network."}
+
+      - alert: EpochalEvidence
+        expr: increase(epochal_milestones_total{milestone="found_evidence"}[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A validator has signed twice."}
+
+      - alert: EpochalRollCallStuck
+        expr: epochal_roll_call_open == 1 and changes(epochal_epoch[10m]) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A roll call has been open for ten minutes."}
+
+      - alert: EpochalTimeouts
+        expr: rate(epochal_milestones_total{milestone="timed_out"}[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Views keep ending in timeouts."}
+
+      - alert: EpochalSlow
+        expr: histogram_quantile(0.99, rate(epochal_wait_seconds_bucket[1m])) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The slowest 1% of requests wait over two seconds."}
+
+      - alert: EpochalOverloaded
+        expr: rate(epochal_problems_total{code="BUSY"}[1m]) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Clients are being told to retry because the queues are full."}
