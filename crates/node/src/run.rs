@@ -105,6 +105,8 @@ fn deliver_to(inbox: Inbox) -> Deliver {
 
 /// The signals are caught from now on, and not only once the future is polled.
 fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    // Caught, a limit on file size is a failed write with a message, and not a silent death.
+    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
         tokio::select! {

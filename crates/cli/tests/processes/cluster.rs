@@ -11,6 +11,7 @@ use epochal_client::{Client, Network, Options, Saved, Signer};
 use epochal_node::read_key;
 use epochal_protocol::{ClientId, Epoch, Hash, Sender, Sequence};
 use epochal_replica::{Role, Status};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -167,6 +168,13 @@ impl Cluster {
     /// With SIGKILL.
     pub fn kill(&mut self, node: usize) {
         self.nodes.remove(&node);
+    }
+
+    /// With SIGTERM. Returns its exit status.
+    pub fn terminate(&mut self, node: usize) -> Option<i32> {
+        let mut child = self.nodes.remove(&node).unwrap();
+        kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
+        eventually("it stops", || child.0.try_wait().unwrap()).code()
     }
 
     pub fn status(&self, node: usize) -> Status {

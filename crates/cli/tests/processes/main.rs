@@ -7,4 +7,5 @@ mod command;
 mod localnet;
 mod membership;
 mod settling;
+mod stopping;
 mod traffic;
