@@ -20,6 +20,8 @@ const RECENT: usize = 8;
 pub enum Lie {
     /// Signs well-formed blocks with any parent, justify and `last` flag.
     ForgeBlocks,
+    /// Begins each of its terms on some recent QC other than the highest.
+    Rewind,
     /// Signs blocks that no one should accept, and sends false shares and certificates.
     ForgeSignatures,
     /// Reports a QC that nobody has, in every timeout.
@@ -45,14 +47,14 @@ impl World {
     pub(crate) fn send_lies(&mut self, id: MachineId, peers: &[MachineId], truth: &Message) {
         let lie = self.machines[id].liar.as_ref().expect("a liar").lie;
         let lies = match lie {
-            Lie::Boast => self.forge(id, lie, truth),
+            Lie::Rewind | Lie::Boast => self.forge(id, lie, truth),
             _ if !self.chance.percent(30) => None,
             Lie::Withhold => Some(Vec::new()),
             Lie::Garble => self.garble(truth).map(|garbled| vec![garbled]),
             Lie::ForgeBlocks | Lie::ForgeSignatures => self.forge(id, lie, truth),
         };
         let (deceived, truth_first) = match lie {
-            Lie::Boast => (100, false),
+            Lie::Rewind | Lie::Boast => (100, false),
             Lie::Withhold => (50, false),
             _ => (self.chance.one_of([50, 100]), self.chance.percent(40)),
         };
@@ -85,6 +87,17 @@ impl World {
                 };
                 // Down and up again, since a rival is kept only once a block above it has made it wanted.
                 Some(blocks.iter().rev().chain(&blocks).cloned().map(Message::Block).collect())
+            }
+            (Lie::Rewind, Message::Block(block)) if committee.leader(block.header().view) == seat => {
+                let (truth, payload) = (block.proposal.header, block.payload);
+                let recent =
+                    self.witness.latest_headers(truth.epoch).take(RECENT).map(|header| &header.justify);
+                let older =
+                    recent.filter(|qc| qc.rank() < truth.justify.rank() && qc.ballot.view < truth.view);
+                let justify = self.chance.pick(older)?.clone();
+                let BlockRef { height, id: parent } = justify.ballot.block;
+                let header = Header { height: height.next(), parent, justify, last: false, ..truth };
+                Some(vec![Message::Block(self.sign_block(header, payload, &key))])
             }
             (Lie::ForgeSignatures, Message::Vote(mut vote)) if self.chance.percent(10) => {
                 vote.share = key.share(&Qc::root(&committee).ballot.message(&committee));
@@ -140,7 +153,7 @@ impl World {
                 height: parent.height.next(),
                 parent: parent.id,
                 time: Time(truth.time.0 + nth),
-                last: self.chance.percent(20),
+                last: self.chance.percent(if justify.ballot.view == truth.view { 25 } else { 5 }),
                 justify: justify.clone(),
                 payload_hash: payload.hash(),
                 payload_len: 0,

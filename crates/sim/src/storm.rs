@@ -176,6 +176,10 @@ impl Storm {
             (Fault::Twin, Some(id)) if world.machines().len() < MAX_MACHINES => {
                 let twin = world.twin(id);
                 world.start(twin)?;
+                if chance.percent(30) {
+                    let victims = Victims::WhoeverReachedIt;
+                    world.set_trap(Trap { at: "FoundEvidence", victims, how, lag: Duration::ZERO });
+                }
                 let others =
                     world.machines().filter(|&other| other != id && other != twin && chance.percent(50));
                 let side: Vec<_> = others.chain([twin]).collect();
@@ -189,6 +193,7 @@ impl Storm {
                     chance.one_of([
                         Lie::ForgeBlocks,
                         Lie::ForgeSignatures,
+                        Lie::Rewind,
                         Lie::Boast,
                         Lie::Garble,
                         Lie::Withhold,

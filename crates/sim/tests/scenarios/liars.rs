@@ -69,26 +69,43 @@ fn a_timeout_that_boasts_of_a_qc_spoils_no_tc() -> Verdict {
     world.retune(0, Tuning { timeout_ms: 1, ..world.plan.tuning.clone() })?;
     world.lie(0, Lie::Boast);
     (1..4).for_each(|id| world.slow_down(id, 5));
-    settle(&mut world, Some(1)).map(drop)
+    world.lose_messages(Box::new(|from, _, message| from == 0 && matches!(message, Message::Certificate(_))));
+    settle(&mut world, Some(1))?;
+    assert!(world.elapsed() < ms(150), "{:?}", world.elapsed());
+    Ok(())
 }
 
-/// The leader after a `last` block gets one QC and no more. The liar leads next, and builds on the `last` block.
-#[test]
-#[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn the_end_of_an_older_term_opens_no_view() -> Verdict {
-    for seed in 0..20 {
-        let calm = Plan::calm(&[33, 23, 22, 22]);
-        let tuning = Tuning { timeout_ms: 40, heartbeat_ms: 15, term_ms: 10, ..calm.tuning.clone() };
-        let mut world = running(Plan { seed, tuning, ..calm })?;
-        let committee = world.history.latest_checkpoint().checkpoint.next_committee().expect("genesis");
-        world.lie(0, Lie::ForgeBlocks);
-        world.lose_messages(Box::new(move |_, _, message| {
-            let Message::Vote(vote) = message else { return false };
-            vote.ballot.commits.is_some() && committee.leader(vote.ballot.view.next()).0 == 0
-        }));
-        world.run_for(ms(3000))?;
+/// m0 begins its terms on older QCs, while these messages are lost.
+fn withstands_rewinding(filter: impl Fn(&World) -> Filter) -> Verdict {
+    let calm = Plan::calm(&[33, 23, 22, 22]);
+    let tuning =
+        Tuning { timeout_ms: 40, heartbeat_ms: 15, term_ms: 10, window: Some(4), ..calm.tuning.clone() };
+    let mut world = running(Plan { tuning, load: None, ..calm })?;
+    world.lie(0, Lie::Rewind);
+    for _ in 0..8 {
+        world.lose_messages(filter(&world));
+        world.run_for(ms(600))?;
+        world.heal_network();
+        settle(&mut world, Some(1))?;
     }
     Ok(())
+}
+
+/// The leader before the liar gets one QC and no more, so the `last` block before that is still uncommitted.
+#[test]
+fn the_end_of_an_older_term_opens_no_view() -> Verdict {
+    withstands_rewinding(|world| {
+        let committee = world.history.latest_checkpoint().checkpoint.next_committee().expect("genesis");
+        Box::new(move |_, _, message| {
+            let Message::Vote(vote) = message else { return false };
+            vote.ballot.commits.is_some() && committee.leader(vote.ballot.view.next()).0 == 0
+        })
+    })
+}
+
+#[test]
+fn a_taller_qc_of_an_older_view_opens_no_view() -> Verdict {
+    withstands_rewinding(|_| rival_certificates(0))
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! `EPOCHAL_TRACE=steps` or `=messages` prints what happens.
 
 mod coming_back;
+mod copying;
 mod handover;
 mod liars;
 mod ordering;
