@@ -1,6 +1,7 @@
 //! The `epochal` command. Each subcommand's options stand beside its code.
 
 mod audit;
+mod data;
 mod evidence;
 mod files;
 mod founding;
@@ -81,6 +82,12 @@ enum Command {
     Join(join::Args),
     /// Let a caller use a node's client API
     Credential(home::CredentialArgs),
+    /// Check a node's data, or an archive, against a trusted checkpoint
+    Verify(data::VerifyArgs),
+    /// Copy a node's data while it runs, without its keys
+    Backup(data::BackupArgs),
+    /// Put a backup into a stopped node's home
+    Restore(data::RestoreArgs),
     /// A bank's clients and its operator key
     #[command(subcommand)]
     Member(membership::MemberCommand),
@@ -134,6 +141,9 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Node(args) => args.run(),
         Command::Join(args) => block_on(args.prepare(output))?.run(),
         Command::Credential(args) => args.run(output),
+        Command::Verify(args) => args.run(output),
+        Command::Backup(args) => args.run(output),
+        Command::Restore(args) => args.run(output),
         Command::Member(command) => block_on(command.run(output)),
         Command::Validator(command) => block_on(command.run(output)),
         Command::Governor(command) => block_on(command.run(output)),

@@ -8,7 +8,7 @@ use epochal_protocol::{Hash, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::limits;
+use crate::{History, limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +41,8 @@ pub struct Config {
     pub threads: Option<usize>,
     #[serde(default)]
     pub log_format: LogFormat,
+    #[serde(default)]
+    pub history: History,
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -93,6 +95,7 @@ impl Config {
             cache_mib: default_cache_mib(),
             threads: None,
             log_format: LogFormat::default(),
+            history: History::default(),
             tuning: Tuning::default(),
         }
     }
@@ -107,9 +110,13 @@ impl Config {
             ("threads", config.threads.unwrap_or(1), 1024),
             ("cache_mib", config.cache_mib, 1 << 24),
             ("max_clients", config.max_clients, 1 << 20),
+            ("segment_kib", config.history.segment_kib, 4 << 20),
         ];
         if let Some((name, _, most)) = numbers.iter().find(|(_, value, most)| !(1..=*most).contains(value)) {
             return Err(format!("`{name}` must be from 1 to {most}"));
+        }
+        if config.history.keep_segments.is_some() && config.history.archive.is_none() {
+            return Err("`keep_segments` prunes only what is in an archive; set `archive` too".into());
         }
         let listeners = [Some(config.peer_listen), Some(config.api_listen), config.admin_listen];
         if (1..listeners.len()).any(|i| listeners[..i].contains(&listeners[i])) {
@@ -154,6 +161,7 @@ mod tests {
         for (line, expected) in [
             ("cache_mb = 1", "unknown field `cache_mb`"),
             ("threads = 0", "`threads` must be from 1"),
+            ("history = { keep_segments = 1 }", "set `archive` too"),
             ("admin_listen = '0.0.0.0:7200'", "must differ"),
             ("routes = { 'a:1' = 'b' }", "`b` is not an address"),
             ("credentials = { payroll = 'secret' }", "64 hexadecimal digits"),

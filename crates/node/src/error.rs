@@ -29,7 +29,7 @@ pub enum Error {
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
     #[error("the node key and the voting key are not those of any one founder in this genesis")]
     NotAFounder,
-    #[error("that checkpoint is of another network than this home; check it, or use a new home")]
+    #[error("that is of another network than this home; check it, or use a new home")]
     OtherNetwork,
     #[error("cannot start from the trusted checkpoint: {0}")]
     Untrusted(Invalid),

@@ -55,3 +55,8 @@ pub const PULSE_SECONDS: u64 = 300;
 pub const RESIGNATION: Duration = Duration::from_millis(500);
 /// The most cores that a node counts on unless it is told to.
 pub const DEFAULT_THREADS: usize = 8;
+
+// Storage.
+/// How often an idle store is given the chance to seal, repair, archive and prune.
+pub const UPKEEP: Duration = Duration::from_secs(1);
+pub const ARCHIVE_RETRY: Duration = Duration::from_secs(15);

@@ -41,6 +41,12 @@ impl<T> Queue<T> {
         self.stirred.notify_all();
     }
 
+    /// Whether it is closed, and all has been taken.
+    pub fn is_closed(&self) -> bool {
+        let inner = self.inner.lock();
+        inner.closed && inner.items.is_empty()
+    }
+
     /// Waits for one item; nothing if the queue is closed.
     pub fn take(&self) -> Option<T> {
         let mut inner = self.inner.lock();

@@ -49,8 +49,14 @@ pub fn run_with<M: Machine>(
         (runtime("peers", 1)?, runtime("clients", config.cores().div_ceil(4))?);
     let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
     let (data, keys) = home.disks()?;
-    let (cache_bytes, salt) = (config.cache_mib << 20, crate::entropy().next_u64());
-    let (store, recovered) = Store::open(data, keys, Options { cache_bytes, salt, ..Options::default() })?;
+    let options = Options {
+        cache_bytes: config.cache_mib << 20,
+        segment_bytes: config.history.segment_kib as u64 * 1024,
+        salt: crate::entropy().next_u64(),
+        archive: home.archive(&config.history)?,
+        keep_segments: config.history.keep_segments,
+    };
+    let (store, recovered) = Store::open(data, keys, options)?;
     let statement = recovered.state.as_ref().map(|state| state.ledger.tip().statement);
     let (epoch, position) =
         statement.map(|statement| (statement.epoch, statement.position)).unwrap_or_default();

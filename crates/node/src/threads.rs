@@ -4,25 +4,34 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use epochal_replica::{Event, Job, Lane, Task};
-use epochal_storage::Store;
+use epochal_storage::{Store, StoreError};
 
 use crate::inbox::{Inbox, Input};
 use crate::queue::Queue;
-use crate::{Error, Result};
+use crate::{Error, Result, limits};
 
 /// Dropping it lets them finish what they were given, and waits for that.
 pub struct Threads {
     inbox: Inbox,
     jobs: Arc<Queue<Job>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
+    /// Nothing is ever queued here. It is closed to wake the thread.
+    stop_archiving: Arc<Queue<()>>,
     running: Vec<JoinHandle<()>>,
 }
 
 impl Threads {
     pub fn start(workers: usize, store: Store, inbox: Inbox) -> Result<Self> {
-        let mut threads = Self { inbox, jobs: Arc::default(), lanes: BTreeMap::new(), running: Vec::new() };
+        let mut threads = Self {
+            inbox,
+            jobs: Arc::default(),
+            lanes: BTreeMap::new(),
+            stop_archiving: Arc::default(),
+            running: Vec::new(),
+        };
         for _ in 0..workers {
             let jobs = threads.jobs.clone();
             threads.spawn("worker".into(), move |inbox| {
@@ -37,6 +46,10 @@ impl Threads {
             let (store, tasks) = (store.clone(), threads.lanes.entry(lane).or_default().clone());
             let name = format!("{lane:?}").to_lowercase();
             threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, inbox))?;
+        }
+        if store.has_archive() {
+            let stop = threads.stop_archiving.clone();
+            threads.spawn("archive".into(), move |_| run_archive(&store, &stop))?;
         }
         Ok(threads)
     }
@@ -75,8 +88,8 @@ impl Threads {
 
 fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Result<()> {
     loop {
-        let batch = tasks.take_all(None);
-        if batch.is_empty() {
+        let batch = tasks.take_all((lane == Lane::Background).then(|| Instant::now() + limits::UPKEEP));
+        if batch.is_empty() && tasks.is_closed() {
             return Ok(());
         }
         let report = |stored| inbox.push(Input::Event(Event::Stored(stored)));
@@ -84,9 +97,27 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Re
     }
 }
 
+/// An archive that fails costs only disk space, so the node goes on.
+fn run_archive(store: &Store, stop: &Queue<()>) -> Result<()> {
+    while !stop.is_closed() {
+        let rest = match store.archive() {
+            Ok(true) => continue,
+            Ok(false) => limits::UPKEEP,
+            Err(error @ StoreError::Archive(_)) => {
+                tracing::warn!(%error, "nothing more is archived or pruned until it works again");
+                limits::ARCHIVE_RETRY
+            }
+            Err(error) => return Err(Error::DiskFailed(error)),
+        };
+        stop.take_all(Some(Instant::now() + rest));
+    }
+    Ok(())
+}
+
 impl Drop for Threads {
     fn drop(&mut self) {
         self.jobs.close();
+        self.stop_archiving.close();
         self.lanes.values().for_each(|tasks| tasks.close());
         self.running.drain(..).for_each(|thread| _ = thread.join());
     }

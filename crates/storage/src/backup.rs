@@ -5,13 +5,13 @@
 
 use std::sync::Arc;
 
-use epochal_protocol::Statement;
+use epochal_protocol::{NetworkId, Statement};
 
 use crate::error::Result;
 use crate::names::{MANIFEST, UNFINISHED};
 use crate::state_file::{self, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, DiskFile, Options, StoreError, recovery};
+use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -45,6 +45,12 @@ pub fn copy_data(
     let ledger = recovery::read_state(&volume, &mut state, &log, redo_from)?.ok_or(StoreError::NoState)?;
     to.sync_dir()?;
     Ok(ledger.tip().statement)
+}
+
+/// Whose data a folder holds.
+pub fn network_of(data: &dyn Disk) -> Result<Option<NetworkId>, StoreError> {
+    let open = |name: &str| disk::existing(data, name);
+    Ok(checkpoints::newest_where(open, &data.list()?, |_| true)?.map(|checkpoint| checkpoint.network))
 }
 
 /// Leaves holes where there are only zeros.

@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochal_protocol::{CertifiedCheckpoint, Epoch};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch};
 use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::frame::{self, Frames};
-use crate::{Disk, disk};
+use crate::{Disk, DiskFile, disk};
 
 const PREFIX: &str = "checkpoint-";
 
@@ -34,6 +34,21 @@ pub fn file_name(epoch: Epoch) -> String {
 
 pub fn epoch_of(name: &str) -> Option<Epoch> {
     name.strip_prefix(PREFIX)?.parse().ok()
+}
+
+/// Searches files that nothing is writing, and passes over damaged ones.
+pub fn newest_where(
+    open: impl Fn(&str) -> Result<Arc<dyn DiskFile>>,
+    names: &[String],
+    is_wanted: impl Fn(&Checkpoint) -> bool,
+) -> Result<Option<Checkpoint>> {
+    for name in names.iter().rev().filter(|name| epoch_of(name).is_some()) {
+        let read = frame::load::<CertifiedCheckpoint>(&*open(name)?, 0)?;
+        if let Some(certified) = read.filter(|certified| is_wanted(&certified.checkpoint)) {
+            return Ok(Some(certified.checkpoint));
+        }
+    }
+    Ok(None)
 }
 
 impl Checkpoints {

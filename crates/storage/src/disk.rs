@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::names::UNFINISHED;
 
 /// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
@@ -39,6 +39,11 @@ pub trait Archive: Debug + Send + Sync {
     fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>>;
     /// Every object's name and size.
     fn objects(&self) -> io::Result<Vec<(String, u64)>>;
+}
+
+/// A file that ought to be there.
+pub(crate) fn existing(disk: &dyn Disk, name: &str) -> Result<Arc<dyn DiskFile>> {
+    disk.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()))
 }
 
 /// Makes a file that has its name only once it is whole and synced. The name itself is not synced.

@@ -14,6 +14,8 @@ pub enum StoreError {
     Archive(io::Error),
     #[error("the folder holds no whole state; use a node that has caught up, or a backup that finished")]
     NoState,
+    #[error("no checkpoint that is held has that digest; check it, or give an earlier one")]
+    NoCheckpoint,
     #[error("{0} is damaged")]
     Damaged(String),
     #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]

@@ -32,12 +32,12 @@ mod upkeep;
 mod verify;
 mod volume;
 
-pub use backup::copy_data;
+pub use backup::{copy_data, network_of};
 pub use disk::{Archive, Disk, DiskFile};
 pub use error::StoreError;
 #[cfg(feature = "faulty")]
 pub use faulty::FaultyDisk;
 pub use folder::Folder;
 pub use store::Store;
-pub use verify::{Verdict, verify_archive, verify_data};
+pub use verify::{Trusted, Verdict, verify_archive, verify_data};
 pub use volume::Options;

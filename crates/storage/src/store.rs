@@ -140,6 +140,10 @@ impl Store {
         state_file.set_redo_from(Some(position))
     }
 
+    pub fn has_archive(&self) -> bool {
+        self.volume.options.archive.is_some()
+    }
+
     /// Sends one sealed segment to the archive, and says whether to call again at once. It waits on the
     /// network, so it wants a thread of its own. After [`StoreError::Archive`] the store carries on.
     pub fn archive(&self) -> Result<bool, StoreError> {

@@ -17,7 +17,31 @@ use crate::record::Head;
 use crate::state_file::{self, Pages};
 use crate::survey::survey;
 use crate::volume::SegmentFile;
-use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, frame, recovery};
+use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, disk, frame, recovery};
+
+/// What an audit starts from, given out of band.
+pub enum Trusted {
+    Checkpoint(Box<Checkpoint>),
+    /// Of one of the checkpoints that are held.
+    Digest(Hash),
+}
+
+impl From<&Checkpoint> for Trusted {
+    fn from(checkpoint: &Checkpoint) -> Self {
+        Self::Checkpoint(Box::new(checkpoint.clone()))
+    }
+}
+
+impl Trusted {
+    fn find(self, open: Opener, names: &[String]) -> Result<Checkpoint> {
+        let digest = match self {
+            Self::Checkpoint(checkpoint) => return Ok(*checkpoint),
+            Self::Digest(digest) => digest,
+        };
+        let found = checkpoints::newest_where(open, names, |checkpoint| checkpoint.digest() == digest)?;
+        found.ok_or(StoreError::NoCheckpoint)
+    }
+}
 
 /// What was found. Ranges run from their first position up to, but without, their end.
 #[derive(Debug, Default)]
@@ -36,10 +60,11 @@ pub struct Verdict {
 }
 
 /// Checks the history and the state of a node that is not running.
-pub fn verify_data(data: &dyn Disk, trusted: &Checkpoint) -> Result<Verdict, StoreError> {
-    let open = |name: &str| data.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()));
+pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
+    let open = |name: &str| disk::existing(data, name);
     let names = data.list()?;
-    let mut audit = Audit::new(&open, trusted);
+    let trusted = trusted.into().find(&open, &names)?;
+    let mut audit = Audit::new(&open, &trusted);
     audit.history(&names)?;
     let manifests = names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST));
     audit.verdict.pruned =
@@ -50,13 +75,15 @@ pub fn verify_data(data: &dyn Disk, trusted: &Checkpoint) -> Result<Verdict, Sto
     Ok(audit.verdict)
 }
 
-pub fn verify_archive(archive: Arc<dyn Archive>, trusted: &Checkpoint) -> Result<Verdict, StoreError> {
+pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
     let sizes: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
     let open = |name: &str| -> Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Remote::unchecked(archive.clone(), name.to_owned(), sizes[name])))
     };
-    let mut audit = Audit::new(&open, trusted);
-    audit.history(&sizes.keys().cloned().collect::<Vec<_>>())?;
+    let names: Vec<_> = sizes.keys().cloned().collect();
+    let trusted = trusted.into().find(&open, &names)?;
+    let mut audit = Audit::new(&open, &trusted);
+    audit.history(&names)?;
     Ok(audit.verdict)
 }
 

@@ -10,7 +10,7 @@ use crate::catalog::Catalog;
 use crate::checkpoints::Checkpoints;
 use crate::error::Result;
 use crate::names::{Kind, SegmentName};
-use crate::{Archive, Disk, DiskFile, StoreError};
+use crate::{Archive, Disk, DiskFile, disk};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -73,7 +73,7 @@ impl Volume {
     }
 
     pub fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
-        self.disk.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()))
+        disk::existing(&*self.disk, name)
     }
 
     pub fn open_segment(&self, name: SegmentName) -> Result<SegmentFile> {

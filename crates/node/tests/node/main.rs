@@ -3,5 +3,6 @@
 mod admin;
 mod api;
 mod gate;
+mod history;
 mod solo;
 mod start;

@@ -1,0 +1,127 @@
+//! `epochal verify`, `backup` and `restore`.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use epochal_node::{History, Home};
+use epochal_protocol::{Hash, Position, Statement};
+use epochal_storage::{Trusted, Verdict, verify_archive};
+use serde_json::json;
+
+use crate::output::Output;
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With --home alone, checks its data; the node must be stopped. With --archive, checks that."
+)]
+pub struct VerifyArgs {
+    /// A node's home
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR", required_unless_present = "archive")]
+    home: Option<PathBuf>,
+    /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: the home's]
+    #[arg(long, value_name = "LOCATION", num_args = 0..=1)]
+    archive: Option<Option<String>>,
+    /// The digest of a checkpoint, from a source that you trust [default: the one the home trusts]
+    #[arg(long, required_unless_present = "home")]
+    digest: Option<Hash>,
+}
+
+impl VerifyArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        let home = Home::at(self.home.as_deref().unwrap_or(".".as_ref()));
+        let trusted = match self.digest {
+            Some(digest) => Trusted::Digest(digest),
+            None => Trusted::from(&home.trusted()?.checkpoint),
+        };
+        let archive = match self.archive {
+            None => return report(home.verify(trusted)?, output),
+            Some(None) => home.archive(&home.config()?.history)?,
+            Some(archive) => Home::at(".").archive(&History { archive, ..History::default() })?,
+        };
+        report(verify_archive(archive.context("the home has no archive; say where it is")?, trusted)?, output)
+    }
+}
+
+fn report(verdict: Verdict, output: Output) -> Result<()> {
+    let Verdict { problems, checkpoints, proved, unproved, pruned, state } = verdict;
+    let [proved, unproved] = [proved, unproved].map(|ranges| {
+        Vec::from_iter(ranges.into_iter().map(|Range { start, end }| (start, Position(end.0 - 1))))
+    });
+    let list = |ranges: &[(Position, Position)]| {
+        let each: Vec<_> = ranges.iter().map(|(first, last)| format!("{first} to {last}")).collect();
+        if each.is_empty() { "none".into() } else { each.join(", ") }
+    };
+    let mut lines = vec![
+        format!("checkpoints  epochs {} to {}", checkpoints.0, checkpoints.1),
+        format!("proved       positions {}", list(&proved)),
+    ];
+    if !unproved.is_empty() {
+        lines.push(format!("unproved     positions {}; nothing here vouches for them", list(&unproved)));
+    }
+    lines.extend((pruned > 0).then(|| format!("pruned       {pruned} segments; check them with --archive")));
+    lines.extend(
+        state.map(|position| format!("state        matches the certified root at position {position}")),
+    );
+    lines.extend(problems.iter().map(|problem| format!("PROBLEM      {problem}")));
+    output.show(
+        json!({ "checkpoints": checkpoints, "proved": proved, "unproved": unproved, "pruned": pruned,
+                "state": state, "problems": problems }),
+        lines.join("\n"),
+    )?;
+    ensure!(problems.is_empty(), "found {} problem(s)", problems.len());
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// A node's home. The node may be running
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// A new or empty folder
+    #[arg(long, value_name = "DIR")]
+    to: PathBuf,
+}
+
+impl BackupArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        copied("Backed up", Home::at(self.home).backup(&self.to, progress(output))?, output)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The home of a stopped node, whose `data` folder is empty or gone
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// What `epochal backup` wrote
+    #[arg(long, value_name = "DIR")]
+    from: PathBuf,
+}
+
+impl RestoreArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        copied("Restored", Home::at(self.home).restore(&self.from, progress(output))?, output)
+    }
+}
+
+fn progress(output: Output) -> impl FnMut(u64) {
+    let (mut total, mut told) = (0, Instant::now());
+    move |bytes| {
+        total += bytes;
+        if told.elapsed() >= PROGRESS_PERIOD {
+            told = Instant::now();
+            output.remark(format_args!("{} MiB copied", total >> 20));
+        }
+    }
+}
+
+fn copied(verb: &str, Statement { epoch, position, .. }: Statement, output: Output) -> Result<()> {
+    output.show(
+        json!({ "epoch": epoch, "position": position }),
+        format!("{verb} to position {position}, in epoch {epoch}. The copy matches the logged state root."),
+    )
+}

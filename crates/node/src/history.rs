@@ -1,0 +1,76 @@
+//! The `[history]` settings, and what an operator does with a home's data: verify, back up and restore.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use epochal_archive::Bucket;
+use epochal_protocol::Statement;
+use epochal_storage::{Archive, Folder, StoreError, Trusted, Verdict, copy_data, verify_data};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Home, Result};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    pub segment_kib: usize,
+    /// `s3://bucket/prefix`, or a folder. A relative path starts from the home.
+    pub archive: Option<String>,
+    /// Prunes archived segments beyond this many.
+    pub keep_segments: Option<usize>,
+    /// Settings such as `endpoint` and `region`, over those in the environment.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub s3: BTreeMap<String, String>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { segment_kib: 64 << 10, archive: None, keep_segments: None, s3: BTreeMap::new() }
+    }
+}
+
+impl Home {
+    pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
+        let Some(location) = &history.archive else { return Ok(None) };
+        let folder = self.path().join(location);
+        let location = if location.contains("://") { location.into() } else { folder.to_string_lossy() };
+        Ok(Some(Arc::new(Bucket::open(&location, &history.s3).map_err(StoreError::Archive)?)))
+    }
+
+    /// The node must be stopped.
+    pub fn verify(&self, trusted: Trusted) -> Result<Verdict> {
+        self.config()?;
+        let _lock = self.lock()?;
+        Ok(verify_data(&existing(&self.data())?, trusted)?)
+    }
+
+    /// The node may be running. No key is copied.
+    pub fn backup(&self, to: &Path, progress: impl FnMut(u64)) -> Result<Statement> {
+        self.config()?;
+        let from = existing(&self.data())?;
+        Ok(copy_data(&from, Arc::new(Folder::open(to).map_err(Error::file("create", to))?), progress)?)
+    }
+
+    /// The keys stay as they are, which is why old data cannot make a validator sign twice.
+    pub fn restore(&self, from: &Path, progress: impl FnMut(u64)) -> Result<Statement> {
+        self.config()?;
+        let _lock = self.lock()?;
+        let from = existing(from)?;
+        if epochal_storage::network_of(&from)?
+            .is_some_and(|theirs| self.trusted().is_ok_and(|ours| ours.checkpoint.network != theirs))
+        {
+            return Err(Error::OtherNetwork);
+        }
+        match copy_data(&from, self.disks()?.0, progress) {
+            Err(StoreError::NotEmpty) => {
+                Err(Error::bad_file(&self.data(), "it is not empty; move it aside first"))
+            }
+            copied => Ok(copied?),
+        }
+    }
+}
+
+fn existing(path: &Path) -> Result<Folder> {
+    path.read_dir().and_then(|_| Folder::open(path)).map_err(Error::file("read", path))
+}

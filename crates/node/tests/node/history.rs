@@ -1,0 +1,83 @@
+//! A running node archives, prunes and is backed up, and still answers for every old request.
+
+use std::time::{Duration, Instant};
+
+use epochal_node::{Error, History};
+use epochal_protocol::Position;
+use epochal_storage::{Trusted, verify_archive};
+use serde_json::Value;
+
+use crate::solo::Solo;
+
+const TRANSFERS: u64 = 30;
+
+fn settle(solo: &Solo, sequence: u64) -> Value {
+    let (status, answer) = solo.submit(solo.transfer(sequence, 1).bytes());
+    assert_eq!(status, 200, "{answer}");
+    assert!(answer.get("retry").is_none() && answer.get("rejected").is_none(), "{answer}");
+    answer
+}
+
+fn count(solo: &Solo, extension: &str) -> usize {
+    let files = solo.home.data().read_dir().unwrap();
+    files.filter(|file| file.as_ref().unwrap().file_name().to_string_lossy().ends_with(extension)).count()
+}
+
+fn genesis(solo: &Solo) -> Trusted {
+    Trusted::from(&solo.home.trusted().unwrap().checkpoint)
+}
+
+#[test]
+fn a_resend_is_answered_from_the_archive_once_its_segment_is_pruned() {
+    let history = History {
+        segment_kib: 8,
+        archive: Some("archive".into()),
+        keep_segments: Some(0),
+        ..History::default()
+    };
+    let mut solo = Solo::founded(|config| config.history = history.clone());
+    solo.start();
+    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+    // A start brings the state file up to date, after which no segment's effects are needed.
+    solo.halt();
+    solo.start();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while count(&solo, ".index") > 0 {
+        assert!(Instant::now() < deadline, "it never pruned");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+
+    assert!(matches!(solo.home.verify(genesis(&solo)), Err(Error::HomeInUse(_))));
+    solo.halt();
+    let verdict = solo.home.verify(genesis(&solo)).unwrap();
+    assert!(verdict.problems.is_empty() && verdict.pruned > 1, "{verdict:?}");
+    assert_eq!(verdict.state, Some(Position(TRANSFERS)));
+    let verdict = verify_archive(solo.home.archive(&history).unwrap().unwrap(), genesis(&solo)).unwrap();
+    assert!(verdict.problems.is_empty(), "{verdict:?}");
+    assert_eq!(verdict.proved[..], [Position(1)..Position(TRANSFERS + 1)][..]);
+}
+
+#[test]
+fn a_backup_of_a_running_node_holds_no_key_and_restores_only_into_its_own_empty_home() {
+    let mut solo = Solo::ready();
+    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+    // Its receipt comes after a vote, whose sync took all the earlier commits with it.
+    settle(&solo, TRANSFERS);
+    let backup = solo.home.path().join("backup");
+    let statement = solo.home.backup(&backup, |_| ()).unwrap();
+    assert!(statement.position >= Position(TRANSFERS));
+    for file in backup.read_dir().unwrap() {
+        let bytes = std::fs::read(file.unwrap().path()).unwrap();
+        assert!(!bytes.windows(32).any(|window| window == &crate::solo::voting_key().seed()[..32]));
+    }
+
+    assert!(matches!(solo.home.restore(&backup, |_| ()), Err(Error::HomeInUse(_))));
+    assert!(matches!(Solo::founded(|_| {}).home.restore(&backup, |_| ()), Err(Error::OtherNetwork)));
+    solo.halt();
+    assert!(solo.home.restore(&backup, |_| ()).unwrap_err().to_string().contains("move it aside"));
+    std::fs::remove_dir_all(solo.home.data()).unwrap();
+    assert_eq!(solo.home.restore(&backup, |_| ()).unwrap(), statement);
+    let verdict = solo.home.verify(genesis(&solo)).unwrap();
+    assert_eq!((verdict.problems, verdict.state), (vec![], Some(statement.position)));
+}
