@@ -5,17 +5,15 @@ use std::time::{Duration, Instant};
 use epochal_node::{Error, History};
 use epochal_protocol::Position;
 use epochal_storage::{Trusted, verify_archive};
-use serde_json::Value;
+use serde_json::json;
 
 use crate::solo::Solo;
 
 const TRANSFERS: u64 = 30;
 
-fn settle(solo: &Solo, sequence: u64) -> Value {
-    let (status, answer) = solo.submit(solo.transfer(sequence, 1).bytes());
-    assert_eq!(status, 200, "{answer}");
-    assert!(answer.get("retry").is_none() && answer.get("rejected").is_none(), "{answer}");
-    answer
+fn settle(solo: &Solo, sequence: u64) {
+    let (status, receipt) = solo.submit(solo.transfer(sequence, 1).bytes());
+    assert_eq!((status, &receipt["position"]), (200, &json!((sequence + 1).to_string())), "{receipt}");
 }
 
 fn count(solo: &Solo, extension: &str) -> usize {
@@ -37,7 +35,7 @@ fn a_resend_is_answered_from_the_archive_once_its_segment_is_pruned() {
     };
     let mut solo = Solo::founded(|config| config.history = history.clone());
     solo.start();
-    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+    (0..TRANSFERS).for_each(|sequence| settle(&solo, sequence));
     // A start brings the state file up to date, after which no segment's effects are needed.
     solo.halt();
     solo.start();
@@ -46,7 +44,7 @@ fn a_resend_is_answered_from_the_archive_once_its_segment_is_pruned() {
         assert!(Instant::now() < deadline, "it never pruned");
         std::thread::sleep(Duration::from_millis(50));
     }
-    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+    (0..TRANSFERS).for_each(|sequence| settle(&solo, sequence));
 
     assert!(matches!(solo.home.verify(genesis(&solo)), Err(Error::HomeInUse(_))));
     solo.halt();
@@ -61,15 +59,16 @@ fn a_resend_is_answered_from_the_archive_once_its_segment_is_pruned() {
 #[test]
 fn a_backup_of_a_running_node_holds_no_key_and_restores_only_into_its_own_empty_home() {
     let mut solo = Solo::ready();
-    (0..TRANSFERS).for_each(|sequence| drop(settle(&solo, sequence)));
+    (0..TRANSFERS).for_each(|sequence| settle(&solo, sequence));
     // Its receipt comes after a vote, whose sync took all the earlier commits with it.
     settle(&solo, TRANSFERS);
     let backup = solo.home.path().join("backup");
     let statement = solo.home.backup(&backup, |_| ()).unwrap();
     assert!(statement.position >= Position(TRANSFERS));
+    let secret = *crate::solo::voting_key().seed();
     for file in backup.read_dir().unwrap() {
         let bytes = std::fs::read(file.unwrap().path()).unwrap();
-        assert!(!bytes.windows(32).any(|window| window == &crate::solo::voting_key().seed()[..32]));
+        assert!(!bytes.windows(32).any(|window| window == &secret[..32]));
     }
 
     assert!(matches!(solo.home.restore(&backup, |_| ()), Err(Error::HomeInUse(_))));

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,11 +33,18 @@ fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed(&[seed; 32])
 }
 
+/// Below the range of outgoing connections, any of which could take the port before the node does.
+fn free_address() -> SocketAddr {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let port = || 12_000 + ((std::process::id() % 50) * 100 + TRIED.fetch_add(1, Relaxed)) as u16;
+    let listener = (0..1000).find_map(|_| TcpListener::bind(("127.0.0.1", port())).ok());
+    listener.unwrap().local_addr().unwrap()
+}
+
 impl Solo {
     /// A home that has not been founded.
     pub fn new(adjust: impl FnOnce(&mut Config)) -> Self {
-        let held = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [peer, api, admin] = held.map(|listener| listener.local_addr().unwrap());
+        let [peer, api, admin] = [(); 3].map(|()| free_address());
         let mut config =
             Config { admin_listen: Some(admin), localnet: true, threads: Some(1), ..Config::new(peer, api) };
         adjust(&mut config);

@@ -1,0 +1,161 @@
+//! Measures the log on a real disk: `cargo run --release -p epochal-storage --example log_cost -- DIR [BLOCKS]`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use epochal_protocol::*;
+use epochal_replica::{Committed, Lane, Stored, Task, Ticket};
+use epochal_storage::{Folder, Options, Store};
+
+const CLIENTS: u64 = 2000;
+const ACCOUNTS: u64 = 1_000_000;
+/// 30,000 transfers a second, in a block every 20 ms.
+const PER_BLOCK: u64 = 600;
+const BLOCK_MICROS: u64 = 20_000;
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+fn main() -> Result<()> {
+    let mut args = std::env::args().skip(1);
+    let home = tempfile::tempdir_in(args.next().ok_or("give a folder on the disk to be measured")?)?;
+    let blocks: u64 = args.next().map_or(Ok(5000), |blocks| blocks.parse())?;
+    let data = Arc::new(Folder::open(home.path().join("data"))?);
+    let keys = Arc::new(Folder::open(home.path().join("keys"))?);
+    let root = Qc::root(&Store::found(data.clone(), &genesis(), std::iter::empty())?.next_committee()?);
+    let (store, recovered) = Store::open(data.clone(), keys.clone(), Options::default())?;
+    let mut ledger = recovered.state.ok_or("no state")?.ledger;
+
+    let (mut writes, mut syncs, mut upkeep, mut seal) = (Vec::new(), Vec::new(), Vec::new(), None);
+    for height in 1..=blocks {
+        let block = block(height, &root)?;
+        let (at, time) = (block.header().reference(), block.header().time);
+        let execution = ledger.execute(Epoch(1), time, block.payload.requests())?;
+        ledger.commit()?;
+        assert_eq!(execution.entries.len() as u64, PER_BLOCK);
+        let commits = Some(Commit { block: at, statement: execution.statement });
+        seal = Some(Seal::Commit(Arc::new(Qc {
+            ballot: Ballot { epoch: Epoch(1), commits, ..root.ballot },
+            ..(*root).clone()
+        })));
+        let committed = Committed { executions: vec![(Some(at.id), execution)], seal: seal.clone() };
+        let tasks = vec![Task::Append(at.id, block), Task::Commit(committed)];
+        timed(&mut writes, || store.run(Lane::Log, tasks, drop))?;
+        timed(&mut syncs, || store.run(Lane::Log, vec![Task::Sync], drop))?;
+        let flush = Vec::from_iter(ledger.state().flush(time).map(Task::Flush));
+        let flushed = |stored| match stored {
+            Stored::Flushed(done) => ledger.state().flushed(done),
+            other => panic!("{other:?}"),
+        };
+        timed(&mut upkeep, || store.run(Lane::Background, flush, flushed))?;
+    }
+    let entries = blocks * PER_BLOCK;
+    let per_entry = |times: &[Duration]| times.iter().sum::<Duration>().as_nanos() / u128::from(entries);
+    println!(
+        "{entries} entries; ns for each: {} to write, {} of upkeep",
+        per_entry(&writes),
+        per_entry(&upkeep)
+    );
+    report("write a block and its commit", writes);
+    report("sync, and start a segment if due", syncs);
+
+    let seal = seal.ok_or("no blocks")?;
+    for (age, first) in [("newest", entries - 1000), ("oldest", 0)] {
+        let mut times = Vec::new();
+        for n in first..first + 1000 {
+            let task = Task::FindReceipt { ticket: Ticket(0), id: id(n), seal: seal.clone() };
+            let found = |stored| assert!(matches!(stored, Stored::Receipt { receipt: Some(_), .. }));
+            timed(&mut times, || store.run(Lane::Read, vec![task], found))?;
+        }
+        report(&format!("find and prove one of the {age} receipts"), times);
+    }
+    for kind in ["log-", ".index"] {
+        let files = home.path().join("data").read_dir()?.flatten();
+        let files = files.filter(|file| file.file_name().to_string_lossy().contains(kind));
+        let bytes: u64 = files.flat_map(|file| file.metadata()).map(|file| file.len()).sum();
+        println!("{} bytes for each entry in *{kind}*", bytes / entries);
+    }
+    drop((store, ledger));
+    let began = Instant::now();
+    Store::open(data, keys, Options::default())?.1.state.ok_or("no state")?;
+    println!("start after a kill: {:.0?}", began.elapsed());
+    Ok(())
+}
+
+fn timed<T>(times: &mut Vec<Duration>, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    times.push(began.elapsed());
+    result
+}
+
+fn report(what: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let [p50, p99, most] = [50, 99, 100].map(|share| times[(times.len() - 1) * share / 100]);
+    println!("{what}: p50 {p50:.0?}, p99 {p99:.0?}, most {most:.0?}");
+}
+
+fn id(n: u64) -> RequestId {
+    RequestId { sender: Sender::Client(ClientId((n % CLIENTS) as u32)), sequence: Sequence(n / CLIENTS) }
+}
+
+fn key(n: u64) -> PublicKey {
+    PublicKey(Domain::ENTRY.digest(&n).0)
+}
+
+/// Nothing here checks a signature, so none is made.
+fn block(height: u64, justify: &Qc) -> Result<Block> {
+    let request = |n: u64| {
+        let scatter = n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
+        let from = AccountId(scatter % (ACCOUNTS / CLIENTS) * CLIENTS + n % CLIENTS);
+        let transfer =
+            Transfer { from, to: AccountId(scatter / 7 % ACCOUNTS), amount: 1, reference: Reference::ZERO };
+        let operation = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] };
+        Request::parse(codec::encode(&(key(n % CLIENTS), id(n), operation, Signature::ZERO)).into())
+    };
+    let requests = ((height - 1) * PER_BLOCK..height * PER_BLOCK).map(request);
+    let payload = Payload::new(&requests.collect::<std::result::Result<Vec<_>, _>>()?);
+    let header = Header {
+        epoch: Epoch(1),
+        view: View(1),
+        height: Height(height),
+        parent: BlockId::ZERO,
+        time: Time(height * BLOCK_MICROS),
+        last: false,
+        justify: justify.clone(),
+        payload_hash: payload.hash(),
+        payload_len: payload.bytes().len() as u32,
+        striping: None,
+    };
+    Ok(Block { proposal: Proposal { header, signature: Signature::ZERO }, payload })
+}
+
+fn genesis() -> Genesis {
+    let (voting_key, rules) = (VotingSecret::from_seed(&[1; 64]), Rules::default());
+    let founder = Founder {
+        name: "bank".into(),
+        operator_key: key(CLIENTS),
+        node_key: key(CLIENTS + 1),
+        voting_key: voting_key.public(),
+        possession: voting_key.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+        address: "localhost:1".into(),
+        stake: rules.min_stake,
+    };
+    let (currency, owners) = (rules.stake_currency, CLIENTS as u32);
+    Genesis {
+        name: "log cost".into(),
+        time: Time(0),
+        rules,
+        governors: vec![key(CLIENTS + 2)],
+        governor_threshold: 1,
+        founders: vec![founder],
+        clients: (0..CLIENTS).map(|n| GenesisClient { member: MemberId(0), key: key(n) }).collect(),
+        accounts: vec![AccountRun {
+            count: ACCOUNTS,
+            balance: 1 << 30,
+            currency,
+            first_owner: ClientId(0),
+            owners,
+        }],
+    }
+}
