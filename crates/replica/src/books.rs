@@ -166,10 +166,17 @@ impl Replica {
         self.read_roll_call();
     }
 
+    /// Whether new blocks must wait for the state's disk.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.books.as_ref().is_some_and(|books| books.ledger.state_at_tip().0.is_congested())
+    }
+
     /// Lets the state write pages out, once the effects that could redo them are safe.
     pub(crate) fn write_back(&mut self) {
         // Heartbeats wake us often enough, so this sets no timer.
-        let Some(books) = self.books.as_mut().filter(|books| self.out.now >= books.next_flush) else {
+        let urgent = self.is_congested();
+        let Some(books) = self.books.as_mut().filter(|books| urgent || self.out.now >= books.next_flush)
+        else {
             return;
         };
         books.next_flush = self.out.now + FLUSH_PERIOD;

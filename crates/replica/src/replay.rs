@@ -98,8 +98,7 @@ impl Replica {
             self.begin_copy();
             return Ok(());
         }
-        let congested = self.books.as_ref().is_some_and(|books| books.ledger.state_at_tip().0.is_congested());
-        if self.out.pledges == 0 && !congested {
+        if self.out.pledges == 0 && !self.is_congested() {
             self.execute_entries(&mut replay.entries, goal.position)?;
         }
         if self.position() == goal.position {

@@ -208,7 +208,7 @@ impl Replica {
         while self.arrivals.blocks.first_key_value().is_some_and(|(at, _)| at.height <= root) {
             self.arrivals.blocks.pop_first();
         }
-        if !self.is_anchored() {
+        if !self.is_anchored() || self.is_congested() {
             return;
         }
         let (view, mut work) = (self.safety.view(), Vec::new());

@@ -57,10 +57,6 @@ impl Cache {
         self.capacity
     }
 
-    pub fn pinned(&self) -> usize {
-        self.pinned
-    }
-
     pub fn len(&self) -> usize {
         self.slots.len()
     }

@@ -225,9 +225,10 @@ impl State {
         self.cache.shrink();
     }
 
-    /// Whether pages that wait for the disk fill the cache. To bound memory, execute no more until they do not.
+    /// Whether the disk is so far behind that dirty pages overflow the cache. To bound memory, take on no more
+    /// blocks until they do not. Flushing alone ends it.
     pub fn is_congested(&self) -> bool {
-        self.flushing.is_some() && self.cache.pinned() > self.cache.capacity()
+        self.sweep.dirty() > self.cache.capacity()
     }
 
     /// Pages in memory, and how many of them the file lacks.

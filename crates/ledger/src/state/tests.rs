@@ -183,3 +183,19 @@ fn a_small_cache_stays_small_by_flushing_sooner() {
     let (mut state, file) = empty_state(200);
     churn(&mut state, &file, 2000, |state| assert!(state.cached_and_dirty_pages().0 <= 200));
 }
+
+#[test]
+fn a_disk_that_falls_behind_congests_the_state_until_it_catches_up() {
+    let (mut state, file) = empty_state(200);
+    (0..2000).for_each(|page| state.put(page * RECORDS_PER_PAGE, record(1)).unwrap());
+    state.end_block();
+    assert!(!state.is_congested(), "no flush could relieve tentative pages");
+    state.commit(Position(1));
+    assert!(state.is_congested());
+    while let Some(flush) = state.flush(Time(0)) {
+        file.write(&flush);
+        state.flushed(flush.done());
+    }
+    assert!(!state.is_congested());
+    assert!(state.cached_and_dirty_pages().0 <= 200);
+}
