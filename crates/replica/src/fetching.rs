@@ -24,7 +24,7 @@ impl Fetch {
 
 impl Replica {
     /// The blocks that must be linked: the sealed one, the certified one, and the one to vote for.
-    fn goals(&self) -> impl Iterator<Item = BlockRef> {
+    pub(crate) fn goals(&self) -> impl Iterator<Item = BlockRef> {
         let sealed = self.safety.seal().and_then(|seal| seal.ballot.commits).map(|commit| commit.block);
         let offered = self.arrivals.newest(self.safety.view()).filter(|_| !self.safety.has_timed_out());
         [sealed, Some(self.safety.high_qc().ballot.block), offered].into_iter().flatten()

@@ -1,6 +1,6 @@
 //! A block's way in: from the first sight of its header, by stripes or whole, until it joins the chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochal_protocol::{
@@ -79,17 +79,20 @@ impl Arrivals {
         std::iter::successors(Some(block), |at| self.blocks.get(at).map(Arrival::parent))
     }
 
-    /// Makes room by forgetting the lowest. A node that is so far behind will replay them as entries.
-    fn insert(&mut self, at: BlockRef, arrival: Arrival) {
+    /// Makes room by forgetting blocks that lead to none of the goals, or failed views would crowd out the
+    /// certified ones below them. Then the lowest go: a node that is so far behind will replay them as entries.
+    fn insert(&mut self, at: BlockRef, arrival: Arrival, goals: &[BlockRef]) {
         let fresh = |blocks: &BTreeMap<BlockRef, Arrival>| {
             let sizes = blocks.iter().filter(|(_, arrival)| !arrival.stored);
             sizes.map(|(at, arrival)| (*at, arrival.proposal.header.payload_len as usize)).collect::<Vec<_>>()
         };
-        let held = fresh(&self.blocks);
+        let mut held = fresh(&self.blocks);
+        let wanted: BTreeSet<_> = goals.iter().flat_map(|&goal| self.trail(goal)).collect();
+        held.sort_by_key(|(at, _)| wanted.contains(at));
         let (mut count, mut bytes) = (held.len(), held.iter().map(|(_, size)| size).sum::<usize>());
-        for (lowest, size) in held {
+        for (spare, size) in held {
             if count >= limits::ARRIVALS || bytes >= limits::ARRIVAL_BYTES {
-                self.blocks.remove(&lowest);
+                self.blocks.remove(&spare);
                 (count, bytes) = (count - 1, bytes - size);
             }
         }
@@ -166,7 +169,12 @@ impl Replica {
             if self.is_offer(at, &proposal) || self.is_wanted(at) {
                 self.verify_qc(&proposal.header.justify)?;
                 let body = Body::Gathering(BTreeMap::new());
-                self.arrivals.insert(at, Arrival { proposal, since: self.out.now, body, stored: false });
+                let goals: Vec<_> = self.goals().collect();
+                self.arrivals.insert(
+                    at,
+                    Arrival { proposal, since: self.out.now, body, stored: false },
+                    &goals,
+                );
             }
         }
         Ok(self.arrivals.blocks.get_mut(&at))
