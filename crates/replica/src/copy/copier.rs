@@ -40,8 +40,8 @@ struct Pass {
     /// When effects were last asked for, and whether that question is still open.
     polled: Time,
     polling: bool,
-    /// When a peer first said that the trail's next effects are gone, and how far the trail must get to show
-    /// otherwise. Any progress would not do, since a liar could dole it out for ever.
+    /// Once a peer has said that the trail's next effects are gone: when to give up, and how far the trail must
+    /// get to show otherwise. Any progress would not do, since a liar could dole it out for ever.
     lost: Option<(Time, Position)>,
     /// The trail must reach the newest chunk.
     newest: Position,
@@ -101,7 +101,7 @@ impl Copier {
                 (seal, Claim::Effects { after, effects, frontier })
             }
             (Subject::Effects, Answer::Gone) => {
-                pass.lost.get_or_insert((now, pass.newest));
+                pass.doubt_trail(now);
                 return self.failed(now, id, REST_BUSY);
             }
             (_, Answer::NotNow) => return self.failed(now, id, REST_BUSY),
@@ -133,7 +133,7 @@ impl Copier {
             // An honest server that was asked for old effects may end them at a seal that is now too old.
             Err(Distrust::Retired { .. }) => {
                 if self.sources.subject(id) == Some(Subject::Effects) {
-                    pass.lost.get_or_insert((now, pass.newest));
+                    pass.doubt_trail(now);
                 }
                 self.failed(now, id, REST_BUSY);
             }
@@ -162,7 +162,7 @@ impl Copier {
             tracing::info!("copying the state: {}", self.progress(now));
         }
         self.deadline = self.next_report;
-        if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|(since, _)| now >= since + TRAIL_LOST) {
+        if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|(give_up, _)| now >= give_up) {
             self.begin_pass();
         }
         self.apply_effects();
@@ -269,6 +269,10 @@ impl Pass {
             writes: 0,
             applying: false,
         }
+    }
+
+    fn doubt_trail(&mut self, now: Time) {
+        self.lost.get_or_insert((now + (now - self.began).clamp(TRAIL_LOST.0, TRAIL_LOST.1), self.newest));
     }
 
     /// Lets the question be put to someone else, at once.

@@ -24,8 +24,9 @@ pub const REPORT: Duration = Duration::from_secs(5);
 /// How often a copier asks for new effects, and how soon once nothing else is missing.
 pub const POLL: Duration = Duration::from_millis(200);
 pub const LAST_POLL: Duration = Duration::from_millis(10);
-/// How long a copier looks for effects that one peer no longer has, before it starts another pass.
-pub const TRAIL_LOST: Duration = Duration::from_secs(8);
+/// How long a copier looks for effects that one peer no longer has, before it starts another pass: as
+/// long as this pass had run, within these bounds.
+pub const TRAIL_LOST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(8));
 /// The least and the most time that an answer is waited for.
 pub const PATIENCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// How long a peer is left alone after it was busy, silent, or caught lying.

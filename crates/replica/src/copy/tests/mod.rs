@@ -150,7 +150,7 @@ fn one_honest_server_is_enough_beside_a_silent_one_and_one_that_denies_all() {
     rig.servers[1].tamper =
         |answer| Some(if let Answer::Chunk { .. } = answer { Answer::NotNow } else { Answer::Gone });
     rig.finish();
-    assert!(progress(&rig).elapsed_ms > TRAIL_LOST.as_millis() as u64);
+    assert!(progress(&rig).elapsed_ms > TRAIL_LOST.1.as_millis() as u64);
     assert_eq!(progress(&rig).passes, 1);
 }
 
