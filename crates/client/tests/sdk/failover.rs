@@ -1,6 +1,6 @@
 //! Where requests go when validators fail.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Code, Error, Saved};
 use futures_util::future::join_all;
@@ -111,15 +111,18 @@ async fn an_old_receipt_that_comes_during_a_stall_is_not_taken_for_progress() {
     let (clients, old) = (vec![scene.client(0); 500], scene.request());
     clients[0].submit(&old, DEADLINE).await.unwrap();
     scene.chain.lock().stalled = true;
+    let start = Instant::now();
     let watch = async {
         until(|| scene.submissions()[1] > 0).await;
         clients[0].submit(&old, DEADLINE).await.unwrap();
-        let before = scene.submissions()[1];
-        until(|| scene.submissions()[1] >= before + 10).await;
-        let resent = scene.submissions()[1];
+        until(|| scene.submissions()[1] >= 20).await;
+        // Scouts leave 50 ms apart.
+        assert!(
+            scene.submissions()[1] as u128 <= start.elapsed().as_millis() / 50,
+            "{:?}",
+            scene.submissions()
+        );
         scene.chain.lock().stalled = false;
-        resent
     };
-    let (_, resent) = tokio::join!(round(&scene, &clients), watch);
-    assert!(resent < 250, "{resent} resends");
+    tokio::join!(round(&scene, &clients), watch);
 }
