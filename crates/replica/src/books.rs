@@ -7,6 +7,7 @@ use std::time::Duration;
 use epochal_ledger::{Execution, Flushed, Ledger};
 use epochal_protocol::{BlockRef, Content, Position, Qc, Seal, Time};
 
+use crate::outbox::stage;
 use crate::replica::Fatal;
 use crate::{Committed, Milestone, Replica, Task};
 
@@ -91,6 +92,7 @@ impl Replica {
             if closes(&execution) {
                 self.out.reached(Milestone::CloseProposed);
             }
+            stage("executed", at.height);
             books.tentative.push_back((at, execution));
         }
         Ok(())
@@ -128,6 +130,7 @@ impl Replica {
                 executions.push((Some(at.id), execution));
             }
         }
+        stage("committed", commit.block.height);
         self.hand_out_receipts(&executions, &seal);
         self.log(Committed { executions, seal: Some(seal) });
         Ok(())

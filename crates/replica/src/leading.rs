@@ -9,6 +9,7 @@ use epochal_protocol::{
 };
 use rand::seq::SliceRandom;
 
+use crate::outbox::stage;
 use crate::stripes::Stripes;
 use crate::{Message, Replica};
 
@@ -152,6 +153,7 @@ impl Replica {
             term.awaited.push_back(header.height);
         }
         (term.tip, term.tip_time, term.over) = (header.reference(), header.time, header.last);
+        stage("proposed", header.height);
         if term.over {
             self.backlog.clear();
         }
@@ -196,6 +198,7 @@ impl Replica {
             return;
         };
         let block = Block { proposal, payload };
+        stage("published", block.header().height);
         match stripes {
             Some(stripes) => {
                 for (relay, stripe) in relays.into_iter().zip(stripes.under(&block.proposal)) {
@@ -221,6 +224,7 @@ impl Replica {
                 if qc.ballot.last || position(&qc) > Some(sealed) {
                     self.out.send_all(self.peers.connected(), Message::certificate(&qc));
                 }
+                stage("certified", qc.ballot.block.height);
                 self.observe_qc(*qc);
             }
         }

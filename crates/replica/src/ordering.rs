@@ -8,6 +8,7 @@ use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeou
 
 use crate::books::Books;
 use crate::leading::Term;
+use crate::outbox::stage;
 use crate::peers::Absence;
 use crate::replica::Fatal;
 use crate::{Message, Milestone, Replica, limits};
@@ -169,6 +170,7 @@ impl Replica {
     }
 
     pub(crate) fn send_vote(&mut self, vote: Vote) {
+        stage("voted", vote.ballot.block.height);
         self.deliver(self.leader_of(vote.ballot.view), Message::Vote(vote));
     }
 

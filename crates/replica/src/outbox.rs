@@ -1,7 +1,7 @@
 //! The time, the actions so far, and the one deadline into which all timers collapse.
 
 use epochal_consensus::Pledge;
-use epochal_protocol::{PublicKey, Time};
+use epochal_protocol::{Height, PublicKey, Time};
 
 use crate::{Action, Message, Milestone, Task};
 
@@ -12,6 +12,11 @@ pub(crate) struct Outbox {
     pub actions: Vec<Action>,
     /// Pledges that the disk has not yet redeemed.
     pub pledges: usize,
+}
+
+/// Marks a step in a block's life. `RUST_LOG=blocks=trace` shows where the time goes.
+pub(crate) fn stage(stage: &'static str, height: Height) {
+    tracing::trace!(target: "blocks", height = height.0, "{stage}");
 }
 
 impl Outbox {

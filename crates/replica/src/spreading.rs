@@ -9,6 +9,7 @@ use epochal_protocol::{
 };
 
 use crate::job::{Verdict, Work};
+use crate::outbox::stage;
 use crate::{Message, Milestone, Replica, Stripe, Task, limits};
 
 /// Blocks that are known of and not yet linked. Each has its leader's signature and a valid justify.
@@ -168,6 +169,7 @@ impl Replica {
             self.learn_from(&proposal.header.justify)?;
             if self.is_offer(at, &proposal) || self.is_wanted(at) {
                 self.verify_qc(&proposal.header.justify)?;
+                stage("sighted", at.height);
                 let body = Body::Gathering(BTreeMap::new());
                 let goals: Vec<_> = self.goals().collect();
                 self.arrivals.insert(
@@ -227,10 +229,10 @@ impl Replica {
             match std::mem::replace(&mut arrival.body, Body::Checking) {
                 Body::Gathering(held) => {
                     self.out.reached(Milestone::RebuiltFromStripes);
-                    work.push(Work::Stripes(at, Box::new(arrival.proposal.header.clone()), held));
+                    work.push((at, Work::Stripes(at, Box::new(arrival.proposal.header.clone()), held)));
                 }
                 Body::Unchecked(payload) if !payload.requests().is_empty() => {
-                    work.push(Work::Payload(at, payload))
+                    work.push((at, Work::Payload(at, payload)))
                 }
                 Body::Unchecked(payload) | Body::Valid(payload)
                     if self.ordering.chain.holds(arrival.parent())
@@ -238,6 +240,7 @@ impl Replica {
                 {
                     let block = Block { proposal: Proposal::clone(&arrival.proposal), payload };
                     if self.ordering.chain.link(at, block.clone()) {
+                        stage("linked", at.height);
                         if !arrival.stored {
                             self.out.store(Task::Append(at.id, block));
                         }
@@ -249,6 +252,9 @@ impl Replica {
             }
             true
         });
-        work.into_iter().for_each(|work| self.work(work));
+        for (at, work) in work {
+            stage("complete", at.height);
+            self.work(work);
+        }
     }
 }

@@ -17,7 +17,7 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// The least time between blocks under load. By default it grows with the committee.
     pub pace_us: Option<u64>,
-    /// Blocks in flight. By default, as many as the distance between validators calls for.
+    /// Blocks in flight. By default, as many as fit in a round.
     pub window: Option<u64>,
     /// A block is striped if sending it to everyone would take more bytes than this.
     pub direct_bytes: usize,
@@ -59,10 +59,12 @@ impl Tuning {
         Duration::from_micros(self.pace_us.unwrap_or(8000 + 80 * seats as u64))
     }
 
-    /// A round is three hops: to the relays, to everyone, and back. Only that time is worth filling with
-    /// more blocks. If rounds are slow for want of processors, fewer and larger blocks are the cure.
+    /// A healthy round is three hops (to the relays, to everyone, and back), some checking and some syncs.
+    /// Only that time is worth filling with more blocks. If rounds are slower, processors are short, and
+    /// fewer and larger blocks are the cure.
     pub(crate) fn window(&self, seats: usize, round_trip: Duration) -> u64 {
-        let fitting = (3 * round_trip / 2).as_micros() / self.pace(seats).as_micros().max(1);
+        let round = Duration::from_millis(40) + 3 * round_trip / 2;
+        let fitting = round.as_micros() / self.pace(seats).as_micros().max(1);
         self.window.unwrap_or(1 + fitting as u64).clamp(1, crate::limits::WINDOW)
     }
 }

@@ -111,6 +111,16 @@ impl State {
         missing.chunks(READ_BATCH).try_for_each(|pages| self.load(pages))
     }
 
+    /// Fills the cache's free room with pages from `from` on, a batch at a time, and says where to go on.
+    /// Read in order they cost a fraction of what they would as misses, with clients waiting.
+    pub fn warm(&mut self, from: PageIndex) -> Result<Option<PageIndex>, Damage> {
+        let room = (self.cache.capacity() * 7 / 8).saturating_sub(self.cache.len());
+        let pages: Vec<_> = self.tree.occupied(from).take(room.min(READ_BATCH)).collect();
+        let missing: Vec<_> = pages.iter().copied().filter(|&page| self.cache.peek(page).is_none()).collect();
+        self.load(&missing)?;
+        Ok(pages.last().map(|last| PageIndex(last.0 + 1)))
+    }
+
     /// Makes the writes since the last call one tentative block, and gives its effects and the new root.
     pub fn end_block(&mut self) -> (Effects, Hash) {
         let mut layer = std::mem::take(&mut self.open);

@@ -48,6 +48,20 @@ impl Tree {
         self.levels[0].runs.len() as u64 * RUN
     }
 
+    /// The pages from `from` on that are not zero, ascending.
+    pub fn occupied(&self, from: PageIndex) -> impl Iterator<Item = PageIndex> {
+        let is_zero = |level: usize, page: u64| self.latest(level, page >> level) == self.levels[level].empty;
+        let mut page = from.0;
+        std::iter::from_fn(move || {
+            while page < PageIndex::END.0 && is_zero(0, page) {
+                let aligned = (page.trailing_zeros() as usize).min(PAGE_DEPTH);
+                page += 1 << (0..=aligned).take_while(|&level| is_zero(level, page)).last().unwrap_or(0);
+            }
+            page += 1;
+            (page <= PageIndex::END.0).then_some(PageIndex(page - 1))
+        })
+    }
+
     /// The node as of the newest update.
     pub fn latest(&self, level: usize, index: u64) -> Node {
         let level = &self.levels[level];
