@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use epochal_protocol::Epoch;
 
-use crate::{MachineId, World};
+use crate::{Chance, MachineId, World};
 
 impl World {
     /// One machine for each bank; a twin does not count again.
@@ -35,5 +35,16 @@ impl World {
             && sitting.all(|epoch| {
                 is_quorum(&|id| self.member(id).map_or(0, |member| self.history.stake(epoch, member)))
             })
+    }
+
+    /// Drops machines at random for as long as the rest stay a quorum.
+    pub fn bare_quorum(&self, mut quorum: BTreeSet<MachineId>, chance: &mut Chance) -> BTreeSet<MachineId> {
+        for id in chance.shuffled(quorum.clone()) {
+            quorum.remove(&id);
+            if !self.is_lasting_quorum(&quorum, None) {
+                quorum.insert(id);
+            }
+        }
+        quorum
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Clients {
     /// Calls that a running node has yet to answer: whose, and for which errand.
     open: BTreeMap<Ticket, (MachineId, ErrandId)>,
     tickets: u64,
+    /// The node that last gave a proved answer. Most retries go there.
+    helpful: Option<MachineId>,
     sequences: BTreeMap<Sender, Sequence>,
     /// Every request for which a client holds a receipt.
     saved: BTreeMap<RequestId, Entry>,
@@ -79,6 +81,7 @@ impl Clients {
             errands_begun: 0,
             open: BTreeMap::new(),
             tickets: 0,
+            helpful: None,
             sequences: BTreeMap::new(),
             saved: BTreeMap::new(),
         }
@@ -120,6 +123,16 @@ impl World {
         let id = request.id();
         self.begin_errand(0, Call::Submit(request), at);
         id
+    }
+
+    /// Submits many large batches at once, all first to one node.
+    pub fn burst(&mut self, at: MachineId) {
+        self.note(at, "burst of batches");
+        for _ in self.clients.errands.len()..MAX_ERRANDS / 2 {
+            let call = Call::Submit(self.draw_payment(1, 40));
+            let errand = self.begin_errand(1, call, Some(at));
+            self.clients.errands.get_mut(&errand).expect("just begun").only = None;
+        }
     }
 
     /// Fetches a saved request's receipt again, from this node or from any.
@@ -230,7 +243,8 @@ impl World {
         let running: Vec<_> = self.machines().filter(|&id| self.is_up(id)).collect();
         let errand = self.clients.errands.get_mut(&number).expect("unfinished");
         errand.attempt += 1;
-        let chosen = errand.only.or_else(|| self.clients.chance.pick(running));
+        let helpful = self.clients.helpful.filter(|_| errand.attempt > 1 && self.clients.chance.percent(60));
+        let chosen = errand.only.or(helpful).or_else(|| self.clients.chance.pick(running));
         let call = errand.call.clone();
         let asked = chosen.is_some_and(|id| self.call(id, number, call));
         self.try_again(number, if asked { PATIENCE } else { PATIENCE / 10 });
@@ -288,7 +302,7 @@ impl World {
                         broken!(Committees, "a client refuses a checkpoint: {distrust}")
                     })?;
                 }
-                self.try_again(number, Duration::ZERO);
+                self.call(from, number, call);
                 return Ok(());
             }
             Ok(answer) => {
@@ -298,6 +312,7 @@ impl World {
         };
         match self.clients.clients[client].open(seal, self.now) {
             Ok(statement) => {
+                self.clients.helpful = Some(from);
                 self.history.sealed(seal)?;
                 self.accept(number, &reply, &statement)?;
                 let seen = &mut self.clients.clients[client].seen;

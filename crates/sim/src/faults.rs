@@ -230,6 +230,14 @@ impl World {
         self.machines[id].corrupted |= self.machines[id].data.corrupt(file, offset);
     }
 
+    /// Flips one bit of its keys or its signing record, which must survive that. Only the first call does anything.
+    pub fn corrupt_keys(&mut self, id: MachineId) {
+        if !std::mem::replace(&mut self.machines[id].keys_corrupted, true) {
+            self.machines[id].keys.corrupt_any();
+            self.note(id, "keys corrupted");
+        }
+    }
+
     /// A second machine with copies of the first one's disks, not yet started. Each is honest; together they lie.
     pub fn twin(&mut self, id: MachineId) -> MachineId {
         self.note(id, "twinned");
@@ -239,6 +247,7 @@ impl World {
             (original.data.copy(self.chance.seed()), original.keys.copy(self.chance.seed()));
         (copy.trusted, copy.memory, copy.corrupted) =
             (original.trusted.clone(), original.memory.clone(), original.corrupted);
+        copy.keys_corrupted = original.keys_corrupted;
         twin
     }
 }

@@ -7,7 +7,7 @@
 //! | `clients`, `churn` | those who use the network, and those who change its committee |
 //! | `faults`, `liar`, `attackers`, `bound` | what can go wrong, and how much of it at once |
 //! | `history`, `books`, `seating`, `witness`, `audit` | the checks, which run all the time |
-//! | `storm`, `handovers`, `campaign` | whole runs |
+//! | `storm`, `healing`, `handovers`, `campaign` | whole runs |
 
 #[macro_use]
 mod violation;
@@ -25,6 +25,7 @@ mod clients;
 mod coverage;
 mod faults;
 mod handovers;
+mod healing;
 mod history;
 mod liar;
 mod machine;
@@ -43,12 +44,13 @@ pub use coverage::Coverage;
 pub use epochal_liars::Lie as Attack;
 pub use faults::{Crash, Trap, Victims};
 pub use handovers::run_handovers;
+pub use healing::PATIENCE;
 pub use history::History;
 pub use liar::Lie;
 pub use machine::MachineId;
 pub use network::{Filter, Weather};
 pub use plan::Plan;
-pub use storm::{PATIENCE, Storm, run_seed};
+pub use storm::{Storm, run_seed};
 pub use trace::Trace;
 pub use violation::{Promise, Verdict, Violation};
 pub use world::World;

@@ -40,6 +40,7 @@ pub(crate) struct Machine {
     pub fuse: Option<Crash>,
     /// Synced bytes have changed under it, so it may stop, and may have lost what it promised to keep.
     pub corrupted: bool,
+    pub keys_corrupted: bool,
     pub liar: Option<Liar>,
     pub attacks: BTreeSet<Attack>,
     /// Then a false answer of its may still be on the way.
@@ -84,6 +85,7 @@ impl World {
             slowness: 1,
             fuse: None,
             corrupted: false,
+            keys_corrupted: false,
             liar: None,
             attacks: BTreeSet::new(),
             has_attacked: false,

@@ -5,18 +5,16 @@ use std::time::Duration;
 
 use crate::coverage::MILESTONES;
 use crate::{
-    Chance, Coverage, Crash, Lie, MachineId, Plan, Trace, Trap, Verdict, Victims, Weather, World, ms, seconds,
+    Chance, Coverage, Crash, Lie, MachineId, Plan, Trace, Trap, Verdict, Victims, Weather, World, ms,
 };
 
-/// The longest that a healed network may take over any one thing that is demanded of it.
-pub const PATIENCE: Duration = seconds(30);
 const MAX_MACHINES: usize = 12;
 
 /// Runs one seed to its end.
 pub fn run_seed(seed: u64, trace: Trace) -> Verdict<Coverage> {
     let mut world = World::traced(Plan::draw(seed), trace)?;
     let mut storm = Storm::new(&world);
-    let span = storm.chance.one_of([ms(500), ms(1500), ms(3000)]);
+    let span = storm.chance.one_of([ms(500), ms(500), ms(1500), ms(1500), ms(3000), ms(3000), ms(6000)]);
     while world.elapsed() < span {
         storm.blow(&mut world)?;
     }
@@ -33,6 +31,8 @@ enum Fault {
     CrashEveryone,
     Stop,
     FullDisk,
+    CorruptKeys,
+    Burst,
     Pause,
     SlowDown,
     SkewClock,
@@ -53,23 +53,26 @@ enum Fault {
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 22] = {
+const FAULTS: [Fault; 24] = {
     use Fault::*;
     [
         Crash, CrashInMidWrite, CrashAtMilestone, CrashEveryone, Stop, FullDisk, Pause, SlowDown, SkewClock,
-        BadWeather, Cut, Partition, IsolateLeader, Restake, Join, CallClose,
+        BadWeather, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose,
         Wipe, Restore, LoseKeys, Corrupt, Twin, Lie,
     ]
 };
 
+const LIES: [Lie; 6] =
+    [Lie::ForgeBlocks, Lie::ForgeSignatures, Lie::Rewind, Lie::Boast, Lie::Garble, Lie::Withhold];
+
 pub struct Storm {
-    chance: Chance,
+    pub(crate) chance: Chance,
     /// Each storm keeps to some kinds of fault. A little of everything would mostly cancel out.
     faults: Vec<Fault>,
     /// The mean time between two faults.
     lull: Duration,
     /// The machines that keep their keys and blocks, and never lie. The rest are less than a blocking set.
-    sound: BTreeSet<MachineId>,
+    pub(crate) sound: BTreeSet<MachineId>,
 }
 
 impl Storm {
@@ -78,7 +81,7 @@ impl Storm {
         let variety = chance.one_of([20, 40, 80]);
         let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| chance.percent(variety)).collect();
         faults.push(chance.one_of(FAULTS));
-        let sound = bare_quorum(world, world.machines().collect(), &mut chance);
+        let sound = world.bare_quorum(world.machines().collect(), &mut chance);
         Self { lull: ms(chance.one_of([40, 120, 300])), chance, faults, sound }
     }
 
@@ -129,6 +132,8 @@ impl Storm {
             (Fault::CrashEveryone, _) => world.crash_everyone(how),
             (Fault::Stop, _) => world.stop(anyone),
             (Fault::FullDisk, _) => world.fill_disk(anyone),
+            (Fault::CorruptKeys, _) => world.corrupt_keys(anyone),
+            (Fault::Burst, _) => world.burst(anyone),
             (Fault::Pause, _) => world.pause(anyone, chance.up_to(ms(600))),
             (Fault::SlowDown, _) => world.slow_down(anyone, chance.one_of([5, 30])),
             (Fault::SkewClock, _) => {
@@ -187,19 +192,7 @@ impl Storm {
                     world.partition(&side, chance.percent(50));
                 }
             }
-            (Fault::Lie, Some(id)) => {
-                world.lie(
-                    id,
-                    chance.one_of([
-                        Lie::ForgeBlocks,
-                        Lie::ForgeSignatures,
-                        Lie::Rewind,
-                        Lie::Boast,
-                        Lie::Garble,
-                        Lie::Withhold,
-                    ]),
-                );
-            }
+            (Fault::Lie, Some(id)) => world.lie(id, chance.one_of(LIES)),
             _ => {}
         }
         Ok(())
@@ -216,95 +209,4 @@ impl Storm {
             world.restake(id, stake);
         }
     }
-
-    /// Stops all but a quorum of sound machines from which none could be spared, and demands of it every
-    /// unfinished call, a handover, and a transfer after that.
-    pub fn heal_bare_quorum(&mut self, world: &mut World) -> Verdict {
-        world.calm_down();
-        let quorum = bare_quorum(world, self.sound.clone(), &mut self.chance);
-        for id in world.machines() {
-            if quorum.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::PowerLoss) }
-        }
-        let pace = world.plan.load.replace(ms(150));
-        keep_up(world, &quorum, "a bare quorum has saved every request", world.requests_so_far())?;
-        let call = world.call_close();
-        keep_up(world, &quorum, "a bare quorum has saved a call to close", |world| {
-            world.saved(call).is_some()
-        })?;
-        let called_in = world.saved(call).expect("just seen").epoch;
-        keep_up(world, &quorum, "a bare quorum has closed the epoch", |world| {
-            world.history.epoch() > called_in
-        })?;
-        let payment = world.pay(None);
-        keep_up(world, &quorum, "a bare quorum has saved a transfer in the next", |world| {
-            world.saved(payment).is_some()
-        })?;
-        world.plan.load = pace;
-        Ok(())
-    }
-
-    /// Brings back one honest machine for each bank, and demands that all catch up and answer every call.
-    pub fn heal_everyone(&mut self, world: &mut World) -> Verdict {
-        world.calm_down();
-        let originals = world.originals().into_iter();
-        let everyone: BTreeSet<_> =
-            originals.filter(|&id| !world.history.was_accused(world.member(id))).collect();
-        for id in world.machines() {
-            world.machines[id].liar = None;
-            if everyone.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }
-        }
-        let pace = world.plan.load.take();
-        let payment = world.pay(None);
-        keep_up(world, &everyone, "a last transfer is saved", |world| world.saved(payment).is_some())?;
-        for &id in &everyone {
-            // Old evidence may yet come to light, and then the accused is shown the door.
-            let gone = |world: &World| world.history.was_accused(world.member(id));
-            if world.member(id).is_some() {
-                let errand = world.look_up(payment, Some(id));
-                keep_up(world, &everyone, &format!("m{id} serves it"), |world| {
-                    world.is_finished(errand) || gone(world)
-                })?;
-                world.give_up(errand);
-            }
-        }
-        keep_up(world, &everyone, "clients have all that they asked for", world.errands_so_far())?;
-        keep_up(world, &everyone, "every call has its reply", world.calls_so_far())?;
-        world.plan.load = pace;
-        Ok(())
-    }
-}
-
-/// Drops machines at random for as long as the rest stay a quorum.
-fn bare_quorum(world: &World, mut quorum: BTreeSet<MachineId>, chance: &mut Chance) -> BTreeSet<MachineId> {
-    for id in chance.shuffled(quorum.clone()) {
-        quorum.remove(&id);
-        if !world.is_lasting_quorum(&quorum, None) {
-            quorum.insert(id);
-        }
-    }
-    quorum
-}
-
-/// Starts a machine, with its clock put right if it was wrong by more than the drift that is tolerated.
-fn revive(world: &mut World, id: MachineId) -> Verdict {
-    if world.machines[id].skew.unsigned_abs() > 500 * world.plan.tuning.clock_drift_ms {
-        world.skew_clock(id, 0);
-    }
-    world.start(id)
-}
-
-/// Waits for a goal, and restarts those of `running` that a crash already under way, or corruption, takes down.
-fn keep_up(
-    world: &mut World,
-    running: &BTreeSet<MachineId>,
-    what: &str,
-    goal: impl Fn(&World) -> bool,
-) -> Verdict {
-    let end = world.elapsed() + PATIENCE;
-    while !goal(world) {
-        running.iter().try_for_each(|&id| world.start(id))?;
-        let left = end.saturating_sub(world.elapsed());
-        world.run_until(what, left, |world| goal(world) || !running.iter().all(|&id| world.is_up(id)))?;
-    }
-    Ok(())
 }

@@ -48,7 +48,8 @@ struct Inode {
 
 #[derive(Clone, Default)]
 struct Content {
-    sectors: BTreeMap<u64, Arc<[u8; SECTOR]>>,
+    /// Shared between copies until one of them changes.
+    sectors: Arc<BTreeMap<u64, Arc<[u8; SECTOR]>>>,
     size: u64,
 }
 
@@ -120,7 +121,9 @@ impl FaultyDisk {
         let bit = 1 << machine.rng.random_range(0..8);
         for content in [&mut inode.current, &mut inode.synced] {
             if offset < content.size {
-                let sector = content.sectors.entry(offset / SECTOR as u64).or_insert(Arc::new([0; SECTOR]));
+                let sector = Arc::make_mut(&mut content.sectors)
+                    .entry(offset / SECTOR as u64)
+                    .or_insert(Arc::new([0; SECTOR]));
                 Arc::make_mut(sector)[offset as usize % SECTOR] ^= bit;
             }
         }
@@ -218,15 +221,16 @@ impl NameChange {
 
 impl Content {
     fn apply(&mut self, write: &Write) {
+        let sectors = Arc::make_mut(&mut self.sectors);
         match write {
             Write::Sector { index, bytes, end } => {
-                self.sectors.insert(*index, bytes.clone());
+                sectors.insert(*index, bytes.clone());
                 self.size = self.size.max(*end);
             }
             Write::Size(size) => {
                 self.size = *size;
-                self.sectors.split_off(&size.div_ceil(SECTOR as u64));
-                if let Some(last) = self.sectors.get_mut(&(size / SECTOR as u64)) {
+                sectors.split_off(&size.div_ceil(SECTOR as u64));
+                if let Some(last) = sectors.get_mut(&(size / SECTOR as u64)) {
                     Arc::make_mut(last)[*size as usize % SECTOR..].fill(0);
                 }
             }

@@ -19,10 +19,11 @@ fn story(seed: u64) -> Verdict<Vec<String>> {
 
 #[test]
 fn a_seed_tells_the_same_story_every_time_and_no_other_seeds() -> Verdict {
-    let first = story(1)?;
-    assert!(first.len() > 1000);
-    assert!(first == std::thread::spawn(|| story(1)).join().expect("no panic")?);
-    assert!(first != story(2)?);
+    let stories = || (0..5).map(story).collect::<Verdict<Vec<_>>>();
+    let first = stories()?;
+    assert!(first.iter().map(Vec::len).sum::<usize>() > 5 * 1000);
+    assert!(first == std::thread::spawn(stories).join().expect("no panic")?);
+    assert!(first.windows(2).all(|pair| pair[0] != pair[1]));
     Ok(())
 }
 

@@ -1,0 +1,109 @@
+//! What is demanded once a storm is over.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::{Crash, MachineId, Storm, Verdict, World, ms, seconds};
+
+/// The longest that a healed network may take over any one thing that is demanded of it.
+pub const PATIENCE: Duration = seconds(30);
+
+/// What becomes of the machines outside a bare quorum.
+#[derive(Clone, Copy, Debug)]
+enum Rest {
+    Dead,
+    /// Their connections stay open, so nobody can be sure that they are gone.
+    Silent,
+    /// The liars and twins carry on.
+    Hostile,
+}
+
+impl Storm {
+    /// Heals only a quorum of sound machines from which none could be spared, and demands of it every
+    /// unfinished call, a handover, and a transfer after that.
+    pub fn heal_bare_quorum(&mut self, world: &mut World) -> Verdict {
+        world.calm_down();
+        let quorum = world.bare_quorum(self.sound.clone(), &mut self.chance);
+        let rest = self.chance.one_of([Rest::Dead, Rest::Silent, Rest::Hostile]);
+        world.coverage.note(&format!("bare quorum, the rest {rest:?}"));
+        world.trace.step(world.now, format_args!("healing {quorum:?}; the rest are {rest:?}"));
+        for id in world.machines() {
+            match rest {
+                _ if quorum.contains(&id) => revive(world, id)?,
+                Rest::Silent => world.partition(&[id], false),
+                Rest::Hostile if !self.sound.contains(&id) => world.start(id)?,
+                Rest::Dead | Rest::Hostile => world.crash(id, Crash::PowerLoss),
+            }
+        }
+        let pace = world.plan.load.replace(ms(150));
+        keep_up(world, &quorum, "a bare quorum has saved every request", world.requests_so_far())?;
+        let call = world.call_close();
+        keep_up(world, &quorum, "a bare quorum has saved a call to close", |world| {
+            world.saved(call).is_some()
+        })?;
+        let called_in = world.saved(call).expect("just seen").epoch;
+        keep_up(world, &quorum, "a bare quorum has closed the epoch", |world| {
+            world.history.epoch() > called_in
+        })?;
+        let payment = world.pay(None);
+        keep_up(world, &quorum, "a bare quorum has saved a transfer in the next", |world| {
+            world.saved(payment).is_some()
+        })?;
+        world.plan.load = pace;
+        Ok(())
+    }
+
+    /// Brings back one honest machine for each bank, and demands that all catch up and answer every call.
+    pub fn heal_everyone(&mut self, world: &mut World) -> Verdict {
+        world.calm_down();
+        let originals = world.originals().into_iter();
+        let everyone: BTreeSet<_> =
+            originals.filter(|&id| !world.history.was_accused(world.member(id))).collect();
+        for id in world.machines() {
+            world.machines[id].liar = None;
+            if everyone.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }
+        }
+        let pace = world.plan.load.take();
+        let payment = world.pay(None);
+        keep_up(world, &everyone, "a last transfer is saved", |world| world.saved(payment).is_some())?;
+        for &id in &everyone {
+            // Old evidence may yet come to light, and then the accused is shown the door.
+            let gone = |world: &World| world.history.was_accused(world.member(id));
+            if world.member(id).is_some() {
+                let errand = world.look_up(payment, Some(id));
+                keep_up(world, &everyone, &format!("m{id} serves it"), |world| {
+                    world.is_finished(errand) || gone(world)
+                })?;
+                world.give_up(errand);
+            }
+        }
+        keep_up(world, &everyone, "clients have all that they asked for", world.errands_so_far())?;
+        keep_up(world, &everyone, "every call has its reply", world.calls_so_far())?;
+        world.plan.load = pace;
+        Ok(())
+    }
+}
+
+/// Starts a machine, with its clock put right if it was wrong by more than the drift that is tolerated.
+fn revive(world: &mut World, id: MachineId) -> Verdict {
+    if world.machines[id].skew.unsigned_abs() > 500 * world.plan.tuning.clock_drift_ms {
+        world.skew_clock(id, 0);
+    }
+    world.start(id)
+}
+
+/// Waits for a goal, and restarts those of `running` that a crash already under way, or corruption, takes down.
+fn keep_up(
+    world: &mut World,
+    running: &BTreeSet<MachineId>,
+    what: &str,
+    goal: impl Fn(&World) -> bool,
+) -> Verdict {
+    let end = world.elapsed() + PATIENCE;
+    while !goal(world) {
+        running.iter().try_for_each(|&id| world.start(id))?;
+        let left = end.saturating_sub(world.elapsed());
+        world.run_until(what, left, |world| goal(world) || !running.iter().all(|&id| world.is_up(id)))?;
+    }
+    Ok(())
+}
