@@ -34,6 +34,8 @@ pub const AVOID_SLOW: Duration = ms(30_000);
 
 /// Connections that one client keeps open.
 pub const MAX_CONNECTIONS: usize = 6;
+/// With calls waiting on all of those, the least time between connections to yet other validators.
+pub const OVERFLOW_GAP: Duration = ms(5_000);
 /// Unanswered submissions on one connection: at most, and at least once the validator has said it is busy.
 pub const MAX_WINDOW: usize = 1 << 17;
 pub const MIN_WINDOW: usize = 4;

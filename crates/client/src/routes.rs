@@ -16,6 +16,8 @@ pub struct Routes {
     /// The most recently used comes last.
     open: Vec<Arc<Connection>>,
     avoided: Vec<(Arc<Endpoint>, Instant)>,
+    /// When a connection last pushed out one that calls were waiting on, and which they keep alive.
+    last_overflow: Option<Instant>,
     options: Arc<Options>,
     order: RandomState,
 }
@@ -26,6 +28,7 @@ impl Routes {
             endpoints: Vec::new(),
             open: Vec::new(),
             avoided: Vec::new(),
+            last_overflow: None,
             options,
             order: RandomState::new(),
         }
@@ -46,24 +49,30 @@ impl Routes {
     }
 
     /// The best endpoint that is not among `except`: the first in good standing, or else the least at fault.
+    /// A slow network looks like one bad validator after another, and must not also get a storm of new
+    /// connections. So a client that has all it may keep makes do with those, mostly.
     pub fn choose(&mut self, except: &[Arc<Endpoint>], now: Instant) -> Option<Arc<Connection>> {
         self.avoided.retain(|(_, until)| now < *until);
+        let has_room = self.open.len() < limits::MAX_CONNECTIONS;
+        let may_replace = self.open.iter().any(is_idle)
+            || self.last_overflow.is_none_or(|last| last + limits::OVERFLOW_GAP <= now);
         let mut fallback = None;
         for endpoint in self.endpoints.iter().filter(|endpoint| !holds(except, endpoint)) {
             let standing =
                 (endpoint.fault(), self.avoided.iter().any(|(slow, _)| Arc::ptr_eq(slow, endpoint)));
-            if standing == (None, false) {
-                return Some(self.connect(endpoint.clone()));
+            let is_at_hand = has_room || self.open.iter().any(|open| Arc::ptr_eq(&open.endpoint, endpoint));
+            if standing == (None, false) && (is_at_hand || may_replace) {
+                return Some(self.connect(endpoint.clone(), now));
             }
             if endpoint.claim_probe(now) {
                 tokio::spawn(Connection::new(endpoint.clone(), &self.options).probe());
             }
-            if fallback.is_none_or(|(best, _)| standing < best) {
+            if is_at_hand && fallback.is_none_or(|(best, _)| standing < best) {
                 fallback = Some((standing, endpoint));
             }
         }
         let endpoint = fallback?.1.clone();
-        Some(self.connect(endpoint))
+        Some(self.connect(endpoint, now))
     }
 
     /// Keeps this client away for a while. It may be the only one whose requests the validator drops.
@@ -72,19 +81,46 @@ impl Routes {
         self.avoided.push((endpoint.clone(), now + limits::AVOID_SLOW));
     }
 
-    fn connect(&mut self, endpoint: Arc<Endpoint>) -> Arc<Connection> {
+    fn connect(&mut self, endpoint: Arc<Endpoint>, now: Instant) -> Arc<Connection> {
         let connection = match self.open.iter().rposition(|open| Arc::ptr_eq(&open.endpoint, &endpoint)) {
             Some(index) => self.open.remove(index),
             None => Arc::new(Connection::new(endpoint, &self.options)),
         };
         if self.open.len() == limits::MAX_CONNECTIONS {
-            self.open.remove(0);
+            let idle = self.open.iter().position(is_idle);
+            self.last_overflow = if idle.is_some() { self.last_overflow } else { Some(now) };
+            self.open.remove(idle.unwrap_or(0));
         }
         self.open.push(connection.clone());
         connection
     }
 }
 
+fn is_idle(connection: &Arc<Connection>) -> bool {
+    Arc::strong_count(connection) == 1
+}
+
 pub fn holds(endpoints: &[Arc<Endpoint>], endpoint: &Arc<Endpoint>) -> bool {
     endpoints.iter().any(|held| Arc::ptr_eq(held, endpoint))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn calls_that_wait_everywhere_get_new_connections_only_slowly() {
+        let mut routes = Routes::new(Arc::default());
+        let endpoint = |port| Arc::new(Endpoint::new(format!("http://127.0.0.1:{port}")));
+        routes.set_endpoints((1..=50).map(endpoint).collect());
+        let mut waiting = Vec::<Arc<Connection>>::new();
+        let mut hedge_until_refused = |now| loop {
+            let asked: Vec<_> = waiting.iter().map(|connection| connection.endpoint.clone()).collect();
+            let Some(connection) = routes.choose(&asked, now) else { break waiting.len() };
+            waiting.push(connection);
+        };
+        let now = Instant::now();
+        assert_eq!(hedge_until_refused(now), limits::MAX_CONNECTIONS + 1);
+        assert_eq!(hedge_until_refused(now + limits::OVERFLOW_GAP), limits::MAX_CONNECTIONS + 2);
+    }
 }
