@@ -59,6 +59,8 @@ pub enum Fate {
     /// The last that the client heard was a request to retry.
     PutOff,
     Unanswered,
+    /// The load generator came to it only after the run had ended.
+    Unsent,
 }
 
 /// What a verified receipt said, and when its client held it.
@@ -74,7 +76,7 @@ impl Offer {
     pub fn receipt(&self) -> Option<&Certified> {
         match &self.fate {
             Fate::Certified(receipt) => Some(receipt),
-            Fate::PutOff | Fate::Unanswered => None,
+            Fate::PutOff | Fate::Unanswered | Fate::Unsent => None,
         }
     }
 }

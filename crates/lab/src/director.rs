@@ -75,7 +75,8 @@ impl Director {
             };
             let at_ms = self.clock.now() / 1000;
             if self.chair.is_some() {
-                eprintln!("{:6.1} s  {action} {validators:?}", at_ms as f64 / 1e3);
+                let whom: String = validators.iter().map(|validator| format!(" {validator}")).collect();
+                eprintln!("{:6.1} s  {action}{whom}", at_ms as f64 / 1e3);
             }
             self.dispatch(index, action, &validators, &mut lanes);
             marks.push(Mark { at_ms, action: action.to_string(), validators });

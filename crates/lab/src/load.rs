@@ -183,13 +183,15 @@ impl Load {
         match (step.call, request) {
             (Call::Transfer { from, to, amount }, Some(request)) => {
                 shard.sent.fetch_add(1, Relaxed);
-                let (fate, retries) = match client.submit(request, limit).await {
-                    Ok(saved) => {
+                let answer = if limit.is_zero() { None } else { Some(client.submit(request, limit).await) };
+                let (fate, retries) = match answer {
+                    None => (Fate::Unsent, 0),
+                    Some(Ok(saved)) => {
                         shard.saved.fetch_add(1, Relaxed);
                         (Fate::Certified(certified(&saved, clock)), saved.retries)
                     }
-                    Err(Error::Unknown { code: Some(_), .. }) => (Fate::PutOff, 0),
-                    Err(_) => (Fate::Unanswered, 0),
+                    Some(Err(Error::Unknown { code: Some(_), .. })) => (Fate::PutOff, 0),
+                    Some(Err(_)) => (Fate::Unanswered, 0),
                 };
                 let (client, sequence, due_us) = (step.client, request.id().sequence, step.at_us);
                 let mut record = shard.record.lock();
@@ -198,6 +200,7 @@ impl Load {
                     .lags_us
                     .extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
             }
+            (Call::Read(_), _) if limit.is_zero() => shard.record.lock().failed_reads += 1,
             (Call::Resend, Some(request)) => match Box::pin(client.resend_elsewhere(request, limit)).await {
                 Ok(saved) => {
                     let (sequence, receipt) = (request.id().sequence, certified(&saved, clock));
