@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Ballot, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Header, Height,
+    Ballot, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Header, Height,
     MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, Sender,
     Sequence, Tc, Timeout, Verified, View, Vote, VotingKey, VotingSecret,
 };
@@ -82,6 +82,11 @@ impl Safety {
         assert!(committee.epoch() > self.committee.epoch(), "the record never moves back");
         self.keyring.move_to(checkpoint);
         *self = Self::begin(committee, self.node_key, self.keyring.clone());
+    }
+
+    /// Notes that this validator's own ledger reached the close of its epoch. The next epoch's first pledge records it.
+    pub fn sit_through_close(&mut self) {
+        self.keyring.sat_through = self.committee.epoch();
     }
 
     fn begin(committee: Arc<Committee>, node_key: PublicKey, keyring: Keyring) -> Self {
@@ -264,6 +269,10 @@ impl Safety {
 
     pub fn checkpoint(&self) -> &CertifiedCheckpoint {
         self.keyring.checkpoint()
+    }
+
+    pub fn sat_through(&self) -> Epoch {
+        self.keyring.sat_through
     }
 
     pub fn view(&self) -> View {

@@ -103,6 +103,7 @@ impl Driver {
                     self.vitals.reached(now, milestone);
                 }
                 Action::Halt(reason) => halt = Some(Error::Halted(reason)),
+                Action::Conflict(conflict) => halt = Some(Error::Conflict(conflict)),
             }
         }
         self.threads.store(tasks);

@@ -3,8 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use epochal_protocol::Invalid;
+use epochal_protocol::{Conflict, Distrust, Epoch, Invalid};
 use epochal_storage::StoreError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -39,6 +40,18 @@ pub enum Error {
     DiskFailed(StoreError),
     #[error("the node cannot go on: {0}")]
     Halted(String),
+    #[error("{}", Distrust::Conflict(.0.clone()))]
+    Conflict(Arc<Conflict>),
+    #[error(
+        "one committee certified two checkpoints, and the evidence is in {}; get the digest of a recent \
+         checkpoint from a source that you trust, and run `epochal trust renew DIGEST --home DIR`",
+        .0.display()
+    )]
+    Unsettled(PathBuf),
+    #[error(
+        "the histories part at the checkpoint of epoch {0}, so one from before that cannot choose between them"
+    )]
+    BeforeFork(Epoch),
     #[error("the operating system refused a thread or a signal handler: {0}")]
     System(io::Error),
 }

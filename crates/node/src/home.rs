@@ -91,7 +91,9 @@ impl Home {
         if self.trusted().is_ok_and(|old| old.checkpoint.network != checkpoint.checkpoint.network) {
             return Err(Error::OtherNetwork);
         }
-        replace(&self.trusted_file(), &codec::encode(checkpoint))
+        self.settle_conflict(checkpoint.checkpoint.epoch())?;
+        replace(&self.trusted_file(), &codec::encode(checkpoint))?;
+        self.file_conflict_away()
     }
 
     /// Gives a founder its state, its first voting key, and genesis to trust.
@@ -157,7 +159,7 @@ fn create_private(path: &Path) -> Result<()> {
 }
 
 /// A power loss leaves the old content or the new.
-fn replace(path: &Path, content: &[u8]) -> Result<()> {
+pub(crate) fn replace(path: &Path, content: &[u8]) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
         let mut file = File::create(&draft)?;

@@ -15,6 +15,7 @@ mod api;
 mod clock;
 mod codes;
 mod config;
+mod conflict;
 mod credential;
 mod desk;
 mod driver;

@@ -39,6 +39,7 @@ pub fn run_with<M: Machine>(
     let config = home.config()?;
     start_logging(config.log_format);
     let _lock = home.lock()?;
+    home.check_for_conflict()?;
     let (node_key, trusted, gate) = (home.node_key()?, home.trusted()?, Gate::new(home, &config)?);
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
@@ -89,6 +90,10 @@ pub fn run_with<M: Machine>(
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
     let outcome = Driver::new(clock, inbox, peers, threads, vitals).run(machine);
+    let outcome = match outcome {
+        Err(Error::Conflict(conflict)) => home.keep_conflict(&conflict),
+        other => other,
+    };
     match &outcome {
         Ok(()) => tracing::info!("stopped"),
         Err(error) => tracing::error!(%error, "stopped"),

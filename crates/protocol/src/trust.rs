@@ -76,6 +76,20 @@ impl Trust {
         Self::new(checkpoint)
     }
 
+    /// Takes up again checkpoints whose signatures were checked when they were heard. The first is pinned.
+    pub fn resume(mut chain: Vec<Arc<CertifiedCheckpoint>>) -> Result<Self, Invalid> {
+        let linked =
+            chain.is_sorted_by(|parent, child| child.checkpoint.previous == parent.checkpoint.digest());
+        let latest = chain.last().filter(|_| linked).ok_or(Invalid::Shape("the checkpoints are no chain"))?;
+        let committee = Arc::new(latest.checkpoint.next_committee()?);
+        Ok(Self {
+            pinned: Arc::new(chain.remove(0).checkpoint.clone()),
+            heard: chain,
+            committee,
+            conflict: None,
+        })
+    }
+
     pub fn pinned(&self) -> &Checkpoint {
         &self.pinned
     }

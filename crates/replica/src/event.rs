@@ -1,6 +1,8 @@
 //! What goes into a replica, and what comes out.
 
-use epochal_protocol::{Epoch, Position, PublicKey, View};
+use std::sync::Arc;
+
+use epochal_protocol::{Conflict, Epoch, Position, PublicKey, View};
 
 use crate::{Call, Job, Message, Reply, Stored, Task, Ticket, Worked};
 
@@ -44,6 +46,8 @@ pub enum Action {
     Reached(Milestone),
     /// The node must stop, for this reason.
     Halt(String),
+    /// The node must keep this evidence and stop, until its operator says which history is true.
+    Conflict(Arc<Conflict>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

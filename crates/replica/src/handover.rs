@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use epochal_protocol::{
     CertifiedCheckpoint, Checkpoint, Distrust, Epoch, Hash, Invalid, Offence, PublicKey, Qc, Seal, SeatIndex,
-    Share, Tally, Time, Trust, VERSION, codec,
+    Share, Tally, Time, Trust, VERSION,
 };
 
 use crate::ordering::Ordering;
-use crate::{Committed, Message, Milestone, Replica, Task, Whereabouts, limits};
+use crate::{Action, Committed, Message, Milestone, Replica, Task, Whereabouts, limits};
 
 const RESEND_PERIOD: Duration = Duration::from_millis(500);
 /// The least time between two requests for checkpoints, whomever they go to.
@@ -130,6 +130,7 @@ impl Replica {
     /// have been led there by retired keys, so it goes on cross-checking.
     fn sat_through(&mut self, certified: CertifiedCheckpoint) {
         if self.safety.seat().is_some() {
+            self.safety.sit_through_close();
             self.trust =
                 Trust::new(certified.checkpoint.clone()).expect("the ledger seats a sound committee");
         } else if let Err(distrust) = self.trust.hear(certified.clone(), self.out.now) {
@@ -185,11 +186,7 @@ impl Replica {
 
     fn distrust(&mut self, distrust: Distrust) {
         match &distrust {
-            Distrust::Conflict(conflict) => {
-                let evidence: String =
-                    codec::encode(&**conflict).iter().map(|byte| format!("{byte:02x}")).collect();
-                self.halt(format!("{distrust}\nevidence: {evidence}"));
-            }
+            Distrust::Conflict(conflict) => self.stop(Action::Conflict(conflict.clone())),
             Distrust::Expired { .. } if self.handover.trouble.replace(distrust.to_string()).is_none() => {
                 tracing::error!("cannot follow the network: {distrust}");
             }

@@ -100,6 +100,7 @@ impl Replica {
                 let page = excerpt.zip(seal).map(|(excerpt, seal)| Answer::Log(LogPage { excerpt, seal }));
                 self.reply(ticket, page.ok_or(Problem::HistoryMissing));
             }
+            Asker::Recall(_) => {}
         }
     }
 
@@ -118,13 +119,14 @@ impl Replica {
         match asker {
             Asker::Client { ticket, .. } => self.read_for_client(ticket, Position(0), task),
             Asker::Peer(peer) if self.reserve_read(&peer) => self.out.store(task),
-            Asker::Peer(_) => {}
+            Asker::Peer(_) | Asker::Recall(_) => {}
         }
     }
 
     pub(crate) fn on_checkpoints_read(&mut self, asker: Asker, checkpoints: Vec<Arc<CertifiedCheckpoint>>) {
         match &asker {
             Asker::Peer(peer) => self.release_read(peer),
+            Asker::Recall(_) => {}
             Asker::Client { ticket, .. } => {
                 self.reads.on_disk -= 1;
                 if checkpoints.is_empty() {
@@ -137,6 +139,7 @@ impl Replica {
 
     fn hand_over_checkpoints(&mut self, asker: Asker, checkpoints: Vec<Arc<CertifiedCheckpoint>>) {
         match asker {
+            Asker::Recall(recall) => self.on_recalled(recall, checkpoints),
             Asker::Peer(_) if checkpoints.is_empty() => {}
             Asker::Peer(peer) => self.out.send(peer, Message::Checkpoints(checkpoints)),
             Asker::Client { ticket, .. } => self.reply(ticket, Ok(Answer::Checkpoints(checkpoints))),

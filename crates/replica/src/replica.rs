@@ -128,7 +128,8 @@ impl Replica {
             committee,
             books,
         };
-        replica.out.store(Task::Keep(latest));
+        replica.out.store(Task::Keep(latest.clone()));
+        replica.recall(&setup.trusted.checkpoint, latest);
         replica.record_epoch();
         replica.governance_changed();
         match &replica.books {
@@ -213,8 +214,12 @@ impl Replica {
     }
 
     pub(crate) fn halt(&mut self, reason: String) {
+        self.stop(Action::Halt(reason));
+    }
+
+    pub(crate) fn stop(&mut self, last_words: Action) {
         self.halted = true;
-        self.out.push(Action::Halt(reason));
+        self.out.push(last_words);
     }
 
     pub(crate) fn me(&self) -> PublicKey {

@@ -9,7 +9,7 @@ use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, Epoch, Excerpt, Position, PublicKey, Receipt, RequestId, Seal,
 };
 
-use crate::{CopyStored, CopyTask, Ticket};
+use crate::{CopyStored, CopyTask, Recall, Ticket};
 
 /// Tasks of one lane run in order. Lanes run side by side, so that nothing delays a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,8 +87,13 @@ pub struct Committed {
 /// Who is waiting for a read.
 #[derive(Clone, Debug)]
 pub enum Asker {
-    Client { ticket: Ticket, seal: Option<Seal> },
+    Client {
+        ticket: Ticket,
+        seal: Option<Seal>,
+    },
     Peer(PublicKey),
+    /// The replica itself, as it starts.
+    Recall(Recall),
 }
 
 #[derive(Debug)]

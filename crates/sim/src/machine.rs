@@ -265,6 +265,7 @@ impl World {
             }
             Action::Reached(milestone) => self.reached(id, milestone),
             Action::Halt(reason) => self.stopped(id, &reason, "halted")?,
+            Action::Conflict(_) => return Err(broken!(Committees, "m{id} met two certified checkpoints")),
         }
         Ok(())
     }

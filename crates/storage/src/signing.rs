@@ -28,8 +28,7 @@ impl SigningFolder {
             if keyring_bytes.is_some() || record_bytes.is_some() {
                 tracing::warn!("the voting keys or their record are unusable; observing until a roll call");
             }
-            folder.keyring.erase()?;
-            folder.record.erase()?;
+            folder.erase()?;
             return Ok((folder, None));
         };
         // Finishes whatever a crash cut short, and brings each back to two good copies.
@@ -46,6 +45,11 @@ impl SigningFolder {
             self.save_keyring(keyring)?;
         }
         self.record.save(&codec::encode(&(self.generation, record)))
+    }
+
+    pub fn erase(&mut self) -> Result<()> {
+        self.keyring.erase()?;
+        self.record.erase()
     }
 
     fn save_keyring(&mut self, keyring: &Keyring) -> Result<()> {

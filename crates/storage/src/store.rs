@@ -79,6 +79,11 @@ impl Store {
         crate::signing::read_keyring(keys)
     }
 
+    /// Overwrites the voting keys, and then their record.
+    pub fn erase_keys(keys: &dyn Disk) -> Result<(), StoreError> {
+        SigningFolder::open(keys)?.0.erase()
+    }
+
     /// Recovers from whatever happened last. Either folder may be empty.
     pub fn open(
         data: Arc<dyn Disk>,

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use epochal_client::{Client, Network, Options, Saved, Signer};
-use epochal_node::read_key;
+use epochal_node::{Config, Home, read_key};
 use epochal_protocol::{ClientId, Epoch, Hash, Sender, Sequence};
 use epochal_replica::{Role, Status};
 use rustix::process::{Pid, Signal, kill_process};
@@ -33,12 +33,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Three governors, of whom two must agree. `rules` are more options for `genesis assemble`.
-    pub fn found(stakes: &[u64], rules: &str) -> Self {
+    fn empty() -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let (folder, host) = (TempDir::new().unwrap(), own_address());
-        let mut this = Self { nodes: BTreeMap::new(), runtime, folder, host, genesis: Hash::ZERO, calls: 0 };
+        Self { nodes: BTreeMap::new(), runtime, folder, host, genesis: Hash::ZERO, calls: 0 }
+    }
+
+    /// Three governors, of whom two must agree. `rules` are more options for `genesis assemble`.
+    pub fn found(stakes: &[u64], rules: &str) -> Self {
+        let mut this = Self::empty();
         let mut assemble =
             format!("genesis assemble --name test {rules} --accounts {}", ACCOUNTS.join(" --accounts "));
         for (n, stake) in stakes.iter().enumerate() {
@@ -67,6 +71,26 @@ impl Cluster {
         let mut this = Self::found(stakes, rules);
         (0..stakes.len()).for_each(|n| this.start(n));
         (0..stakes.len()).for_each(|n| this.await_role(n, Role::Voting));
+        this
+    }
+
+    /// A second network, not yet started, from copies of all the founders' files. Its nodes reach only one another.
+    pub fn copy(&self, founders: usize) -> Self {
+        let mut this = Self::empty();
+        this.genesis = self.genesis;
+        let copied = Command::new("cp").arg("-a").arg(self.path().join(".")).arg(this.path()).status();
+        assert!(copied.unwrap().success());
+        for n in 0..founders {
+            let home = Home::at(this.path().join(format!("node-{n}")));
+            let config = Config {
+                peer_listen: this.address(n).parse().unwrap(),
+                api_listen: this.api_address(n).parse().unwrap(),
+                routes: (0..founders).map(|n| (self.address(n), this.address(n))).collect(),
+                ..home.config().unwrap()
+            };
+            home.set_config(&config).unwrap();
+        }
+        this.use_nodes(0..founders);
         this
     }
 

@@ -7,5 +7,6 @@ mod command;
 mod localnet;
 mod membership;
 mod settling;
+mod stale_keys;
 mod stopping;
 mod traffic;

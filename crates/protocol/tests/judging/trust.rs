@@ -108,6 +108,18 @@ fn trust_expires_unless_it_is_renewed_and_says_how_to_start_again() {
 }
 
 #[test]
+fn resumed_trust_is_still_open_to_evidence_and_needs_an_unbroken_chain() {
+    let founders = Office::founders(0);
+    let kept =
+        |offices: &[&Office]| offices.iter().map(|office| Arc::new(office.checkpoint.clone())).collect();
+    let line = founders.line(0, 2);
+    assert!(Trust::resume(kept(&[&founders, &line[1]])).is_err());
+    let mut trust = Trust::resume(kept(&[&founders, &line[0], &line[1]])).unwrap();
+    assert!(trust.open(&line[1].seal(0), NOW).is_ok());
+    assert!(matches!(hear(&mut trust, &founders.line(1, 1)), Err(Distrust::Conflict(_))));
+}
+
+#[test]
 fn a_digest_admits_only_its_own_checkpoint() {
     let (ours, theirs) = (Office::founders(0), Office::founders(1));
     assert!(Trust::from_digest(ours.committee.checkpoint(), theirs.checkpoint.checkpoint).is_err());

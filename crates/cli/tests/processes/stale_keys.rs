@@ -1,0 +1,251 @@
+//! Retired keys: that they are erased, and what a whole quorum can do that kept them.
+//!
+//! The rival history is a real one. Every founder's home is copied at genesis, keys and all, and the copies
+//! run a network of their own, which settles other transfers and closes other epochs.
+
+use std::fs;
+use std::path::Path;
+
+use epochal_liars::Hoard;
+use epochal_node::{Config, Home, read_key};
+use epochal_protocol::{CertifiedCheckpoint, Epoch, VotingSecret};
+use epochal_replica::Role;
+use epochal_storage::{Folder, Store};
+
+use crate::cluster::Cluster;
+use crate::command::{self, DEADLINE, until};
+
+const FOUNDERS: usize = 4;
+const NEWCOMER: usize = 4;
+const TRUE_EPOCHS: u64 = 2;
+
+/// The true network, which has paid 7, and its rival, which has paid 900 with the same sequence.
+fn two_histories(rival_epochs: u64) -> (Cluster, Cluster) {
+    let mut truth = Cluster::found(&[1000; FOUNDERS], "");
+    let observer = truth.keygen(&format!("node-{NEWCOMER}"));
+    let mut rival = truth.copy(FOUNDERS);
+    for (cluster, amount, epochs) in [(&mut truth, 7, TRUE_EPOCHS), (&mut rival, 900, rival_epochs)] {
+        (0..FOUNDERS).for_each(|n| cluster.start(n));
+        (0..FOUNDERS).for_each(|n| cluster.await_role(n, Role::Voting));
+        cluster.as_operator(0, &format!("validator add-observer {observer}"));
+        cluster.succeeds(&format!("transfer --from 0 --to 1 --amount {amount}"));
+        cluster.succeeds("receipt get client:0 0 --out first.json");
+        (0..epochs).for_each(|_| cluster.close_epoch());
+    }
+    (truth, rival)
+}
+
+fn checkpoint(cluster: &Cluster, epoch: u64) -> CertifiedCheckpoint {
+    cluster.runtime.block_on(cluster.client([1]).checkpoints(Epoch(epoch), DEADLINE)).unwrap().remove(0)
+}
+
+fn home(cluster: &Cluster, node: usize) -> Home {
+    Home::at(cluster.path().join(format!("node-{node}")))
+}
+
+fn make_newcomer(truth: &Cluster, trusted: &CertifiedCheckpoint) {
+    let mut config =
+        Config::new(truth.address(NEWCOMER).parse().unwrap(), truth.api_address(NEWCOMER).parse().unwrap());
+    config.localnet = true;
+    let key = read_key(truth.path().join(format!("node-{NEWCOMER}.key"))).unwrap();
+    home(truth, NEWCOMER).create(&config, &key).unwrap();
+    home(truth, NEWCOMER).trust(trusted).unwrap();
+}
+
+/// Has the newcomer reach the first `misled` founders' copies in their place.
+fn mislead(truth: &Cluster, rival: &Cluster, misled: usize) {
+    let routes = (0..misled).map(|n| (truth.address(n), rival.address(n))).collect();
+    let home = home(truth, NEWCOMER);
+    home.set_config(&Config { routes, ..home.config().unwrap() }).unwrap();
+}
+
+fn assert_follows_truth(truth: &Cluster, node: usize) {
+    truth.await_role(node, if node == NEWCOMER { Role::Observing } else { Role::Voting });
+    assert_eq!(truth.status(node).checkpoint, checkpoint(truth, TRUE_EPOCHS).checkpoint.digest());
+    assert_eq!(truth.json(&format!("balance 1 --peer {}", truth.endpoint(node)))["balance"], 1_000_007);
+}
+
+fn those_with_a_later_checkpoint_reject(rival_epochs: u64) {
+    let (mut truth, mut rival) = two_histories(rival_epochs);
+    let recent = checkpoint(&truth, TRUE_EPOCHS);
+
+    let client = |peers: &str| {
+        format!("balance 1 --digest {} --trust-file given.trust {peers}", recent.checkpoint.digest())
+    };
+    let (liar, honest) = (format!("--peer {}", rival.endpoint(0)), format!("--peer {}", truth.endpoint(1)));
+    assert_eq!(truth.json(&client(&format!("{liar} {honest}")))["balance"], 1_000_007);
+    assert_ne!(command::run(truth.path(), &client(&format!("{liar} --timeout 2s"))).0, 0);
+
+    truth.succeeds("receipt verify first.json");
+    let forged = rival.path().join("first.json");
+    truth.fails(&format!("receipt verify {}", forged.display()), 1, "it is forged");
+
+    // Peers that are reached by the rival's addresses alone, and one honest one.
+    make_newcomer(&truth, &recent);
+    mislead(&truth, &rival, FOUNDERS - 1);
+    truth.start(NEWCOMER);
+    until("the newcomer has met every peer", || {
+        truth.status(NEWCOMER).committee.iter().all(|seat| seat.connected)
+    });
+    truth.kill(NEWCOMER);
+    mislead(&truth, &rival, 1);
+    truth.start(NEWCOMER);
+    assert_follows_truth(&truth, NEWCOMER);
+
+    // The copy of founder 0 takes its place among the validators, one of which has restarted since the close.
+    truth.kill(0);
+    truth.kill(1);
+    truth.start(1);
+    (0..FOUNDERS).for_each(|n| rival.kill(n));
+    let impostor = home(&rival, 0);
+    impostor.set_config(&Config { routes: Default::default(), ..impostor.config().unwrap() }).unwrap();
+    rival.start(0);
+    for node in 1..FOUNDERS {
+        until("the impostor is connected", || truth.status(node).committee[0].connected);
+    }
+    truth.use_nodes(1..FOUNDERS);
+    (1..FOUNDERS).for_each(|node| assert_follows_truth(&truth, node));
+    truth.close_epoch();
+}
+
+fn those_with_an_older_checkpoint_stop_and_go_on_with_a_recent_one(rival_epochs: u64) {
+    let (mut truth, rival) = two_histories(rival_epochs);
+    let (genesis, recent) = (checkpoint(&truth, 0), checkpoint(&truth, TRUE_EPOCHS).checkpoint.digest());
+    let verify = |evidence: &Path| {
+        format!("evidence verify {} --network {}", evidence.display(), genesis.checkpoint.network)
+    };
+
+    // While it hears only the rival, a client cannot know better.
+    let client = |cluster: &Cluster| format!("--trust-file old.trust --peer {}", cluster.endpoint(1));
+    assert_eq!(truth.json(&format!("balance 1 {}", client(&rival)))["balance"], 1_000_900);
+    truth.fails(&format!("balance 1 {}", client(&truth)), 1, "stopped, with evidence");
+    truth.fails(&format!("balance 1 {}", client(&rival)), 1, "stopped, with evidence");
+    let mut files = fs::read_dir(truth.path()).unwrap().map(|file| file.unwrap().path());
+    truth.succeeds(&verify(
+        &files.find(|path| path.extension().is_some_and(|end| end == "evidence")).unwrap(),
+    ));
+    truth.succeeds(&format!("trust renew {recent} {}", client(&truth)));
+    assert_eq!(truth.json(&format!("balance 1 {}", client(&truth)))["balance"], 1_000_007);
+
+    // Nor can a newcomer, and a restart does not make it any surer.
+    make_newcomer(&truth, &genesis);
+    mislead(&truth, &rival, FOUNDERS);
+    truth.start(NEWCOMER);
+    truth.await_role(NEWCOMER, Role::Observing);
+    assert_eq!(truth.status(NEWCOMER).checkpoint, rival.status(0).checkpoint);
+    truth.kill(NEWCOMER);
+    let (node, evidence) =
+        (format!("node --home node-{NEWCOMER}"), home(&truth, NEWCOMER).path().join("conflict.evidence"));
+    for misled in [FOUNDERS - 1, FOUNDERS] {
+        mislead(&truth, &rival, misled);
+        truth.fails(&node, 1, "epochal trust renew");
+    }
+    truth.succeeds(&verify(&evidence));
+    let renew = |digest| format!("trust renew {digest} --home node-{NEWCOMER}");
+    truth.fails(&renew(truth.genesis), 1, "cannot choose between them");
+    truth.succeeds(&renew(recent));
+    mislead(&truth, &rival, 1);
+    truth.start(NEWCOMER);
+    assert_follows_truth(&truth, NEWCOMER);
+}
+
+#[test]
+fn a_shorter_rival_is_rejected_by_those_with_a_later_checkpoint() {
+    those_with_a_later_checkpoint_reject(TRUE_EPOCHS - 1);
+}
+
+#[test]
+fn a_longer_rival_is_rejected_by_those_with_a_later_checkpoint() {
+    those_with_a_later_checkpoint_reject(TRUE_EPOCHS + 2);
+}
+
+#[test]
+fn a_shorter_rival_stops_those_with_an_older_checkpoint_until_they_are_given_a_recent_one() {
+    those_with_an_older_checkpoint_stop_and_go_on_with_a_recent_one(TRUE_EPOCHS - 1);
+}
+
+#[test]
+fn a_longer_rival_stops_those_with_an_older_checkpoint_until_they_are_given_a_recent_one() {
+    those_with_an_older_checkpoint_stop_and_go_on_with_a_recent_one(TRUE_EPOCHS + 2);
+}
+
+#[test]
+fn an_expired_checkpoint_gets_an_error_that_says_how_to_renew_it() {
+    let rules = "--epoch-length 1s --trusting-period 20s --unbonding-period 1h";
+    let mut truth = Cluster::found(&[1000], rules);
+    let observer = truth.keygen(&format!("node-{NEWCOMER}"));
+    truth.start(0);
+    let genesis = home(&truth, 0).trusted().unwrap();
+    let recent = |truth: &Cluster| truth.status(0).checkpoint;
+    truth.await_role(0, Role::Voting);
+    truth.as_operator(0, &format!("validator add-observer {observer} --digest {}", recent(&truth)));
+
+    let stale = format!("balance 1 --digest {} --trust-file unused.trust", truth.genesis);
+    until("genesis has expired", || {
+        epochal_client::now() - genesis.checkpoint.statement.time > std::time::Duration::from_secs(20)
+    });
+    truth.fails(&stale, 1, "get the digest of a recent one");
+
+    make_newcomer(&truth, &genesis);
+    truth.start(NEWCOMER);
+    let trouble = command::eventually("the newcomer complains", || truth.status(NEWCOMER).trouble);
+    assert!(trouble.contains("get the digest of a recent one") && !truth.status(NEWCOMER).ready, "{trouble}");
+    truth.kill(NEWCOMER);
+    truth.succeeds(&format!("trust renew {} --home node-{NEWCOMER}", recent(&truth)));
+    truth.start(NEWCOMER);
+    truth.await_role(NEWCOMER, Role::Observing);
+}
+
+/// The files under `folder` that hold any 16 bytes of the secret, raw or in hexadecimal.
+fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
+    let pieces: Vec<_> =
+        secret.seed().chunks(16).flat_map(|piece| [piece.to_vec(), hex::encode(piece).into()]).collect();
+    let search = |path: std::path::PathBuf| {
+        if path.is_dir() {
+            return traces(&path, secret);
+        }
+        let bytes = fs::read(&path).unwrap();
+        let found = pieces.iter().any(|piece| memchr::memmem::find(&bytes, piece).is_some());
+        found.then(|| path.display().to_string()).into_iter().collect()
+    };
+    fs::read_dir(folder).unwrap().flat_map(|file| search(file.unwrap().path())).collect()
+}
+
+#[test]
+fn a_retired_validator_leaves_nothing_behind_that_could_sign_for_any_epoch() {
+    const LEAVER: usize = 3;
+    let mut cluster = Cluster::running(&[1000; FOUNDERS], "");
+    let keyring = |cluster: &Cluster| {
+        Store::read_keyring(&Folder::open(home(cluster, LEAVER).keys()).unwrap()).unwrap()
+    };
+    let mut hoard = Hoard::default();
+    for epoch in 1..=3 {
+        let seated = cluster.status(0).checkpoint;
+        let is_current =
+            |keyring: &_| epochal_consensus::Keyring::checkpoint(keyring).checkpoint.digest() == seated;
+        hoard.steal(&command::eventually("the checkpoint is recorded", || {
+            keyring(&cluster).filter(is_current)
+        }));
+        if epoch == 1 {
+            assert!(
+                !traces(cluster.path(), hoard.secrets().next().unwrap()).is_empty(),
+                "the search finds a live key"
+            );
+        }
+        if epoch == 3 {
+            cluster.as_operator(LEAVER, "validator leave");
+        }
+        cluster.close_epoch();
+    }
+    // Whether or not the erasing had finished, the next start sees to it.
+    cluster.kill(LEAVER);
+    cluster.start(LEAVER);
+    cluster.await_role(LEAVER, Role::Observing);
+    (0..FOUNDERS).for_each(|n| cluster.kill(n));
+
+    assert_eq!(keyring(&cluster).unwrap().public_keys().count(), 0);
+    assert_eq!(hoard.secrets().count(), 3);
+    for secret in hoard.secrets() {
+        assert_eq!(traces(cluster.path(), secret), [""; 0]);
+    }
+}
