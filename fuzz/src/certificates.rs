@@ -1,0 +1,66 @@
+//! All that validators sign. Only what the seeds hold was ever signed, so nothing else may verify.
+
+use std::collections::BTreeSet;
+
+use epochal_protocol::*;
+
+use crate::decode;
+use crate::network::{NETWORK, NOW};
+
+pub fn feed(bytes: &[u8]) {
+    let (network, committee) = (&*NETWORK, &NETWORK.committee);
+    if let Some(qc) = decode::<Qc>(bytes).and_then(|qc| qc.verify(committee).ok()) {
+        assert!(qc.ballot == network.ballot() || qc == Qc::root(committee));
+    }
+    if let Some(tc) = decode::<Tc>(bytes).and_then(|tc| tc.verify(committee).ok()) {
+        assert!(tc.view == View(1) && tc.timeouts.len() >= 3);
+    }
+    if let Some(timeout) = decode::<Timeout>(bytes).and_then(|timeout| timeout.verify(committee).ok()) {
+        assert_eq!((timeout.view, timeout.high), (View(1), Rank::default()));
+    }
+    if let Some(proposal) = decode::<Proposal>(bytes).and_then(|proposal| proposal.verify(committee).ok()) {
+        assert_eq!(proposal.header, network.header(View(1), &Payload::default()));
+    }
+    if let Some(vote) = decode::<Vote>(bytes) {
+        let (mut tally, mut forgers) = (Tally::new(vote.ballot), BTreeSet::new());
+        assert!(
+            committee.indices().all(|seat| tally.add(committee, seat, &vote.share, &mut forgers).is_none())
+        );
+    }
+    if let Some(certified) = decode::<CertifiedCheckpoint>(bytes) {
+        let _ = Trust::new(certified.checkpoint.clone())
+            .map(|trust| (trust.check(NOW), trust.committee().leader(View(u64::MAX))));
+        let mut trust = Trust::new(network.checkpoint.clone()).unwrap();
+        assert!(trust.hear(certified, NOW) != Ok(true) || *trust.latest() == network.close());
+    }
+    if let Some(evidence) = decode::<Evidence>(bytes).filter(|evidence| evidence.verify(network.id()).is_ok())
+    {
+        assert_eq!(evidence.key.bls, network.voting_keys[0].public().bls, "an innocent key was convicted");
+    }
+    if let Some(Conflict { parent, rival, .. }) = decode(bytes) {
+        let _ = parent.next_committee().map(|committee| rival.verify(&committee));
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let network = &*NETWORK;
+    let (close, proposal) =
+        (network.certify(&network.close()), network.propose(network.header(View(1), &Payload::default())));
+    let share = (
+        network.close().digest(),
+        network.voting_keys[1].share(&network.close().message(&network.committee)),
+    );
+    let innocent = |offence| codec::encode(&Evidence { key: network.voting_keys[1].public(), offence });
+    vec![
+        codec::encode(&network.certify(&network.ballot())),
+        codec::encode(&network.tc(View(1))),
+        codec::encode(&network.timeout(SeatIndex(1), View(1))),
+        codec::encode(&proposal),
+        codec::encode(&network.vote(network.ballot())),
+        codec::encode(&close),
+        codec::encode(&network.evidence()),
+        innocent(Offence::TwoBlocks(Box::new([proposal.clone(), proposal]))),
+        innocent(Offence::TwoCheckpoints(Epoch(1), Box::new([share; 2]))),
+        codec::encode(&Conflict { parent: network.checkpoint.clone(), ours: close.clone(), rival: close }),
+    ]
+}

@@ -1,0 +1,184 @@
+//! A run of messages to a whole replica. Headers and timeouts are signed after they are decoded, as a liar
+//! would sign them, so that what lies behind the signature check is reached too.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_consensus::{Keyring, Opening, Pledge};
+use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
+use epochal_protocol::*;
+use epochal_replica::{
+    Action, Event, Message, Recovered, RecoveredState, Replica, Setup, Stored, Stripe, Task, Tuning,
+    Whereabouts,
+};
+use rand::SeedableRng;
+
+use crate::decode;
+use crate::network::{NETWORK, NOW, key_of, payment, sign};
+
+/// Each message comes from the seat with that number. The replica has seat 0.
+type Script = Vec<(u8, Message)>;
+
+pub fn feed(bytes: &[u8]) {
+    let Some(script) = decode::<Script>(bytes) else { return };
+    let (mut replica, mut now) = (start(), NOW);
+    for seat in 1..4 {
+        deliver(&mut replica, now, Event::Connected(node_key(seat)));
+    }
+    for (from, message) in script.into_iter().take(24) {
+        now = now + Duration::from_millis(u64::from(from / 4) * 20);
+        deliver(
+            &mut replica,
+            now,
+            Event::Message { from: node_key((from % 4).max(1)), message: signed(message) },
+        );
+    }
+}
+
+fn node_key(seat: u8) -> PublicKey {
+    NETWORK.committee[SeatIndex(seat.into())].node_key
+}
+
+fn start() -> Replica {
+    let genesis = &NETWORK.checkpoint;
+    let setup = Setup {
+        node_key: key_of(Sender::Node(MemberId(0))),
+        trusted: genesis.certified_by(QuorumSignature::NONE),
+        seeds: Vec::new(),
+        tuning: Tuning::default(),
+        entropy: Entropy::seed_from_u64(0),
+    };
+    let seal = Some(Seal::Checkpoint(Arc::new(genesis.statement)));
+    let recovered = Recovered {
+        signing: Some(Keyring::founding(genesis.clone(), NETWORK.voting_keys[0].clone())),
+        state: Some(RecoveredState { ledger: NETWORK.ledger(), seal, blocks: Vec::new() }),
+        checkpoints: None,
+        gap: None,
+    };
+    Replica::new(setup, recovered, NOW).unwrap()
+}
+
+/// Jobs and pledges are done at once, and challenges are answered, so that the replica votes and leads.
+fn deliver(replica: &mut Replica, now: Time, event: Event) {
+    let mut events = vec![event];
+    while !events.is_empty() {
+        events.drain(..).for_each(|event| replica.handle(now, event));
+        for action in replica.advance(now) {
+            match action {
+                Action::Work(job) => events.push(Event::Worked(job.run())),
+                Action::Store(Task::Pledge(pledge)) => {
+                    let Ok(signed) = Pledge::redeem(vec![pledge], |_, _| Ok::<_, Infallible>(()));
+                    events.push(Event::Stored(Stored::Signed(signed)));
+                }
+                Action::Send { to, message: Message::Challenge { epoch, nonce } } => {
+                    let message = Message::Report { epoch, nonce, certificates: Vec::new() };
+                    events
+                        .extend(to.into_iter().map(|from| Event::Message { from, message: message.clone() }));
+                }
+                Action::Halt(reason) => panic!("a peer halted the replica: {reason}"),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn signed(message: Message) -> Message {
+    match message {
+        Message::Block(Block { proposal, payload }) => {
+            let header = Header {
+                payload_hash: payload.hash(),
+                payload_len: payload.bytes().len() as u32,
+                ..proposal.header
+            };
+            Message::Block(Block { proposal: NETWORK.propose(header), payload })
+        }
+        Message::Stripe(stripe) => {
+            Message::Stripe(Stripe { proposal: NETWORK.propose(stripe.proposal.header), ..stripe })
+        }
+        Message::Timeout { timeout: Timeout { seat, view, high, .. }, high_qc }
+            if (1..4).contains(&seat.0) =>
+        {
+            let timeout = Timeout::sign(
+                &NETWORK.committee,
+                seat,
+                &NETWORK.voting_keys[usize::from(seat.0)],
+                view,
+                high,
+            );
+            Message::Timeout { timeout, high_qc }
+        }
+        other => other,
+    }
+}
+
+/// The first stripe of two, which is the payload itself.
+fn stripe(header: &Header, payload: &Payload) -> Stripe {
+    let mut bytes = payload.bytes().to_vec();
+    bytes.resize(bytes.len().next_multiple_of(2), 0);
+    let mut tree = Growth::new(Frontier::default());
+    [Domain::STRIPE.hash(&bytes), Hash::ZERO].into_iter().for_each(|leaf| tree.push(leaf));
+    let striping = Some(Striping { needed: 1, total: 2, root: tree.after().root() });
+    let proof = RangeProof { before: Vec::new(), after: vec![Hash::ZERO] };
+    Stripe {
+        proposal: NETWORK.propose(Header { striping, ..header.clone() }),
+        index: 0,
+        bytes: bytes.into(),
+        proof,
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    use Message::*;
+    let (network, epoch) = (&*NETWORK, Epoch(1));
+    let first_view =
+        |ours: bool| (2..).map(View).find(|&view| (network.committee.leader(view).0 == 0) == ours).unwrap();
+    let enter = |view: View| Certificate(Opening::Tc(Arc::new(network.tc(View(view.0 - 1)))));
+    let payload = Payload::new(&[payment(network.id(), 0)]);
+    let header = network.header(first_view(false), &payload);
+    let block = Block(epochal_protocol::Block {
+        proposal: network.propose(header.clone()),
+        payload: payload.clone(),
+    });
+    let (seal, root) = (network.certify(&network.ballot()), Qc::root(&network.committee).into_inner());
+    let (vote, close) = (network.vote(network.ballot()), network.close());
+    let theirs =
+        Whereabouts { epoch, checkpoint: network.checkpoint.digest(), view: View(1), can_lead: true };
+    let (key, possession) = (network.voting_keys[1].public(), BlsSignature::ZERO);
+    let answer = sign(
+        network.id(),
+        Sender::Node(MemberId(1)),
+        0,
+        &Operation::Answer { epoch, key, possession, newest_version: 1 },
+    );
+    let (from, under) = (Position(1), Position(5));
+    let excerpt = Excerpt { entries: network.first_block.entries.clone(), proof: RangeProof::default() };
+    let copy_ask = codec::decode(&[[0; 17].as_slice(), &[1, 0]].concat()).expect("a request for effects");
+
+    let scripts = [
+        vec![enter(header.view), block, FetchBlocks { epoch, newest: header.reference(), count: 2 }],
+        vec![enter(header.view), Stripe(stripe(&header, &payload))],
+        vec![enter(first_view(true)), Forward(payload), Answer(answer), Vote(vote.clone())],
+        vec![
+            Timeout { timeout: network.timeout(SeatIndex(1), View(1)), high_qc: root },
+            Ping(1, theirs),
+            Pong(Some(1), theirs),
+        ],
+        vec![
+            Challenge { epoch, nonce: 1 },
+            Report { epoch, nonce: 1, certificates: vec![Opening::Qc(Arc::new(seal.clone()))] },
+        ],
+        vec![
+            CheckpointShare { digest: close.digest(), share: vote.share, seal },
+            FetchCheckpoints { from: Epoch(0), limit: 2 },
+        ],
+        vec![
+            Checkpoints(vec![Arc::new(network.certify(&close))]),
+            Entries { from, under, excerpt: Some(excerpt) },
+        ],
+        vec![FetchEntries { from, through: under, under }, Copy(copy_ask)],
+    ];
+    scripts
+        .map(|script| codec::encode(&script.into_iter().map(|message| (5, message)).collect::<Script>()))
+        .into()
+}

@@ -1,0 +1,85 @@
+//! Requests and payloads: parsed, checked, and then executed as if their signatures had held.
+
+use epochal_protocol::*;
+use rand::SeedableRng;
+
+use crate::network::{NETWORK, NOW, payment, sign};
+
+pub fn feed(bytes: &[u8]) {
+    let _ = Request::parse(bytes.to_vec().into());
+    let Ok(payload) = Payload::parse(bytes.to_vec().into()) else { return };
+    let requests = payload.requests();
+    assert_eq!(Payload::new(requests), payload);
+
+    // Signatures are slow, and most inputs are better spent on the ledger.
+    if payload.hash().0[0] < 16 {
+        let entropy = &mut Entropy::seed_from_u64(0);
+        let singly = requests.iter().all(|request| request.is_signed(NETWORK.id()));
+        assert_eq!(Request::all_signed(requests, NETWORK.id(), entropy), singly);
+        Request::verify_each(requests.to_vec(), NETWORK.id(), entropy);
+    }
+
+    let [mut ledger, mut replayer] = [(); 2].map(|()| NETWORK.ledger());
+    let execution = ledger.execute(Epoch(1), NOW, requests).unwrap();
+    let entered: Vec<_> =
+        execution.entries.iter().filter_map(Entry::request).map(|(request, _)| request.clone()).collect();
+    assert_eq!(replayer.execute(Epoch(1), NOW, &entered).unwrap().statement, execution.statement);
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    use Operation::*;
+    let (network, key, account) = (NETWORK.id(), PublicKey([9; 32]), AccountId(0));
+    let from = |sender, operations: Vec<Operation>| -> Vec<_> {
+        (0..)
+            .zip(operations)
+            .map(|(sequence, operation)| sign(network, sender, sequence, &operation))
+            .collect()
+    };
+    let node = |member, operation| sign(network, Sender::Node(MemberId(member)), 0, &operation);
+    let operator = from(
+        Sender::Operator(MemberId(0)),
+        vec![
+            RegisterClient { key },
+            SetStake { stake: Stake(30), account },
+            SetAddress { address: "new:1".into() },
+            RotateNodeKey { key },
+            AddObserver { key: PublicKey([8; 32]) },
+            RemoveObserver { key: PublicKey([8; 32]) },
+            Leave,
+            Withdraw { account },
+            RotateClient { client: ClientId(1), key },
+            RevokeClient { client: ClientId(1) },
+            RotateOperatorKey { key },
+        ],
+    );
+    let governor = from(
+        Sender::Governor(GovernorId(0)),
+        vec![
+            Approve(Motion::Admit {
+                name: "new".into(),
+                operator_key: key,
+                node_key: PublicKey([7; 32]),
+                address: "a:1".into(),
+            }),
+            Approve(Motion::Remove { member: MemberId(1) }),
+            Approve(Motion::EarlyClose { call: 1 }),
+        ],
+    );
+    let (secret, epoch) = (VotingSecret::from_seed(&[9; 64]), Epoch(1));
+    let possession = secret.prove_possession(network, MemberId(1), epoch);
+    let mut nodes = vec![
+        node(1, Answer { epoch, key: secret.public(), possession, newest_version: 1 }),
+        node(1, HoldHistory { epoch, through: Position(1) }),
+        node(1, Accuse(Box::new(NETWORK.evidence()))),
+    ];
+    nodes.extend((1..4).map(|member| node(member, Close { epoch })));
+    let mut client =
+        from(Sender::Client(ClientId(0)), vec![Void, OpenAccount { currency: "USD".parse().unwrap() }]);
+    client.extend([2, 1000, 100_000].map(|sequence| payment(network, sequence)));
+
+    let everything = [&client[..], &operator, &governor, &nodes].concat();
+    [client, operator, governor, everything]
+        .iter()
+        .map(|requests| Payload::new(requests).bytes().to_vec())
+        .collect()
+}
