@@ -51,8 +51,6 @@ pub const ADMIN_PATIENCE: Duration = Duration::from_secs(5);
 pub const PULSE_SECONDS: u64 = 300;
 
 // The process.
-/// The longest that a start is put off to fill the cache.
-pub const WARMING: Duration = Duration::from_secs(8);
 /// Time for a leader to end its term after SIGTERM: a few round trips between continents.
 pub const RESIGNATION: Duration = Duration::from_millis(500);
 /// The most cores that a node counts on unless it is told to.

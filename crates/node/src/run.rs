@@ -3,9 +3,7 @@
 use std::io::IsTerminal;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
-use epochal_ledger::{PageIndex, State};
 use epochal_protocol::{Invalid, Time, codec};
 use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
 use epochal_storage::{Options, Store};
@@ -59,8 +57,7 @@ pub fn run_with<M: Machine>(
         archive: home.archive(&config.history)?,
         keep_segments: config.history.keep_segments,
     };
-    let (store, mut recovered) = Store::open(data, keys, options)?;
-    recovered.state.iter_mut().for_each(|state| warm(state.ledger.state()));
+    let (store, recovered) = Store::open(data, keys, options)?;
     let statement = recovered.state.as_ref().map(|state| state.ledger.tip().statement);
     let (epoch, position) =
         statement.map(|statement| (statement.epoch, statement.position)).unwrap_or_default();
@@ -101,16 +98,6 @@ pub fn run_with<M: Machine>(
     // Without waiting for a name server that may never answer.
     [peer_runtime, client_runtime].into_iter().for_each(Runtime::shutdown_background);
     outcome
-}
-
-/// A cold cache would make the first seconds slow for every client. Damage is left for the replica to repair.
-fn warm(state: &mut State) {
-    let (began, mut next) = (Instant::now(), PageIndex(0));
-    while began.elapsed() < limits::WARMING
-        && let Ok(Some(after)) = state.warm(next)
-    {
-        next = after;
-    }
 }
 
 /// Decodes on the link's thread, not the replica's.

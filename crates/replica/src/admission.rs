@@ -1,24 +1,20 @@
 //! A node takes a client's request, checks it, forwards it to each leader in turn, and holds it until it
 //! has an entry. There is no gossip: the request is in one place, and its client can send it elsewhere.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_ledger::{Execution, Skip};
 use epochal_protocol::log_tree::RangeProof;
 use epochal_protocol::{
-    BlockId, Entry, Epoch, Payload, PublicKey, Receipt, Request, RequestId, Seal, Sender, Time, Verified,
-    View,
+    BlockId, Epoch, Payload, PublicKey, Receipt, Request, RequestId, Seal, Sender, Time, Verified, View,
 };
 
+use crate::holding::{Holding, Review};
 use crate::job::{Checker, Work};
 use crate::{Answer, Message, Problem, Replica, Ticket, limits};
 
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
-/// A request that has been in no block for this long was lost on the way, or skipped.
-const OVERDUE: Duration = Duration::from_millis(750);
-/// A client that has waited this long is told to retry. Its request is still held.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(4);
 /// Dead leaders that are looked past in choosing where to forward.
 const LEADERS_SKIPPED: u64 = 8;
 
@@ -28,83 +24,17 @@ pub(crate) struct Admission {
     /// Whose requests are with the job that is running.
     checking: Vec<Ticket>,
     next_check: Time,
-    held: BTreeMap<RequestId, Held>,
-    /// Of all the above: how many each sender has, how many there are, and their bytes.
-    shares: BTreeMap<Sender, usize>,
-    count: usize,
-    bytes: usize,
-    unsent: Vec<RequestId>,
-    /// The term to whose leader all that is held has been sent.
+    pub holding: Holding,
+    /// The term whose leader has what has been sent.
     sent_to: Option<(Epoch, View)>,
     next_review: Time,
-}
-
-#[derive(Debug)]
-struct Held {
-    request: Verified<Request>,
-    waiters: Vec<(Ticket, Time)>,
-    since: Time,
-    sent: Time,
-    /// It has an entry in a block that is executed but not committed.
-    placed: bool,
+    review_all: bool,
 }
 
 impl Admission {
-    /// Half the room is for whoever comes first. The rest is shared evenly among the senders present.
-    fn reserve(&mut self, request: &Request) -> bool {
-        let fullness = (2 * self.count / limits::HELD_REQUESTS).max(2 * self.bytes / limits::HELD_BYTES);
-        let share = self.shares.get(&request.id().sender).copied().unwrap_or(0);
-        let fits = fullness == 0 || (fullness == 1 && share <= self.count / (self.shares.len() + 1));
-        if fits {
-            self.shares.insert(request.id().sender, share + 1);
-            self.count += 1;
-            self.bytes += request.bytes().len();
-        }
-        fits
-    }
-
-    fn release(&mut self, request: &Request) {
-        let sender = request.id().sender;
-        match self.shares.get_mut(&sender).expect("reserved") {
-            1 => drop(self.shares.remove(&sender)),
-            share => *share -= 1,
-        }
-        self.count -= 1;
-        self.bytes -= request.bytes().len();
-    }
-
-    fn remove(&mut self, id: RequestId) -> Option<impl Iterator<Item = Ticket> + use<>> {
-        let held = self.held.remove(&id)?;
-        self.release(&held.request);
-        Some(held.waiters.into_iter().map(|(ticket, _)| ticket))
-    }
-
-    pub fn placed(&mut self, entries: &[Entry]) {
-        for (request, _) in entries.iter().filter_map(Entry::request) {
-            if let Some(held) = self.held.get_mut(&request.id()) {
-                held.placed = true;
-            }
-        }
-    }
-
-    /// The block that held these entries was abandoned.
-    pub fn displaced(&mut self, entries: &[Entry]) {
-        for (request, _) in entries.iter().filter_map(Entry::request) {
-            if let Some(held) = self.held.get_mut(&request.id()) {
-                held.placed = false;
-                self.unsent.push(request.id());
-            }
-        }
-    }
-
     /// Looks at every held request at the next step, because entries were committed without receipts.
     pub fn review_all(&mut self) {
-        self.held.values_mut().for_each(|held| held.sent = Time(0));
-        self.next_review = Time(0);
-    }
-
-    pub fn len(&self) -> usize {
-        self.count
+        (self.review_all, self.next_review) = (true, Time(0));
     }
 }
 
@@ -118,7 +48,7 @@ impl Replica {
             );
         } else if let Some(skip) = self.standing(&request) {
             self.explain(ticket, request.id(), skip);
-        } else if self.admission.reserve(&request) {
+        } else if self.admission.holding.reserve(&request, self.out.now) {
             self.admission.unchecked.push_back((ticket, request));
         } else {
             self.reply(ticket, Err(self.why_slow()));
@@ -153,7 +83,7 @@ impl Replica {
             let request = match request {
                 Ok(request) => request,
                 Err(forged) => {
-                    self.admission.release(&forged);
+                    self.admission.holding.release(&forged);
                     self.reply(ticket, Err(Problem::BadSignature));
                     continue;
                 }
@@ -161,18 +91,10 @@ impl Replica {
             let id = request.id();
             // A resend may have been committed while its signature was being checked.
             if let Some(skip) = self.standing(&request) {
-                self.admission.release(&request);
+                self.admission.holding.release(&request);
                 self.explain(ticket, id, skip);
-            } else if let Some(held) = self.admission.held.get_mut(&id) {
-                held.waiters.push((ticket, now));
-                let ousted = (held.waiters.len() > limits::WAITERS).then(|| held.waiters.remove(0).0);
-                self.admission.release(&request);
-                ousted.into_iter().for_each(|ticket| self.reply(ticket, Err(self.why_slow())));
-            } else {
-                let held =
-                    Held { request, waiters: vec![(ticket, now)], since: now, sent: now, placed: false };
-                self.admission.held.insert(id, held);
-                self.admission.unsent.push(id);
+            } else if let Some(ousted) = self.admission.holding.insert(request, ticket, now) {
+                self.reply(ousted, Err(self.why_slow()));
             }
         }
     }
@@ -190,7 +112,7 @@ impl Replica {
                 admission.unchecked.drain(..admission.unchecked.len().min(limits::CHECK_BATCH)).unzip();
             self.work(Work::Requests(Checker::Admission, requests));
         }
-        if !self.admission.held.is_empty() {
+        if self.admission.holding.len() > 0 {
             if self.out.every(REVIEW_PERIOD, &mut self.admission.next_review) {
                 self.review();
             }
@@ -208,72 +130,58 @@ impl Replica {
 
     fn forward(&mut self) {
         if self.is_closed() {
-            self.admission.sent_to = None;
-            self.admission.unsent.clear();
             return;
         }
         let (term, leader) = self.next_leader();
-        let Admission { held, unsent, sent_to, .. } = &mut self.admission;
-        if sent_to.replace(term) != Some(term) {
-            *unsent = held.keys().copied().collect();
-            unsent.sort_by_cached_key(|id| held[id].since);
+        if self.admission.sent_to.replace(term) != Some(term) {
+            self.admission.holding.recall();
         }
-        let mut batches = vec![(Vec::new(), 0)];
-        for id in unsent.drain(..) {
-            let Some(held) = held.get_mut(&id).filter(|held| !held.placed) else { continue };
-            held.sent = self.out.now;
-            let (batch, bytes) = batches.last_mut().expect("never empty");
-            batch.push(Request::clone(&held.request));
-            *bytes += held.request.bytes().len();
-            if *bytes >= limits::FORWARD_BYTES {
-                batches.push((Vec::new(), 0));
+        let (base, now) =
+            ((limits::FORWARDED / self.committee.seats().len()).max(limits::CHECK_BATCH), self.out.now);
+        loop {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while bytes < limits::FORWARD_BYTES
+                && let Some(request) = self.admission.holding.send_next(base, now)
+            {
+                bytes += request.bytes().len();
+                batch.push(request);
             }
-        }
-        for (batch, _) in batches.into_iter().filter(|(batch, _)| !batch.is_empty()) {
+            if batch.is_empty() {
+                return;
+            }
             self.deliver(leader, Message::Forward(Payload::new(&batch)));
         }
     }
 
     /// Nothing is silently dropped: what is overdue is sent again, or its client is told why not.
     fn review(&mut self) {
-        let now = self.out.now;
-        let (mut impatient, mut overdue) = (Vec::new(), Vec::new());
-        for held in self.admission.held.values_mut() {
-            let waited = held.waiters.extract_if(.., |(_, since)| now - *since >= CLIENT_PATIENCE);
-            impatient.extend(waited.map(|(ticket, _)| ticket));
-            if !held.placed && now - held.sent >= OVERDUE {
-                overdue.push(Request::clone(&held.request));
-            }
-        }
+        let anchored = self.is_anchored();
+        let all = anchored && std::mem::take(&mut self.admission.review_all);
+        let Review { impatient, overdue } = self.admission.holding.review(self.out.now, all);
         impatient.into_iter().for_each(|ticket| self.reply(ticket, Err(self.why_slow())));
-        if !self.is_anchored() {
-            return;
-        }
-        for request in overdue {
+        for request in overdue.into_iter().filter(|_| anchored) {
             let id = request.id();
             match self.standing(&request) {
-                Some(skip) => self
-                    .admission
-                    .remove(id)
-                    .into_iter()
-                    .flatten()
-                    .for_each(|ticket| self.explain(ticket, id, skip)),
-                None => self.admission.unsent.push(id),
+                Some(skip) => {
+                    self.admission
+                        .holding
+                        .remove(id)
+                        .into_iter()
+                        .for_each(|ticket| self.explain(ticket, id, skip));
+                }
+                None => self.admission.holding.requeue(id),
             }
         }
     }
 
     /// The executions between them know every subtree that a proof of one of their entries needs.
     pub(crate) fn hand_out_receipts(&mut self, executions: &[(Option<BlockId>, Execution)], seal: &Seal) {
-        let Some((_, last)) = executions.last().filter(|_| !self.admission.held.is_empty()) else { return };
+        let Some((_, last)) = executions.last().filter(|_| self.admission.holding.len() > 0) else { return };
         let subtree =
             |subtree| executions.iter().find_map(|(_, execution)| execution.growth.get(subtree)).ok_or(());
         for entry in executions.iter().flat_map(|(_, execution)| &execution.entries) {
-            let Some(tickets) = entry.request().and_then(|(request, _)| self.admission.remove(request.id()))
-            else {
-                continue;
-            };
-            for ticket in tickets {
+            let Some((request, _)) = entry.request() else { continue };
+            for ticket in self.admission.holding.remove(request.id()) {
                 let leaf = entry.position.0 - 1;
                 let proof =
                     RangeProof::build(leaf..leaf + 1, last.statement.position.0, subtree).expect("all known");

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_ledger::{Execution, Flushed, Ledger};
+use epochal_ledger::{Execution, Flushed, Ledger, PageIndex};
 use epochal_protocol::{BlockRef, Content, Position, Qc, Seal, Time};
 
 use crate::outbox::stage;
@@ -12,6 +12,8 @@ use crate::replica::Fatal;
 use crate::{Committed, Milestone, Replica, Task};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
+/// The longest that a node which has just started puts off voting in order to fill its cache.
+const WARMING: Duration = Duration::from_secs(8);
 
 pub(crate) struct Books {
     pub ledger: Ledger,
@@ -21,11 +23,18 @@ pub(crate) struct Books {
     /// The blocks executed beyond the chain's root, oldest first.
     tentative: VecDeque<(BlockRef, Execution)>,
     next_flush: Time,
+    /// While the cache is being filled: the next page to read, and when that began.
+    warming: Option<(PageIndex, Time)>,
 }
 
 impl Books {
     pub fn new(ledger: Ledger, seal: Option<Seal>, now: Time) -> Self {
-        Self { ledger, seal, committed_at: now, tentative: VecDeque::new(), next_flush: now }
+        let (tentative, warming) = (VecDeque::new(), Some((PageIndex(0), now)));
+        Self { ledger, seal, committed_at: now, tentative, next_flush: now, warming }
+    }
+
+    pub fn is_warm(&self, now: Time) -> bool {
+        self.warming.is_none_or(|(_, began)| now - began >= WARMING)
     }
 
     pub fn position(&self) -> Position {
@@ -88,7 +97,7 @@ impl Replica {
             let execution =
                 books.ledger.execute(block.header().epoch, block.header().time, block.payload.requests())?;
             self.ordering.chain.executed(at, execution.statement);
-            self.admission.placed(&execution.entries);
+            self.admission.holding.placed(&execution.entries);
             if closes(&execution) {
                 self.out.reached(Milestone::CloseProposed);
             }
@@ -103,7 +112,7 @@ impl Replica {
         let Some(books) = self.books.as_mut().filter(|books| books.tentative.len() > kept) else { return };
         for (_, execution) in books.tentative.drain(kept..).rev() {
             books.ledger.roll_back();
-            self.admission.displaced(&execution.entries);
+            self.admission.holding.displaced(&execution.entries);
         }
         self.out.reached(Milestone::RolledBack);
     }
@@ -172,6 +181,18 @@ impl Replica {
     /// Whether new blocks must wait for the state's disk.
     pub(crate) fn is_congested(&self) -> bool {
         self.books.as_ref().is_some_and(|books| books.ledger.state_at_tip().0.is_congested())
+    }
+
+    /// Fills the cache of a ledger that has just been opened or copied, a little at each idle step. Left cold, it
+    /// would make the next seconds slow for every client.
+    pub(crate) fn warm_cache(&mut self) -> Result<(), Fatal> {
+        let Some(books) = &mut self.books else { return Ok(()) };
+        let Some((next, began)) = books.warming else { return Ok(()) };
+        self.out.wake_at(self.out.now);
+        if self.out.actions.is_empty() {
+            books.warming = books.ledger.state().warm(next)?.map(|next| (next, began));
+        }
+        Ok(())
     }
 
     /// Lets the state write pages out, once the effects that could redo them are safe.

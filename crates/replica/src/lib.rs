@@ -4,7 +4,7 @@
 //!
 //! | module | what it does with the transfer |
 //! |---|---|
-//! | `admission` | takes it from a client, checks it, and holds it until it has an entry |
+//! | `admission`, `holding` | takes it from a client, checks it, and holds it until it has an entry |
 //! | `backlog` | queues it at the leader, fairly, and checks it again |
 //! | `leading` | puts it in a block |
 //! | `stripes`, `spreading` | bring the block to everyone, and check it |
@@ -31,6 +31,7 @@ mod event;
 mod fetching;
 mod handover;
 mod history;
+mod holding;
 mod job;
 mod leading;
 pub mod limits;

@@ -10,6 +10,8 @@ pub(crate) const HELD_BYTES: usize = 16 << 20;
 pub(crate) const WAITERS: usize = 4;
 /// Signatures in one job, so that no job holds a worker for long.
 pub(crate) const CHECK_BATCH: usize = 1024;
+/// Requests that all nodes together may have with the leader before they have seen it keep up.
+pub(crate) const FORWARDED: usize = 32 << 10;
 /// One message that forwards requests to the leader.
 pub(crate) const FORWARD_BYTES: usize = 256 << 10;
 /// A leader's unchecked requests. Beyond half of it, each peer may use only its share.

@@ -72,7 +72,8 @@ impl Replica {
     }
 
     pub(crate) fn recover(&mut self) {
-        let (seat, anchored) = (self.committee.seat_of(&self.me()), self.is_anchored());
+        let seat = self.committee.seat_of(&self.me());
+        let fit = self.is_anchored() && self.books.as_ref().is_some_and(|books| books.is_warm(self.out.now));
         match &mut self.recovery.stage {
             Stage::Asking { reported, next, .. } => {
                 reported.extend(seat);
@@ -86,7 +87,7 @@ impl Replica {
                     self.challenge(self.connected_seats());
                 }
             }
-            Stage::CatchingUp(height) if anchored && self.ordering.chain.root().height >= *height => {
+            Stage::CatchingUp(height) if fit && self.ordering.chain.root().height >= *height => {
                 self.recovery.stage = Stage::Awake;
             }
             _ => {}

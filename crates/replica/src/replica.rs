@@ -202,7 +202,8 @@ impl Replica {
         self.copy_state();
         self.serve_copies();
         self.write_back();
-        self.execute_ahead()
+        self.execute_ahead()?;
+        self.warm_cache()
     }
 
     fn survive(&mut self, outcome: Result<(), Fatal>) {

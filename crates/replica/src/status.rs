@@ -108,7 +108,7 @@ impl Replica {
             members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
             copy: self.copy_progress(),
             history_gap: self.backfill.gap.clone(),
-            held_requests: self.admission.len(),
+            held_requests: self.admission.holding.len(),
         }
     }
 }
