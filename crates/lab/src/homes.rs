@@ -48,6 +48,9 @@ impl Homes {
         let mut template = Config::new(anywhere, anywhere);
         template.localnet = true;
         template.cache_mib = plan.scenario.cache_mib.unwrap_or(template.cache_mib);
+        template.history.segment_kib = plan.scenario.segment_kib.unwrap_or(template.history.segment_kib);
+        template.history.keep_segments = plan.scenario.keep_segments;
+        template.history.archive = plan.scenario.keep_segments.map(|_| "archive".into());
         let share = (process::cores() / local.max(1)).clamp(1, MOST_THREADS);
         template.threads = Some(machine.threads.unwrap_or(share));
         let mut tuning = serde_json::to_value(&template.tuning)?;

@@ -63,6 +63,12 @@ pub struct Scenario {
     /// Each node's cache of state pages
     #[arg(long)]
     pub cache_mib: Option<usize>,
+    /// The size of each node's log segments
+    #[arg(long)]
+    pub segment_kib: Option<usize>,
+    /// Each node archives to a folder in its home, and prunes all but this many segments
+    #[arg(long)]
+    pub keep_segments: Option<usize>,
 }
 
 /// How one machine runs its share.

@@ -78,7 +78,7 @@ fn main() -> Result<()> {
     drop((store, ledger));
     let began = Instant::now();
     Store::open(data, keys, Options::default())?.1.state.ok_or("no state")?;
-    println!("start after a kill: {:.0?}", began.elapsed());
+    println!("start after a kill: {} ms", began.elapsed().as_millis());
     Ok(())
 }
 

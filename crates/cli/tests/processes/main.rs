@@ -4,6 +4,7 @@ mod auditing;
 mod bad_input;
 mod cluster;
 mod command;
+mod history;
 mod localnet;
 mod membership;
 mod settling;

@@ -1,0 +1,104 @@
+//! Old history under load: archived, pruned, backed up, damaged and repaired.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use epochal_node::{Config, History, Home};
+use epochal_replica::Role;
+use serde_json::json;
+
+use crate::cluster::Cluster;
+use crate::command::until;
+use crate::traffic::Traffic;
+
+/// Four validators with tiny segments. Node 0 prunes all that it has archived.
+fn running() -> Cluster {
+    let mut cluster = Cluster::found(&[1000; 4], "");
+    for node in 0..4 {
+        let (archive, keep_segments) = (node == 0).then(|| ("archive".into(), 0)).unzip();
+        let history = History { segment_kib: 32, archive, keep_segments, ..History::default() };
+        let home = Home::at(cluster.path().join(format!("node-{node}")));
+        home.set_config(&Config { history, ..home.config().unwrap() }).unwrap();
+        cluster.start(node);
+    }
+    (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
+    cluster
+}
+
+/// The sealed segments in a folder, oldest first.
+fn sealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.path().join(folder)).unwrap().map(|file| file.unwrap().path());
+    let indexes = files.filter(|path| path.extension().is_some_and(|extension| extension == "index"));
+    let mut segments: Vec<_> = indexes.map(|index| index.with_extension("").with_extension("")).collect();
+    segments.sort();
+    segments
+}
+
+fn spoil(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn pruned_receipts_are_served_across_epochs_and_the_archive_is_verified() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are archived", || sealed(&cluster, "node-0/archive").len() >= 3);
+    cluster.close_epoch();
+    traffic.flows();
+    // A start brings the state file up to date, so that the segments before it can go.
+    cluster.kill(0);
+    cluster.start(0);
+    let oldest = sealed(&cluster, "node-0/archive").remove(0);
+    until("it prunes", || !cluster.path().join("node-0/data").join(oldest.file_name().unwrap()).exists());
+    let saved = traffic.finish(&cluster);
+    cluster.assert_serves(0, &saved);
+
+    let digest = cluster.json("trust show")["digest"].take();
+    let verify = format!("verify --archive node-0/archive --digest {}", digest.as_str().unwrap());
+    until("the checkpoint is archived", || {
+        cluster.path().join("node-0/archive/checkpoint-0000000001").exists()
+    });
+    cluster.fails("verify --home node-0", 1, "in use");
+    cluster.kill(0);
+    assert_eq!(cluster.json(&verify)["proved"][0][0], 1);
+    assert_ne!(cluster.json("verify --home node-0")["pruned"], 0);
+    spoil(&oldest);
+    cluster.fails(&verify, 1, "is damaged");
+}
+
+#[test]
+fn a_validator_comes_back_from_a_backup_that_was_taken_under_load() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are sealed", || sealed(&cluster, "node-1/data").len() >= 2);
+    let position = cluster.json("backup --home node-1 --to backup")["position"].take();
+    cluster.close_epoch();
+    cluster.kill(1);
+    cluster.fails("restore --home node-1 --from backup", 1, "move it aside");
+    fs::remove_dir_all(cluster.path().join("node-1/data")).unwrap();
+    assert_eq!(cluster.json("restore --home node-1 --from backup")["position"], position);
+    assert_eq!(cluster.json("verify --home node-1")["proved"], json!([[1, position]]));
+
+    cluster.start(1);
+    cluster.await_role(1, Role::Voting);
+    let saved = traffic.finish(&cluster);
+    cluster.assert_serves(1, &saved);
+}
+
+#[test]
+fn a_damaged_segment_is_reported_never_served_and_repaired_from_peers() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are sealed", || sealed(&cluster, "node-2/data").len() >= 3);
+    cluster.kill(2);
+    let damaged = sealed(&cluster, "node-2/data").remove(1);
+    spoil(&damaged);
+    cluster.fails("verify --home node-2", 1, "is damaged");
+
+    cluster.start(2);
+    let saved = traffic.finish(&cluster);
+    cluster.assert_serves(2, &saved);
+    until("it is whole", || cluster.status(2).history_gap.is_none());
+}
