@@ -41,5 +41,7 @@ would free the old key's blocks without overwriting them.
 - The peaks after a gap prove what follows it, but not what comes before. That needs hashes from inside the gap, which we take
   from the proof that comes with a peer's entries.
 - A repair removed a bad index without syncing the folder, and a power loss brought it back. The corruption test found it.
+- An intact keyring that did not decode was treated as lost, and erased. The fixture caught a change to its encoding, which in
+  a release would have erased every validator's key at once. Such a file now stops the node.
 
 **Still open.** A vote takes two syncs in turn, the log's and then the record's. The list of segments grows with the log.

@@ -20,6 +20,9 @@ pub enum StoreError {
     Damaged(String),
     #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
     Format(u32),
+    /// Not taken for damage, since then a mistake in an upgrade would erase every validator's data at once.
+    #[error("{0} is intact, but this version cannot read it; run the `epochal` that wrote it")]
+    Foreign(String),
     #[error("the folder is already in use; choose an empty one")]
     NotEmpty,
     #[error(transparent)]

@@ -5,9 +5,9 @@ use epochal_consensus::{Keyring, Record};
 use epochal_protocol::codec;
 use zeroize::Zeroizing;
 
-use crate::Disk;
 use crate::error::Result;
 use crate::slots::Slots;
+use crate::{Disk, StoreError};
 
 pub struct SigningFolder {
     keyring: Slots,
@@ -23,8 +23,12 @@ impl SigningFolder {
         let (record, record_bytes) = Slots::open(disk, "record")?;
         let mut folder = Self { keyring, record, generation: 0 };
         let pair = keyring_bytes.as_ref().zip(record_bytes.as_ref());
-        let Some((generation, keyring, record)) = pair.and_then(|(keyring, record)| decode(keyring, record))
-        else {
+        let foreign = || StoreError::Foreign("the keys folder".into());
+        let pair = pair.map(|(keyring, record)| decode(keyring, record).ok_or_else(foreign)).transpose()?;
+        // The keyring is saved first, so a crash may leave it one ahead.
+        let matched =
+            pair.filter(|((ours, _), (recorded, _))| matches!(ours.checked_sub(*recorded), Some(0 | 1)));
+        let Some(((generation, keyring), (_, record))) = matched else {
             if keyring_bytes.is_some() || record_bytes.is_some() {
                 tracing::warn!("the voting keys or their record are unusable; observing until a roll call");
             }
@@ -65,12 +69,10 @@ pub fn read_keyring(disk: &dyn Disk) -> Result<Option<Keyring>> {
     Ok(newest.and_then(|(_, bytes)| Keyring::decode(bytes.get(size_of::<u64>()..)?).ok()))
 }
 
-fn decode(mut keyring: &[u8], record: &[u8]) -> Option<(u64, Keyring, Record)> {
+/// Each with its generation.
+fn decode(mut keyring: &[u8], record: &[u8]) -> Option<((u64, Keyring), (u64, Record))> {
     let generation = u64::deserialize(&mut keyring).ok()?;
-    let (recorded, record): (u64, Record) = codec::decode(record).ok()?;
-    // The keyring is saved first, so a crash may leave it one ahead.
-    let matched = generation.checked_sub(recorded)? <= 1;
-    matched.then_some((generation, Keyring::decode(keyring).ok()?, record))
+    Some(((generation, Keyring::decode(keyring).ok()?), codec::decode(record).ok()?))
 }
 
 #[cfg(test)]
@@ -166,6 +168,14 @@ mod tests {
         assert!(!disk.holds(&[2; 16]));
         disk.rename("aside", "record").unwrap();
         assert_eq!(found(&disk), None);
+    }
+
+    #[test]
+    fn a_record_that_is_intact_but_not_understood_stops_the_start_and_erases_nothing() {
+        let (disk, mut folder) = saved(0, 2);
+        folder.record.save(b"from another version").unwrap();
+        assert!(matches!(SigningFolder::open(&disk), Err(StoreError::Foreign(_))));
+        assert!(disk.holds(&[2; 16]));
     }
 
     #[test]

@@ -6,9 +6,9 @@ use epochal_protocol::log_tree::{Frontier, Growth};
 use epochal_protocol::{Block, CertifiedCheckpoint, Entry};
 
 use crate::error::Result;
-use crate::frame;
 use crate::record::{self, Head, LogRecord};
 use crate::volume::SegmentFile;
+use crate::{StoreError, frame};
 
 #[derive(Default)]
 pub struct Survey {
@@ -59,7 +59,7 @@ pub fn survey(
                 found(frame.offset, entries, &growth)?;
             }
             Some(LogRecord::Witness) => {}
-            Some(LogRecord::Fill(..)) | None => survey.damaged = true,
+            Some(LogRecord::Fill(..)) | None => return Err(StoreError::Foreign(name.to_string())),
         }
         Ok(())
     })?;

@@ -133,7 +133,12 @@ impl<'a> Audit<'a> {
             }
         }
         let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
-        segments.into_iter().try_for_each(|name| self.segment(name, expected.get(&name)))?;
+        for name in segments {
+            match self.segment(name, expected.get(&name)) {
+                Err(error @ StoreError::Foreign(_)) => self.verdict.problems.push(error.to_string()),
+                other => other?,
+            }
+        }
         self.link_runs();
         Ok(())
     }
