@@ -67,17 +67,11 @@ impl Desk {
     }
 }
 
-/// Passes calls on in batches. A lone call goes at once; a steady flow wakes the replica once a millisecond.
+/// Wakes the replica once for all the calls that were handed in before this task got its turn.
 async fn carry(mut handed_in: mpsc::UnboundedReceiver<Input>, inbox: Inbox) {
-    let mut not_before = Instant::now();
-    while let Some(first) = handed_in.recv().await {
-        if Instant::now() < not_before {
-            tokio::time::sleep_until(not_before.into()).await;
-        }
-        let mut batch = vec![first];
-        batch.extend((0..handed_in.len()).map_while(|_| handed_in.try_recv().ok()));
-        inbox.extend(batch);
-        not_before = Instant::now() + limits::CALL_SPACING;
+    let mut batch = Vec::new();
+    while handed_in.recv_many(&mut batch, usize::MAX).await > 0 {
+        inbox.extend(std::mem::take(&mut batch));
     }
 }
 

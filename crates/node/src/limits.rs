@@ -41,8 +41,6 @@ pub const PAGE_BYTES: usize = 1 << 20;
 pub const CALL_BYTES: usize = 96 << 10;
 pub const HEADER_BYTES: usize = 16 << 10;
 pub const STREAMS_PER_CONNECTION: u32 = 256;
-/// Calls wake the replica at most this often.
-pub const CALL_SPACING: Duration = Duration::from_millis(1);
 pub const CLIENT_KEEPALIVE: Duration = Duration::from_secs(30);
 pub const ADMIN_CONNECTIONS: usize = 64;
 /// How long the admin port waits for the replica before calling it stuck.
@@ -53,6 +51,7 @@ pub const PULSE_SECONDS: u64 = 300;
 // The process.
 /// Time for a leader to end its term after SIGTERM: a few round trips between continents.
 pub const RESIGNATION: Duration = Duration::from_millis(500);
+pub const SHUTDOWN: Duration = Duration::from_secs(5);
 /// The most cores that a node counts on unless it is told to.
 pub const DEFAULT_THREADS: usize = 8;
 

@@ -95,8 +95,8 @@ pub fn run_with<M: Machine>(
         Ok(()) => tracing::info!("stopped"),
         Err(error) => tracing::error!(%error, "stopped"),
     }
-    // Without waiting for a name server that may never answer.
-    [peer_runtime, client_runtime].into_iter().for_each(Runtime::shutdown_background);
+    // The ports are closed before the home is unlocked, but a name server that never answers is not awaited.
+    [peer_runtime, client_runtime].into_iter().for_each(|runtime| runtime.shutdown_timeout(limits::SHUTDOWN));
     outcome
 }
 

@@ -1,11 +1,14 @@
 //! From a socket to a link: TLS 1.3 in which both ends prove their node keys, then a hello each way.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{NetworkId, PublicKey, SecretKey, codec};
+use parking_lot::Mutex;
 use rand::Rng;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -18,6 +21,8 @@ use crate::limits;
 /// Changes when the framing or any message does. It is the first field of every hello, for ever.
 const WIRE_VERSION: u16 = 1;
 const HELLO_BYTES: usize = 51;
+/// Ends a handshake that one end gave up for another of the same pair. Nothing is wrong.
+pub const OVERTAKEN: io::ErrorKind = io::ErrorKind::AlreadyExists;
 
 /// Buffered beneath TLS, which would otherwise read the socket 4 KiB at a time.
 pub type Stream = TlsStream<BufReader<TcpStream>>;
@@ -59,6 +64,8 @@ pub struct Greeter {
     acceptor: TlsAcceptor,
     process: u64,
     serial: AtomicU64,
+    /// When we last said hello to each peer on the consensus channel.
+    greeted: Mutex<BTreeMap<PublicKey, Instant>>,
 }
 
 impl Greeter {
@@ -71,15 +78,19 @@ impl Greeter {
             acceptor: Arc::new(server).into(),
             process: crate::entropy().next_u64(),
             serial: AtomicU64::new(0),
+            greeted: Mutex::default(),
         }
     }
 
     pub async fn call(&self, socket: TcpStream, peer: PublicKey, channel: Channel) -> io::Result<Connection> {
-        let name = ServerName::from(socket.peer_addr()?.ip());
+        let (began, name) = (Instant::now(), ServerName::from(socket.peer_addr()?.ip()));
         let mut stream = Stream::from(self.connector.connect(name, buffered(socket)).await?);
         let found = proven_key(&stream)?;
         if found != peer {
             return Err(io::Error::other(format!("another node, {found}, answers at that address")));
+        }
+        if !self.claim(peer, channel, Some(began)) {
+            return Err(OVERTAKEN.into());
         }
         let ours = self.say_hello(&mut stream, channel).await?;
         let theirs = self.hear_hello(&mut stream).await.map_err(|error| match error.kind() {
@@ -94,14 +105,34 @@ impl Greeter {
         socket: TcpStream,
         admits: impl Fn(&PublicKey) -> bool,
     ) -> io::Result<Connection> {
+        let began = Instant::now();
         let mut stream = Stream::from(self.acceptor.accept(buffered(socket)).await?);
         let peer = proven_key(&stream)?;
         if !admits(&peer) {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
         }
-        let Hello { channel, stamp: theirs, .. } = self.hear_hello(&mut stream).await?;
+        let hello = self.hear_hello(&mut stream).await;
+        let Hello { channel, stamp: theirs, .. } = hello
+            .map_err(|error| if error.kind() == io::ErrorKind::Other { error } else { OVERTAKEN.into() })?;
+        // Only the lower key declines to answer, or each might decline the other.
+        if !self.claim(peer, channel, (self.key < peer).then_some(began)) {
+            return Err(OVERTAKEN.into());
+        }
         let ours = self.say_hello(&mut stream, channel).await?;
         Ok(Connection { peer, channel, stamp: if self.key < peer { ours } else { theirs }, stream })
+    }
+
+    /// Whether no other connection with the peer has got as far as a hello since this one began. Two that
+    /// dial at once thus drop one connection before it is used, and not after, with messages in it.
+    fn claim(&self, peer: PublicKey, channel: Channel, began: Option<Instant>) -> bool {
+        if channel == Channel::Consensus {
+            let mut greeted = self.greeted.lock();
+            if began.is_some_and(|began| greeted.get(&peer).is_some_and(|&last| last >= began)) {
+                return false;
+            }
+            greeted.insert(peer, Instant::now());
+        }
+        true
     }
 
     async fn say_hello(&self, stream: &mut Stream, channel: Channel) -> io::Result<Stamp> {

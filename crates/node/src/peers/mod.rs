@@ -28,7 +28,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::handshake::{Connection, Greeter, Stamp};
+use self::handshake::{Connection, Greeter, OVERTAKEN, Stamp};
 pub use self::link::{Credit, Frame};
 use self::link::{Outbox, Unsent};
 pub use self::traffic::Traffic;
@@ -183,6 +183,7 @@ impl Peers {
             lobby.host(from.ip(), |_| async move {
                 match peers.greeter.answer(socket, |key| peers.known.lock().contains_key(key)).await {
                     Ok(connection) => peers.install(connection, None),
+                    Err(error) if error.kind() == OVERTAKEN => {}
                     Err(error) => {
                         peers.traffic.refused.fetch_add(1, Relaxed);
                         tracing::debug!(%from, %error, "refused a connection");
@@ -199,7 +200,8 @@ impl Peers {
             if !is_connected() {
                 match self.dial(key, &address, Channel::Consensus).await {
                     Ok(connection) => self.install(connection, None),
-                    Err(error) if error.to_string() != complaint => {
+                    // A first failure may only mean that the peer's own dial has won.
+                    Err(error) if pause > limits::FIRST_REDIAL && error.to_string() != complaint => {
                         complaint = error.to_string();
                         tracing::info!(peer = ?key, %address, %error, "cannot reach a peer; will keep trying");
                     }
@@ -213,9 +215,7 @@ impl Peers {
             if since.elapsed() > limits::LONGEST_REDIAL {
                 (pause, complaint) = (limits::FIRST_REDIAL, String::new());
             }
-            // The lower key goes first, so that the two seldom dial at once.
-            let share = if self.greeter.key < key { 0.5..0.8 } else { 1.0..1.3 };
-            sleep(pause.mul_f64(crate::entropy().random_range(share))).await;
+            sleep(pause.mul_f64(crate::entropy().random_range(0.5..1.25))).await;
             pause = (2 * pause).min(limits::LONGEST_REDIAL);
         }
     }
