@@ -27,8 +27,8 @@ once. In a sixth, at a load average of 318, none of them kept up.
 | The same, with mimalloc | 26.9, 24.3, 25.3, 27.2, 31.5 | 186 to 217 |
 | **Calls wake it at once, with the system's allocator** | 27.7, 24.0, 24.3, 26.8, 32.6 | 69 to 82 |
 
-- **Spacing the wake-ups** saved the replica 20 to 30 of them a second, or none, and its timer cost the clients' thread
-  60 to 140 more. A busy machine batches by itself. It is gone; on idle cores it might yet win, and was not tried there.
+- **Spacing the wake-ups** saved the replica 21 and 33 of them a second in two runs, and its timer cost the clients' thread
+  138 and 85 more. A busy machine batches by itself. It is gone; on idle cores it might yet win, and was not tried there.
 - **mimalloc**, with its default settings, saved no CPU that we could see, and took two and a half times the memory.
 
 ## A wrong guess: that two nodes seldom dial each other at once
