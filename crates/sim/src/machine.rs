@@ -145,7 +145,7 @@ impl World {
         let setup = Setup {
             node_key: self.cast.banks[machine.bank].node.clone(),
             trusted: machine.trusted.clone(),
-            seeds: self.seeds(),
+            seeds: seeds(&machine.trusted),
             tuning: machine.tuning.clone(),
             entropy: self.chance.entropy(),
         };
@@ -169,12 +169,6 @@ impl World {
         self.arm(id);
         self.wake_by(id, self.now);
         Ok(())
-    }
-
-    /// An operator who starts a node lists those who sit now.
-    fn seeds(&self) -> Vec<Peer> {
-        let seats = self.history.latest_checkpoint().checkpoint.next.iter();
-        seats.map(|seat| Peer { key: seat.node_key, address: Some(seat.address.clone()) }).collect()
     }
 
     fn clock(&self, id: MachineId) -> Time {
@@ -333,4 +327,10 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// Those who sat when the machine was set up. Nobody brings the list up to date.
+fn seeds(trusted: &CertifiedCheckpoint) -> Vec<Peer> {
+    let seats = trusted.checkpoint.next.iter();
+    seats.map(|seat| Peer { key: seat.node_key, address: Some(seat.address.clone()) }).collect()
 }
