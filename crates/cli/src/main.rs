@@ -28,9 +28,6 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::output::Output;
 use crate::sending::Unsettled;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A settlement log kept by a changing committee of validators, some of which may crash or lie.
 #[derive(Parser)]
 #[command(name = "epochal", version, max_term_width = 110, after_help = AFTER_HELP)]

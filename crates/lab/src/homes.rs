@@ -47,7 +47,9 @@ impl Homes {
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
         template.localnet = true;
-        template.cache_mib = plan.scenario.cache_mib.unwrap_or(template.cache_mib);
+        // The other half is for the page cache and for everything else. A cache takes only what it uses.
+        let memory = process::memory_mib().map_or(template.cache_mib, |all| (all / 2 / local.max(1)).max(1));
+        template.cache_mib = plan.scenario.cache_mib.unwrap_or(memory);
         template.history.segment_kib = plan.scenario.segment_kib.unwrap_or(template.history.segment_kib);
         template.history.keep_segments = plan.scenario.keep_segments;
         template.history.archive = plan.scenario.keep_segments.map(|_| "archive".into());

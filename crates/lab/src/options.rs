@@ -60,7 +60,7 @@ pub struct Scenario {
     /// Sets a key of every node's [tuning] table; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
-    /// Each node's cache of state pages
+    /// Each node's cache of state pages [default: its share of half the memory]
     #[arg(long)]
     pub cache_mib: Option<usize>,
     /// The size of each node's log segments

@@ -47,6 +47,12 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+pub fn memory_mib() -> Option<usize> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let kib: usize = info.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
+    Some(kib >> 10)
+}
+
 /// User and system time of all the process's threads.
 pub fn cpu_time(pid: u32) -> Option<Duration> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
