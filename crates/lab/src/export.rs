@@ -38,9 +38,11 @@ pub async fn digests(validator: u32, probe: &Probe, through: Position, patience:
     Export { validator, began, stretches }
 }
 
-/// The log up to `through`, from whichever of `validators` serves each part; shorter if none does.
-pub async fn full_copy(probes: &Probes, validators: &[u32], through: Position) -> Log {
+/// The log up to `through`, from whichever of `validators` serves each part. If none does, the log is
+/// shorter and comes with the reason.
+pub async fn full_copy(probes: &Probes, validators: &[u32], through: Position) -> (Log, Option<String>) {
     let (mut log, mut give_up, mut turn) = (Log::default(), Instant::now() + PATIENCE, 0);
+    let mut problem = None;
     while log.len() < through.0 && Instant::now() < give_up {
         let probe = probes.of(validators[turn % validators.len()]);
         match probe.entries(Position(log.len() + 1), through.0 - log.len()).await {
@@ -48,13 +50,18 @@ pub async fn full_copy(probes: &Probes, validators: &[u32], through: Position) -
                 entries.iter().for_each(|entry| log.push(entry));
                 give_up = Instant::now() + PATIENCE;
             }
-            Err(_) => {
+            Err(code) => {
+                problem = code.or(problem);
                 turn += 1;
                 sleep(RETRY / validators.len() as u32).await;
             }
         }
     }
-    log
+    let why = problem.map_or("no answer in time", |code| code.as_str_name());
+    let shortfall = (log.len() < through.0).then(|| {
+        format!("no validator served entry {} of {through} ({why}), so the rest count as lost", log.len() + 1)
+    });
+    (log, shortfall)
 }
 
 /// The checkpoints after genesis, unverified, asking one validator after another until `epoch` has begun.

@@ -338,7 +338,7 @@ impl Host {
         let audit = self.audit(client).await;
         let mut sources = self.plan.validators_in(client.network().trust().committee().seats());
         sources.extend(self.plan.layout.validators());
-        let log = export::full_copy(&self.probes, &sources, client.seen()).await;
+        let (log, shortfall) = export::full_copy(&self.probes, &sources, client.seen()).await;
         let epoch = client
             .network()
             .trust()
@@ -361,6 +361,7 @@ impl Host {
             length_us: self.plan.workload.length_us,
             failures: lost
                 .map(|loader| format!("what the clients on {} saw is lost", name(loader)))
+                .chain(shortfall)
                 .collect(),
             silent_hosts: self.hosts_not_in(&hosts.keys().copied().collect()),
             hosts: hosts.into_values().collect(),
