@@ -61,6 +61,7 @@ impl Storm {
             originals.filter(|&id| !world.history.was_accused(world.member(id))).collect();
         for id in world.machines() {
             world.machines[id].liar = None;
+            world.attack(id, &[]);
             if everyone.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }
         }
         let pace = world.plan.load.take();

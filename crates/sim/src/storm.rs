@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use epochal_liars::Lie as Attack;
+
 use crate::coverage::MILESTONES;
 use crate::{
     Chance, Coverage, Crash, Lie, MachineId, Plan, Trace, Trap, Verdict, Victims, Weather, World, ms,
@@ -50,15 +52,16 @@ enum Fault {
     Corrupt,
     Twin,
     Lie,
+    Attack,
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 24] = {
+const FAULTS: [Fault; 25] = {
     use Fault::*;
     [
         Crash, CrashInMidWrite, CrashAtMilestone, CrashEveryone, Stop, FullDisk, Pause, SlowDown, SkewClock,
         BadWeather, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose,
-        Wipe, Restore, LoseKeys, Corrupt, Twin, Lie,
+        Wipe, Restore, LoseKeys, Corrupt, Twin, Lie, Attack,
     ]
 };
 
@@ -192,6 +195,7 @@ impl Storm {
                     world.partition(&side, chance.percent(50));
                 }
             }
+            (Fault::Attack, Some(id)) => world.attack(id, &[chance.one_of(Attack::ALL)]),
             (Fault::Lie, Some(id)) => world.lie(id, chance.one_of(LIES)),
             _ => {}
         }
