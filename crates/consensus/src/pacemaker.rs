@@ -7,7 +7,9 @@ use epochal_protocol::{Committee, Qc, SeatIndex, Tc, Time, Timeout, Verified, Vi
 
 /// Timeouts are kept for this many views ahead, since skipping dead leaders passes views in a rush.
 const VIEWS_AHEAD: u64 = 8;
-/// Each view after the first that is waited out makes the next wait half as long again, up to this many times.
+/// So many views in a row may be waited out before the network, and not a run of bad leaders, is blamed.
+const BAD_LUCK: u32 = 3;
+/// Each further one makes the next wait half as long again, up to this many times.
 const MAX_BACK_OFF: u32 = 5;
 /// So many views given up on mere suspicion count as one waited out: the fault may be our own haste.
 const SKIPS_PER_WAIT: u32 = 8;
@@ -87,13 +89,13 @@ impl Pacemaker {
     /// How long a leader, or a peer that was pinged, may now be silent.
     pub fn wait(&self, patience: Patience) -> Duration {
         let measured = (3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall);
-        let back_off = (self.strikes / SKIPS_PER_WAIT).saturating_sub(1).min(MAX_BACK_OFF);
+        let back_off = (self.strikes / SKIPS_PER_WAIT).saturating_sub(BAD_LUCK).min(MAX_BACK_OFF);
         (0..back_off).fold(measured, |wait, _| wait * 3 / 2)
     }
 
     pub fn deadline(&self, patience: Patience) -> Time {
         let wait = self.wait(patience);
-        (self.progressed + wait).min(self.entered + patience.term + 2 * wait)
+        (self.progressed + wait).min(self.entered + patience.term.max(wait) + wait)
     }
 
     /// Whether this timeout would be news, and so is worth verifying.

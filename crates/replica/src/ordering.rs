@@ -192,7 +192,9 @@ impl Replica {
         let leader = self.committee.leader(view);
         let absence = match self.safety.seat() == Some(leader) {
             true => (self.recovery.resigned && self.ordering.term.is_none()).then_some(Absence::Certain),
-            false if pacemaker.has_timed_out(leader) => Some(Absence::Certain),
+            false if pacemaker.has_timed_out(leader) || self.arrivals.discredit(view) => {
+                Some(Absence::Certain)
+            }
             false => self.absence_of_leader(view),
         };
         if absence.is_some() || pacemaker.stake_timed_out(&self.committee) >= self.committee.blocking() {

@@ -75,6 +75,12 @@ impl Arrivals {
         self.offered.range(term).next_back().map(|(_, block)| *block)
     }
 
+    /// Whether the leader of this view has signed a block that no honest leader would.
+    pub fn discredit(&self, view: View) -> bool {
+        let mut own = self.blocks.values().filter(|arrival| arrival.proposal.header.view == view);
+        own.any(|arrival| matches!(arrival.body, Body::Invalid | Body::Garbled))
+    }
+
     /// The block and its ancestors, newest first, down to the first that has not arrived.
     pub fn trail(&self, block: BlockRef) -> impl Iterator<Item = BlockRef> {
         std::iter::successors(Some(block), |at| self.blocks.get(at).map(Arrival::parent))
