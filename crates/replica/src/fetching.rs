@@ -72,7 +72,7 @@ impl Replica {
         let leader = self.leader_of(self.safety.view());
         let voters = high_qc.quorum.signers().map(|seat| self.committee[seat].node_key);
         let voters: Vec<_> = voters.filter(|key| self.peers.is_connected(key)).collect();
-        let peer = match newest.height > high_qc.ballot.block.height && tries.is_multiple_of(2) {
+        let peer = match newest.height > high_qc.ballot.block.height && !tries.is_multiple_of(2) {
             true => Some(leader),
             false if tries.is_multiple_of(3) => self.pick_peer(),
             false => pick(&voters, &mut self.entropy).or(Some(leader)),

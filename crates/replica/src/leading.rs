@@ -187,7 +187,12 @@ impl Replica {
         }
         relays.shuffle(&mut self.entropy);
         let wanted = (everyone * 3 / 2).div_ceil(self.tuning.relay_bytes.max(1));
-        relays.truncate(wanted.clamp(MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES));
+        let wanted = wanted.clamp(MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES);
+        // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
+        if let Some(rest) = relays.get_mut(wanted / 6..) {
+            rest.sort_by_key(|relay| !self.peers.has_relayed_lately(relay, self.out.now));
+        }
+        relays.truncate(wanted);
         if relays.len() < MIN_RELAYS { Vec::new() } else { relays }
     }
 

@@ -18,6 +18,8 @@ const LEADERS_WATCHED: u64 = 5;
 const SHUN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer.
 const NUDGE_PERIOD: Duration = Duration::from_millis(250);
+/// How long a peer is counted on as a relay after it was last seen to be one.
+const RELAY_MEMORY: Duration = Duration::from_secs(10);
 /// A peer that measures farther than this is more likely slow than distant.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// How long a retired committee's node keys stay welcome. One that the close has replaced would otherwise be
@@ -48,6 +50,8 @@ pub(crate) struct Acquaintance {
     cannot_lead: Option<(Epoch, Time)>,
     shunned_until: Time,
     next_nudge: Time,
+    /// When it last passed a stripe on to us.
+    pub relayed: Option<Time>,
     /// When we last asked for its checkpoints, and the epoch that we were in.
     pub asked: Option<(Epoch, Time)>,
     /// Reads from our disk that are under way for it.
@@ -113,6 +117,10 @@ impl Peers {
     pub fn may_nudge(&mut self, peer: &PublicKey, now: Time) -> bool {
         let known = self.known.get_mut(peer).filter(|known| now >= known.next_nudge);
         known.map(|known| known.next_nudge = now + NUDGE_PERIOD).is_some()
+    }
+
+    pub fn has_relayed_lately(&self, peer: &PublicKey, now: Time) -> bool {
+        self.known.get(peer).and_then(|known| known.relayed).is_some_and(|at| now - at < RELAY_MEMORY)
     }
 
     pub fn is_connected(&self, peer: &PublicKey) -> bool {

@@ -125,12 +125,15 @@ impl Replica {
     pub(crate) fn on_stripe(&mut self, from: PublicKey, stripe: Stripe) -> Result<(), Invalid> {
         let header = &stripe.proposal.header;
         let at = header.reference();
-        let relay = from == self.leader_of(header.view) && header.rank() > self.arrivals.relayed;
+        let from_leader = from == self.leader_of(header.view);
+        let relay = from_leader && header.rank() > self.arrivals.relayed;
         if let Some(arrival) = self.sight(at, &stripe.proposal)?.filter(|arrival| arrival.is_incomplete())
             && let Body::Gathering(held) = &mut arrival.body
         {
             stripe.verify()?;
-            held.insert(stripe.index, stripe.bytes.clone());
+            if held.insert(stripe.index, stripe.bytes.clone()).is_none() && !from_leader {
+                self.peers.update(&from, |known| known.relayed = Some(self.out.now));
+            }
         }
         // We pass on the header that we verified: the leader could have spoiled the signature in this copy.
         let arrival = self.arrivals.blocks.get(&at).map(|arrival| &*arrival.proposal);
