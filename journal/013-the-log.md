@@ -23,7 +23,7 @@ virtual disk. Three runs. The 32 cores were shared, at a load average of 140 to 
 | Writing a block and its commit, p99 | 437 / 477 / 624 µs |
 | Finding and proving a new receipt, p50 | 150 / 149 / 181 µs |
 | The same for the oldest, eight segments back and in the page cache | 556 / 530 / 720 µs |
-| Start after a kill, with about a minute of effects to redo | about 1 s |
+| Start after a kill, with about a minute of effects to redo | 1.3 / 1.2 / 1.4 s (later runs, load average 45) |
 
 Ways to sync, with a throwaway script on the same disk: 500 of each, shuffled. Cells are the p50 in ms of three runs.
 

@@ -19,6 +19,16 @@ restart, since the operator may have pointed the node at another bucket: the arc
 **A backup takes no snapshot and no lock.** It copies the pages and then the log, newest segment first. That is no worse than
 what a power loss leaves, so ordinary recovery makes it whole and checks the root.
 
+**A failure.** Four validators at 5,000 transfers a second for 90 s, with `--segment-kib 2048 --keep-segments 1`, an epoch every
+15 s, a kill, a restore, a wipe, and at 70 s a kill of all four. At a4d89ed, with a load average near 350 on 32 cores, the log
+held about as many entries as were offered, but 40 s after the load 40,320 clients' transfers were still waiting, and 13 a
+second were being answered. We did not profile it. Each resend was then looked up alone, and fetched its own chunks.
+
+Now a batch of lookups makes one pass over the indexes, is proved in the order of the log, and shares nodes and chunks. On a
+local disk, 4,096 receipts scattered over 1,000 blocks take 372 / 355 / 488 ms together, or about 100 µs each; alone, one takes
+200 to 780 µs. The same run then passed with nothing unresolved, a longest gap of 1.4 s, and 29 to 32 MB left in each `data/`. But
+the load average had fallen to under 75, so that run does not show that the cause is gone.
+
 **What it costs.** Each byte crosses the network twice. An old receipt fetches several chunks for the sake of 200 bytes. Each
 bank's archive is its own, so a leaver still waits until its successors hold the history themselves. S3 is tested against
 `s3s-fs` on loopback, with signatures and multipart uploads; its latency across a real network has not been measured.

@@ -69,6 +69,14 @@ fn main() -> Result<()> {
         }
         report(&format!("find and prove one of the {age} receipts"), times);
     }
+    let ask = |n: u64| Task::FindReceipt {
+        ticket: Ticket(0),
+        id: id(entries - 1 - n * 7919 % entries.min(600_000)),
+        seal: seal.clone(),
+    };
+    let (tasks, began) = ((0..4096).map(ask).collect(), Instant::now());
+    store.run(Lane::Read, tasks, drop)?;
+    println!("4,096 receipts of the last 20 s, asked for together: {} ms", began.elapsed().as_millis());
     for kind in ["log-", ".index"] {
         let files = home.path().join("data").read_dir()?.flatten();
         let files = files.filter(|file| file.file_name().to_string_lossy().contains(kind));

@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Epoch, Position};
-use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Stage};
 use crate::error::Result;
 use crate::frame::{self, Frames};
 use crate::names::{INDEX, MANIFEST, SegmentName};
 use crate::survey::survey;
-use crate::volume::Volume;
+use crate::volume::{Fetched, Volume};
 use crate::{Archive, DiskFile, StoreError, checkpoints, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
@@ -152,7 +151,7 @@ pub fn open(volume: &Volume, segment: &Segment, name: &str) -> Result<Arc<dyn Di
     let Digest { name, size, chunks } = digest.ok_or_else(|| StoreError::Damaged(segment.manifest_name()))?;
     let unset = || StoreError::Archive(io::Error::other(format!("{name} was pruned, but no archive is set")));
     let archive = volume.options.archive.clone().ok_or_else(unset)?;
-    Ok(Arc::new(Remote { archive, name, size, hashes: Some(chunks), held: Mutex::default() }))
+    Ok(Arc::new(Remote { archive, name, size, hashes: Some(chunks), held: volume.fetched.clone() }))
 }
 
 /// An object in the archive, read a chunk at a time.
@@ -161,16 +160,15 @@ pub struct Remote {
     name: String,
     size: u64,
     hashes: Option<Vec<[u8; 32]>>,
-    /// The chunks read last, by offset.
-    held: Mutex<Vec<(u64, Vec<u8>)>>,
+    held: Arc<Fetched>,
 }
 
 impl Remote {
-    const MAX_HELD: usize = 3;
+    const MAX_HELD: usize = 24;
 
     /// For a reader that proves what it finds by other means.
     pub fn unchecked(archive: Arc<dyn Archive>, name: String, size: u64) -> Self {
-        Self { archive, name, size, hashes: None, held: Mutex::default() }
+        Self { archive, name, size, hashes: None, held: Arc::default() }
     }
 
     fn fetch(&self, start: u64) -> Result<Vec<u8>> {
@@ -188,16 +186,16 @@ impl Remote {
 
 impl DiskFile for Remote {
     fn read_at(&self, mut offset: u64, mut into: &mut [u8]) -> io::Result<()> {
-        let mut held = self.held.lock();
         while !into.is_empty() && offset < self.size {
             let start = offset - offset % CHUNK_BYTES;
-            let chunk = match held.iter().position(|(at, _)| *at == start) {
-                Some(at) => held.remove(at).1,
-                None => self.fetch(start).map_err(io::Error::other)?,
-            };
+            let key = (self.name.clone(), start);
+            let held = self.held.lock().extract_if(.., |(held, _)| *held == key).next();
+            let chunk =
+                held.map_or_else(|| self.fetch(start).map_err(io::Error::other), |(_, chunk)| Ok(chunk))?;
             let copied = io::Read::read(&mut &chunk[(offset - start) as usize..], into)?;
             (offset, into) = (offset + copied as u64, &mut into[copied..]);
-            held.insert(0, (start, chunk));
+            let mut held = self.held.lock();
+            held.insert(0, (key, chunk));
             held.truncate(Self::MAX_HELD);
         }
         into.fill(0);

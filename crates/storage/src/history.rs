@@ -1,6 +1,7 @@
 //! Reads entries back, and proves them under any length of the log.
 
 use std::cell::OnceCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
 use epochal_protocol::{Domain, Entry, Excerpt, Hash, Position, Receipt, RequestId, Seal};
+use epochal_replica::Ticket;
 
 use crate::catalog::Segment;
 use crate::error::Result;
@@ -16,9 +18,10 @@ use crate::names::SegmentName;
 use crate::volume::Volume;
 use crate::{DiskFile, StoreError, archive, record, table};
 
-/// How many indexes, and how many records' entries, a reader keeps at hand.
+/// How many indexes, records and nodes of the log tree a reader keeps at hand.
 const MAX_INDEXES: usize = 32;
 const MAX_RECORDS: usize = 8;
+const MAX_NODES: usize = 8192;
 
 /// Lasts for one batch of reads, so it never holds a file that has been repaired or deleted for long.
 pub struct Reader<'a> {
@@ -26,6 +29,7 @@ pub struct Reader<'a> {
     indexes: BTreeMap<SegmentName, Rc<Opened>>,
     /// The entries of recently read records, with the first one's leaf. The newest is last.
     records: Vec<(u64, Rc<[Entry]>)>,
+    nodes: BTreeMap<Subtree, Hash>,
     /// Whether the proof being built has used the catalog's bridge.
     bridged: bool,
 }
@@ -46,16 +50,29 @@ enum Unreadable {
 
 impl<'a> Reader<'a> {
     pub fn new(volume: &'a Volume) -> Self {
-        Self { volume, indexes: BTreeMap::new(), records: Vec::new(), bridged: false }
+        Self { volume, indexes: BTreeMap::new(), records: Vec::new(), nodes: BTreeMap::new(), bridged: false }
     }
 
-    pub fn receipt(&mut self, id: RequestId, seal: Seal) -> Result<Option<Receipt>> {
-        let Some(under) = seal.statement().map(|statement| statement.position) else { return Ok(None) };
-        let Some(leaf) = self.find(id, under.0)? else { return Ok(None) };
-        let Some(Excerpt { mut entries, proof }) = self.excerpt(Position(leaf + 1), under, 1, 0)? else {
-            return Ok(None);
-        };
-        Ok(entries.pop().map(|entry| Receipt { entry, proof, seal }))
+    /// After a crash every client asks at once. So all are looked up in one pass, and then proved in the
+    /// order of the log, which reads each record once.
+    pub fn receipts(
+        &mut self,
+        mut wanted: Vec<(Ticket, RequestId, Seal)>,
+        mut answer: impl FnMut(Ticket, Option<Receipt>),
+    ) -> Result<()> {
+        let leaves = self.find(wanted.iter().map(|(_, id, _)| *id).collect())?;
+        // The newest go first, as their callers are the likeliest to be waiting still.
+        wanted.sort_by_cached_key(|(_, id, _)| Reverse(leaves.get(id).copied()));
+        for (ticket, id, seal) in wanted {
+            let excerpt = match leaves.get(&id).zip(seal.statement()) {
+                Some((leaf, under)) => self.excerpt(Position(leaf + 1), under.position, 1, 0)?,
+                None => None,
+            };
+            let receipt =
+                |Excerpt { mut entries, proof }| Some(Receipt { entry: entries.pop()?, proof, seal });
+            answer(ticket, excerpt.and_then(receipt));
+        }
+        Ok(())
     }
 
     pub fn excerpt(
@@ -83,27 +100,26 @@ impl<'a> Reader<'a> {
     }
 
     /// Looks in the newest segments first, where nearly every resend is.
-    fn find(&mut self, id: RequestId, under: u64) -> Result<Option<u64>> {
-        let (mut below, mut entered) = (under, BTreeSet::new());
-        'search: while let Some(last) = below.checked_sub(1) {
+    fn find(&mut self, ids: BTreeSet<RequestId>) -> Result<BTreeMap<RequestId, u64>> {
+        let (mut sought, mut found) = (Vec::from_iter(ids), BTreeMap::new());
+        let (mut below, mut entered) = (self.volume.catalog.lock().written.0, BTreeSet::new());
+        'search: while let Some(last) = below.checked_sub(1).filter(|_| !sought.is_empty()) {
             let summaries: Vec<_> = self.volume.catalog.lock().summaries_over(last).collect();
             for summary in summaries {
-                if !entered.contains(&summary.name()) && !summary.may_hold(self.volume, id)? {
+                if entered.insert(summary.name()) && !summary.may_hold(self.volume, &sought)? {
                     below = summary.leaves.start;
                     continue 'search;
                 }
-                entered.insert(summary.name());
             }
             let Some(segment) = self.volume.catalog.lock().at_or_before(last).cloned() else { break };
             below = segment.leaves.start;
-            let found = self
+            let here = self
                 .open(segment)
-                .and_then(|opened| self.check(&opened.segment, opened.index.find(id).map(Some)));
-            if let Some(Some(leaf)) = or_none(found)? {
-                return Ok(Some(leaf));
-            }
+                .and_then(|opened| self.check(&opened.segment, opened.index.find(&sought).map(Some)));
+            found.extend(or_none(here)?.into_iter().flatten());
+            sought.retain(|id| !found.contains_key(id));
         }
-        Ok(None)
+        Ok(found)
     }
 
     fn prove(&mut self, leaves: Range<u64>, len: u64, entries: &[Entry]) -> Result<RangeProof, Unreadable> {
@@ -123,8 +139,23 @@ impl<'a> Reader<'a> {
         Ok(proof)
     }
 
-    /// Whatever lies to the left of an entry is in its segment, `near`, or is a peak of the tree before it.
+    /// Neighbouring entries share nearly all of their proofs.
     fn node(&mut self, subtree: Subtree, near: &Rc<Opened>) -> Result<Hash, Unreadable> {
+        if let Some(&hash) = self.nodes.get(&subtree) {
+            return Ok(hash);
+        }
+        let hash = self.work_out(subtree, near)?;
+        if self.nodes.len() == MAX_NODES {
+            self.nodes.clear();
+        }
+        if !self.bridged {
+            self.nodes.insert(subtree, hash);
+        }
+        Ok(hash)
+    }
+
+    /// Whatever lies to the left of an entry is in its segment, `near`, or is a peak of the tree before it.
+    fn work_out(&mut self, subtree: Subtree, near: &Rc<Opened>) -> Result<Hash, Unreadable> {
         let peak_before =
             |opened: &Opened| opened.start.peaks().find(|peak| peak.0 == subtree).map(|peak| peak.1);
         if let Some(hash) = peak_before(near) {

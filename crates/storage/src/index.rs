@@ -65,6 +65,20 @@ impl OpenIndex {
         }
     }
 
+    /// The requests ascend, and are all one sender's.
+    fn find(&self, ids: &[RequestId]) -> BTreeMap<RequestId, u32> {
+        let (sender, mut found) = (ids[0].sender, BTreeMap::new());
+        for &(sequence, nth) in self.requests.get(&sender).into_iter().flatten().rev() {
+            if ids.binary_search_by_key(&sequence, |id| id.sequence).is_ok() {
+                found.entry(RequestId { sender, sequence }).or_insert(nth);
+                if found.len() == ids.len() {
+                    break;
+                }
+            }
+        }
+        found
+    }
+
     pub fn write(&self, disk: &dyn Disk, name: &str) -> Result<()> {
         let requests = self.requests.iter().flat_map(|(&sender, used)| {
             let mut used = used.clone();
@@ -130,16 +144,16 @@ impl Index {
         }
     }
 
-    /// The leaf of the request's entry; the last, for a node's.
-    pub fn find(&self, id: RequestId) -> Result<Option<u64>> {
-        let (start, nth) = match self {
+    /// The leaf of each of some ascending requests that has one here; the last, for a node's.
+    pub fn find(&self, ids: &[RequestId]) -> Result<BTreeMap<RequestId, u64>> {
+        let found = match self {
             Self::Open(index) => {
-                let index = index.read();
-                let used = index.requests.get(&id.sender).map_or(&[][..], Vec::as_slice);
-                (index.start.leaves(), used.iter().rfind(|row| row.0 == id.sequence).map(|row| row.1))
+                // The lock is taken anew for each sender, since the log lane may want it.
+                ids.chunk_by(|a, b| a.sender == b.sender).flat_map(|ids| index.read().find(ids)).collect()
             }
-            Self::Sealed(file, head) => (head.start.leaves(), head.requests.get::<u32>(&**file, id)?),
+            Self::Sealed(file, head) => head.requests.get_each(&**file, ids)?,
         };
-        Ok(nth.map(|nth| start + u64::from(nth)))
+        let start = self.start().leaves();
+        Ok(found.into_iter().map(|(id, nth)| (id, start + u64::from(nth))).collect())
     }
 }

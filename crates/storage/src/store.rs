@@ -196,11 +196,12 @@ impl Store {
     }
 
     fn run_reads(&self, tasks: Vec<Task>, mut report: impl FnMut(Stored)) -> Result<()> {
-        let mut reader = Reader::new(&self.volume);
+        let (mut reader, mut receipts) = (Reader::new(&self.volume), Vec::new());
         for task in tasks {
             report(match task {
                 Task::FindReceipt { ticket, id, seal } => {
-                    Stored::Receipt { ticket, receipt: reader.receipt(id, seal)? }
+                    receipts.push((ticket, id, seal));
+                    continue;
                 }
                 Task::ReadEntries { asker, from, under, limit, max_bytes } => Stored::Entries {
                     asker,
@@ -216,7 +217,7 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             });
         }
-        Ok(())
+        reader.receipts(receipts, |ticket, receipt| report(Stored::Receipt { ticket, receipt }))
     }
 
     fn run_background(&self, tasks: Vec<Task>, mut report: impl FnMut(Stored)) -> Result<()> {

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochal_protocol::{RequestId, Sender, Sequence};
 
@@ -15,7 +16,7 @@ use crate::index::IndexHead;
 use crate::names::Summary;
 use crate::table::{self, Table, TableWriter};
 use crate::volume::Volume;
-use crate::{StoreError, archive};
+use crate::{DiskFile, StoreError, archive};
 
 const FAN_OUT: usize = 16;
 
@@ -25,14 +26,20 @@ enum Part {
 }
 
 impl Summary {
-    pub fn may_hold(&self, volume: &Volume, id: RequestId) -> Result<bool> {
-        let read = volume
-            .open(&self.name())
-            .and_then(|file| table::read_head::<Table<Sender>>(&*file)?.get(&*file, id.sender));
-        match read {
-            Err(StoreError::Damaged(_)) => self.forget(volume).map(|()| true),
-            read => Ok(read?.is_some_and(|(lowest, highest)| (lowest..=highest).contains(&id.sequence))),
-        }
+    /// Whether any of some ascending requests could be among these entries.
+    pub fn may_hold(&self, volume: &Volume, ids: &[RequestId]) -> Result<bool> {
+        let mut senders: Vec<_> = ids.iter().map(|id| id.sender).collect();
+        senders.dedup();
+        let ranges =
+            |file: Arc<dyn DiskFile>| table::read_head::<Table<Sender>>(&*file)?.get_each(&*file, &senders);
+        let ranges: BTreeMap<_, (Sequence, Sequence)> = match volume.open(&self.name()).and_then(ranges) {
+            Err(StoreError::Damaged(_)) => return self.forget(volume).map(|()| true),
+            ranges => ranges?.into_iter().collect(),
+        };
+        let within = |id: &RequestId| {
+            ranges.get(&id.sender).is_some_and(|&(low, high)| (low..=high).contains(&id.sequence))
+        };
+        Ok(ids.iter().any(within))
     }
 
     fn forget(&self, volume: &Volume) -> Result<()> {

@@ -29,6 +29,22 @@ impl<K: Copy + Ord + BorshSerialize + BorshDeserialize> Table<K> {
     pub fn get<V: BorshDeserialize>(&self, file: &dyn DiskFile, key: K) -> Result<Option<V>> {
         Ok(self.floor(file, key)?.filter(|row| row.0 == key).map(|row| row.1))
     }
+
+    /// The last row for each of some ascending keys that has one. No frame is read twice.
+    pub fn get_each<V: Copy + BorshDeserialize>(
+        &self,
+        file: &dyn DiskFile,
+        keys: &[K],
+    ) -> Result<Vec<(K, V)>> {
+        let frame_of = |key: &K| floor(&self.0, *key).map(|&(_, offset)| offset);
+        let mut found = Vec::new();
+        for keys in keys.chunk_by(|a, b| frame_of(a) == frame_of(b)) {
+            let Some(offset) = frame_of(&keys[0]) else { continue };
+            let rows: Vec<(K, V)> = load(file, offset)?;
+            found.extend(keys.iter().filter_map(|&key| floor(&rows, key).filter(|row| row.0 == key)));
+        }
+        Ok(found)
+    }
 }
 
 /// The last of some sorted rows whose key is no greater than `key`.

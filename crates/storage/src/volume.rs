@@ -40,8 +40,12 @@ pub struct Volume {
     pub checkpoints: Checkpoints,
     /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
     pub spare: Mutex<Option<SegmentFile>>,
+    pub fetched: Arc<Fetched>,
     next_number: AtomicU64,
 }
+
+/// The chunks last read from the archive, by object and offset. The newest is first.
+pub type Fetched = Mutex<Vec<((String, u64), Vec<u8>)>>;
 
 pub struct SegmentFile {
     pub name: SegmentName,
@@ -58,6 +62,7 @@ impl Volume {
             options,
             catalog: Mutex::default(),
             spare: Mutex::default(),
+            fetched: Arc::default(),
             next_number: segments.map(|name| name.number + 1).max().unwrap_or(0).into(),
         }
     }

@@ -97,6 +97,25 @@ fn a_search_for_an_old_request_passes_over_segments_that_cannot_hold_it() {
 }
 
 #[test]
+fn many_receipts_that_are_asked_for_together_each_go_to_their_own_ticket() {
+    let mut node = Node::open(&founded(0)).unwrap();
+    node.run_to(BLOCKS).unwrap();
+    let ask = |entry: &epochal_protocol::Entry| {
+        let (ticket, id) = (Ticket(entry.position.0), entry.request()?.0.id());
+        Some(Task::FindReceipt { ticket, id, seal: CHAIN.seal(BLOCKS) })
+    };
+    let tasks: Vec<_> = CHAIN.entries.iter().chain(&CHAIN.entries[..9]).filter_map(ask).collect();
+    let count = tasks.len();
+    let answers = node.run(Lane::Read, tasks).unwrap();
+    assert_eq!(answers.len(), count);
+    for answer in answers {
+        let Stored::Receipt { ticket, receipt: Some(receipt) } = answer else { panic!("{answer:?}") };
+        assert_eq!(receipt.entry.position.0, ticket.0);
+        receipt.verify(&CHAIN.statement(BLOCKS)).unwrap();
+    }
+}
+
+#[test]
 fn a_read_outside_the_log_finds_nothing_and_one_inside_finds_at_least_an_entry() {
     let mut node = Node::open(&finished()).unwrap();
     let end = CHAIN.statement(BLOCKS).position;
