@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochal_consensus::Opening;
 use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
-use epochal_protocol::{Block, Domain, Header, Payload, Proposal, PublicKey, Request, Striping, Time};
+use epochal_protocol::{Block, Domain, Header, Payload, Proposal, PublicKey, Request, Striping, Time, View};
 use epochal_replica::{Message, Stripe};
 
 use crate::liar::Sending;
@@ -53,13 +53,18 @@ impl Liar {
         }
     }
 
+    /// The next leader is just now choosing what to build on, so a QC that is sent now comes too late for that.
+    pub(crate) fn enter(&mut self, view: View) {
+        self.view = view;
+        if let Some(qc) = self.hidden_qc.take() {
+            self.announce(Message::Certificate(Opening::Qc(Arc::new(qc))));
+        }
+    }
+
     /// Another leader's block has come.
     pub(crate) fn see(&mut self, header: &Header) {
         if header.epoch != self.committee.epoch() || self.leads(header.view) {
             return;
-        }
-        if let Some(qc) = self.hidden_qc.take_if(|qc| qc.ballot.view < header.view) {
-            self.announce(Message::Certificate(Opening::Qc(Arc::new(qc))));
         }
         // One that stands on the block's parent at most, so that every peer can link it.
         let (view, base) = (header.view.next(), header.justify.ballot.block);

@@ -115,7 +115,7 @@ impl Liar {
         for mut action in replica.advance(now) {
             match &mut action {
                 Action::Store(Task::Keep(certified)) => self.note_checkpoint(&certified.checkpoint),
-                Action::Reached(Milestone::EnteredView(view)) => self.view = *view,
+                Action::Reached(Milestone::EnteredView(view)) => self.enter(*view),
                 Action::Reply { reply, .. } => {
                     reply.answer.iter_mut().for_each(|answer| self.forge_answer(answer))
                 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use epochal_protocol::MemberId;
-use epochal_sim::{Attack, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_protocol::{MemberId, View};
+use epochal_sim::{Attack, MachineId, Plan, Verdict, Weather, World, ms, seconds};
 
 const LIARS: [MachineId; 2] = [1, 6];
 const HONEST: MachineId = 0;
@@ -12,7 +12,10 @@ const LONGEST_WAIT: Duration = seconds(1);
 
 /// Enough seats for stripes, and enough distance for several blocks in flight.
 fn attacked(attacks: &[Attack]) -> Verdict<World> {
-    let mut plan = Plan::calm(&[10; 8]);
+    attacked_in(Plan::calm(&[10; 8]), attacks)
+}
+
+fn attacked_in(mut plan: Plan, attacks: &[Attack]) -> Verdict<World> {
     if attacks.contains(&Attack::CorruptChunks) {
         // More chunks than peers, so that the liars are asked for some.
         plan.accounts = 400_000;
@@ -80,6 +83,7 @@ outlasts! {
     answering_and_vanishing: AnswerAndVanish,
     floods: Flood,
     dropped_requests: DropRequests,
+    late_qcs: LateQc,
 }
 
 #[test]
@@ -106,25 +110,33 @@ fn signing_two_checkpoints_is_put_on_the_log_in_the_next_epoch() -> Verdict {
     world.run_until("it is accused", seconds(2), |world| world.history.was_accused(world.member(liar)))
 }
 
-#[test]
-fn early_blocks_cost_the_present_leader_nothing() -> Verdict {
-    let mut world = attacked(&[Attack::EarlyBlocks])?;
-    // A view is lost to each liar, once its early block is found to have a rival.
+/// The liars may waste their own terms, but not another's.
+fn spare_honest_leaders(mut world: World) -> Verdict {
     let is_honest = |world: &World| {
         world.status(HONEST).is_some_and(|status| !LIARS.contains(&(status.leader.0 as usize)))
     };
     let mut timeouts_under_honest_leaders = 0;
-    for _ in 0..3000 {
+    while world.status(HONEST).is_some_and(|status| status.view < View(24)) {
+        assert!(world.elapsed() < seconds(60), "the views stand still");
         let (before, honest) = (world.coverage.count("TimedOut"), is_honest(&world));
         world.run_for(ms(1))?;
         timeouts_under_honest_leaders += if honest { world.coverage.count("TimedOut") - before } else { 0 };
     }
-    assert!(LIARS.iter().all(|&id| world.lies_told(id) > 0));
     assert_eq!(timeouts_under_honest_leaders, 0);
+    assert!(LIARS.iter().all(|&id| world.lies_told(id) > 0));
     Ok(())
 }
 
 #[test]
+fn early_blocks_cost_the_present_leader_nothing() -> Verdict {
+    spare_honest_leaders(attacked(&[Attack::EarlyBlocks])?)
+}
+
+#[test]
 fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
-    outlast(&[Attack::LateQc]).map(drop)
+    // Far enough apart that several blocks leave before the first is certified.
+    let mut world = attacked_in(Plan { weather: Weather::clear(ms(40)), ..Plan::calm(&[10; 8]) }, &[])?;
+    world.run_until("a block has committed", seconds(5), |world| world.coverage.count("Committed") > 0)?;
+    LIARS.iter().for_each(|&id| world.attack(id, &[Attack::LateQc]));
+    spare_honest_leaders(world)
 }
