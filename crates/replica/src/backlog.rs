@@ -49,11 +49,18 @@ struct Origin {
     seen: BTreeSet<[u8; 8]>,
 }
 
+/// A request shares the memory of the message that brought it. Were the rest of that dropped uncounted, a
+/// hundred bytes could hold on to megabytes.
+fn detached(request: &Request) -> Request {
+    Request::parse(request.bytes().to_vec().into()).expect("it was parsed before")
+}
+
 impl Backlog {
     pub fn push(&mut self, from: PublicKey, requests: &[Request], now: Time) {
         let share = limits::BACKLOG_BYTES / 2 / (self.origins.len() + 1);
         let origin = self.origins.entry(from).or_default();
         self.since = self.since.or(Some(now));
+        let queued = origin.queue.len();
         for request in requests {
             let crowded = self.unchecked_bytes >= limits::BACKLOG_BYTES / 2 && origin.bytes >= share;
             let full = self.unchecked_bytes >= limits::BACKLOG_BYTES;
@@ -67,8 +74,11 @@ impl Backlog {
                 self.unchecked += 1;
                 origin.queue.push_back(request.clone());
             } else if origin.costly.len() < limits::COSTLY_PER_BLOCK {
-                origin.costly.push_back(request.clone());
+                origin.costly.push_back(detached(request));
             }
+        }
+        if origin.queue.len() - queued < requests.len() {
+            origin.queue.range_mut(queued..).for_each(|request| *request = detached(request));
         }
     }
 
