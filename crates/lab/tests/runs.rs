@@ -134,3 +134,12 @@ fn validators_die_with_a_lab_that_is_killed() {
     run.wait().unwrap();
     wait_for(0);
 }
+
+#[test]
+fn a_validator_that_is_told_to_equivocate_loses_its_seat_and_breaks_no_promise() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "0,lie,3,equivocate\n0,lie,3,forge-reads\n6000,close-epoch,,\n");
+    let flags = format!("run --out out --seconds 7 --events events.csv {SMALL}");
+    let summary = summary_of(lab(folder.path(), &flags).output().unwrap());
+    assert_eq!(summary["handovers"][0]["left"], 1);
+}
