@@ -95,7 +95,7 @@ impl Pacemaker {
 
     pub fn deadline(&self, patience: Patience) -> Time {
         let wait = self.wait(patience);
-        (self.progressed + wait).min(self.entered + patience.term.max(wait) + wait)
+        (self.progressed + wait).min(self.entered + patience.term + 2 * wait)
     }
 
     /// Whether this timeout would be news, and so is worth verifying.
