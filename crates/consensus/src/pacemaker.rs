@@ -82,10 +82,6 @@ impl Pacemaker {
         self.strikes = self.strikes.saturating_add(1);
     }
 
-    pub fn round(&self) -> Duration {
-        self.round
-    }
-
     /// How long a leader, or a peer that was pinged, may now be silent.
     pub fn wait(&self, patience: Patience) -> Duration {
         let measured = (3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall);

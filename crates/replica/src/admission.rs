@@ -100,13 +100,14 @@ impl Replica {
     }
 
     pub(crate) fn admit(&mut self) {
+        let pace = self.pace();
         let admission = &mut self.admission;
         // Gathering for a fraction of a block's time makes fewer messages for the leader, and cheaper checks.
         if !admission.unchecked.is_empty()
             && admission.checking.is_empty()
             && (admission.unchecked.len() >= limits::CHECK_BATCH || self.out.due(admission.next_check))
         {
-            admission.next_check = self.out.now + self.tuning.pace(self.committee.seats().len()) / 4;
+            admission.next_check = self.out.now + pace / 4;
             let requests;
             (admission.checking, requests) =
                 admission.unchecked.drain(..admission.unchecked.len().min(limits::CHECK_BATCH)).unzip();

@@ -96,6 +96,11 @@ impl Backlog {
         !self.ready.is_empty() || !self.ready_costly.is_empty()
     }
 
+    /// Whether a block made now would be large enough that waiting for more saves nothing.
+    pub fn has_plenty(&self) -> bool {
+        self.ready_bytes >= MAX_PAYLOAD_BYTES / 4
+    }
+
     pub fn take_payload(&mut self) -> Payload {
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
@@ -166,7 +171,7 @@ impl Replica {
                 return Ok(());
             }
         }
-        let period = self.tuning.pace(self.committee.seats().len()) / 8;
+        let period = self.pace() / 8;
         while self.backlog.unchecked > 0
             && self.backlog.jobs < MAX_JOBS
             && self.backlog.ready_bytes < MAX_PAYLOAD_BYTES

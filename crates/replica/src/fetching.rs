@@ -49,7 +49,7 @@ impl Replica {
             return;
         };
         // Stripes that are merely slow will come within a round. Asking sooner would feed the congestion.
-        let patience = Duration::from_millis(30) + self.peers.round_trip() + self.ordering.pacemaker.round();
+        let patience = Duration::from_millis(30) + self.peers.round_trip() + self.cadence.round();
         let since = self.arrivals.blocks.get(&block).map_or(self.out.now, |arrival| arrival.since);
         let mut fetch = match self.arrivals.fetch.take() {
             Some(fetch) if fetch.block == block => fetch,

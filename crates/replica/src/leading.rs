@@ -11,10 +11,11 @@ use rand::seq::SliceRandom;
 
 use crate::outbox::stage;
 use crate::stripes::Stripes;
-use crate::{Message, Replica};
+use crate::{Message, Replica, cadence};
 
 /// With fewer peers than this, relays save the leader little.
 const MIN_RELAYS: usize = 6;
+const ONE_SITE: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(crate) struct Term {
@@ -47,6 +48,11 @@ struct Draft {
 impl Replica {
     pub(crate) fn is_leading(&self) -> bool {
         self.ordering.term.as_ref().is_some_and(|term| !term.over)
+    }
+
+    /// The time between blocks, as things stand.
+    pub(crate) fn pace(&self) -> Duration {
+        self.cadence.pace(self.tuning.pace(self.committee.seats().len()), self.peers.round_trip())
     }
 
     pub(crate) fn resign(&mut self) {
@@ -108,11 +114,11 @@ impl Replica {
         let (seats, high_qc) = (self.committee.seats().len(), self.safety.high_qc());
         let own = high_qc.ballot.view == self.safety.view();
         let certified = if own { high_qc.ballot.block.height } else { term.justified };
-        if term.tip.height.0.saturating_sub(certified.0) >= self.tuning.window(seats, self.peers.round_trip())
-        {
+        let (least, round_trip) = (self.tuning.pace(seats), self.peers.round_trip());
+        if term.tip.height.0.saturating_sub(certified.0) >= cadence::window(&self.tuning, seats, round_trip) {
             return None;
         }
-        let pace = self.tuning.pace(seats);
+        let pace = if self.backlog.has_plenty() { least } else { self.pace() };
         let would_commit = term.awaited.front().is_some_and(|&awaited| awaited <= certified);
         let wait = match (self.backlog.has_ready() && !self.is_closed(), would_commit) {
             // A block that leaves just after a QC carries it at once, so the QCs set the beat.
@@ -186,8 +192,10 @@ impl Replica {
             relays = self.connected_seats();
         }
         relays.shuffle(&mut self.entropy);
-        let wanted = (everyone * 3 / 2).div_ceil(self.tuning.relay_bytes.max(1));
-        let wanted = wanted.clamp(MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES);
+        // Each relay costs every peer a message, and within a site the links are fast.
+        let burst = self.tuning.relay_bytes.max(1) * if self.peers.round_trip() < ONE_SITE { 4 } else { 1 };
+        let wanted =
+            (everyone * 3 / 2).div_ceil(burst).clamp(2 * MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES);
         // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
         if let Some(rest) = relays.get_mut(wanted / 6..) {
             rest.sort_by_key(|relay| !self.peers.has_relayed_lately(relay, self.out.now));
@@ -223,10 +231,7 @@ impl Replica {
             Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
             Counted::Certified(qc) => {
                 // The next block will carry it too, but receipts and the next leader should not wait for that.
-                let position = |qc: &Qc| qc.ballot.commits.map(|commit| commit.statement.position);
-                let sealed = self.safety.seal().and_then(|seal| position(seal));
-                let sealed = sealed.unwrap_or(self.trust.latest().statement.position);
-                if qc.ballot.last || position(&qc) > Some(sealed) {
+                if qc.ballot.last || self.seals_entries(&qc) {
                     self.out.send_all(self.peers.connected(), Message::certificate(&qc));
                 }
                 stage("certified", qc.ballot.block.height);

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `admission`, `holding` | takes it from a client, checks it, and holds it until it has an entry |
 //! | `backlog` | queues it at the leader, fairly, and checks it again |
-//! | `leading` | puts it in a block |
+//! | `leading`, `cadence` | puts it in a block |
 //! | `stripes`, `spreading` | bring the block to everyone, and check it |
 //! | `ordering` | votes, follows certificates, and times out |
 //! | `books` | executes the block, and commits it; `admission` then hands out the receipt |
@@ -24,6 +24,7 @@ mod admission;
 mod backfill;
 mod backlog;
 mod books;
+mod cadence;
 mod call;
 mod copy;
 mod copying;

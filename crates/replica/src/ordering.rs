@@ -102,7 +102,17 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether the QC commits entries that were not known to be committed. Its leader sends such a one at once.
+    pub(crate) fn seals_entries(&self, qc: &Qc) -> bool {
+        let position = |qc: &Qc| qc.ballot.commits.map(|commit| commit.statement.position);
+        let sealed = self.safety.seal().and_then(|seal| position(seal));
+        position(qc) > sealed.or(Some(self.trust.latest().statement.position))
+    }
+
     pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
+        if self.seals_entries(&qc) {
+            self.cadence.certified(qc.ballot.block, self.out.now);
+        }
         let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;
         if qc.rank() > self.safety.high_qc().rank() && qc.ballot.view >= self.safety.view() {
             pacemaker.progress(self.out.now);

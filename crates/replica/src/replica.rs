@@ -12,6 +12,7 @@ use crate::admission::Admission;
 use crate::backfill::Backfill;
 use crate::backlog::Backlog;
 use crate::books::Books;
+use crate::cadence::Cadence;
 use crate::copy::CopyServer;
 use crate::copying::Copying;
 use crate::handover::Handover;
@@ -65,6 +66,7 @@ pub struct Replica {
 
     pub(crate) admission: Admission,
     pub(crate) backlog: Backlog,
+    pub(crate) cadence: Cadence,
     pub(crate) reads: Reads,
     halted: bool,
 }
@@ -115,6 +117,7 @@ impl Replica {
             backfill: Backfill::new(gap, checkpoints, latest.clone()),
             admission: Admission::default(),
             backlog: Backlog::default(),
+            cadence: Cadence::default(),
             reads: Reads::default(),
             replay: None,
             copying: Copying::No(None),

@@ -179,6 +179,7 @@ impl Replica {
             if self.is_offer(at, &proposal) || self.is_wanted(at) {
                 self.verify_qc(&proposal.header.justify)?;
                 stage("sighted", at.height);
+                self.cadence.sighted(at, self.out.now);
                 let body = Body::Gathering(BTreeMap::new());
                 let goals: Vec<_> = self.goals().collect();
                 self.arrivals.insert(

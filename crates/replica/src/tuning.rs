@@ -21,7 +21,8 @@ pub struct Tuning {
     pub window: Option<u64>,
     /// A block is striped if sending it to everyone would take more bytes than this.
     pub direct_bytes: usize,
-    /// A striped block gets enough relays that each sends about this many bytes.
+    /// A striped block gets enough relays that each sends about this many bytes, or four times as many
+    /// within one site.
     pub relay_bytes: usize,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
@@ -57,14 +58,5 @@ impl Tuning {
     /// Every block costs each validator a pairing, and its leader a message to and from each seat.
     pub(crate) fn pace(&self, seats: usize) -> Duration {
         Duration::from_micros(self.pace_us.unwrap_or(8000 + 80 * seats as u64))
-    }
-
-    /// A healthy round is three hops (to the relays, to everyone, and back), some checking and some syncs.
-    /// Only that time is worth filling with more blocks. If rounds are slower, processors are short, and
-    /// fewer and larger blocks are the cure.
-    pub(crate) fn window(&self, seats: usize, round_trip: Duration) -> u64 {
-        let round = Duration::from_millis(40) + 3 * round_trip / 2;
-        let fitting = round.as_micros() / self.pace(seats).as_micros().max(1);
-        self.window.unwrap_or(1 + fitting as u64).clamp(1, crate::limits::WINDOW)
     }
 }

@@ -1,0 +1,79 @@
+//! How often to propose. Small, frequent blocks give the shortest waits while there are processors to
+//! spare. When there are not, what each block costs in itself crowds out the transfers, and rounds fill with
+//! queueing. So every node times the rounds that it sees, and a leader slows down as they lengthen.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochal_protocol::{BlockRef, Time};
+
+use crate::{Tuning, limits};
+
+/// What checking, syncing and handling add to a healthy round.
+const HEALTHY: Duration = Duration::from_millis(40);
+/// At this delay, blocks follow one another a whole delay apart. Below it the gap falls with the square.
+const SATURATED: Duration = Duration::from_millis(160);
+
+#[derive(Debug, Default)]
+pub(crate) struct Cadence {
+    sighted: VecDeque<(BlockRef, Time)>,
+    /// A running mean of the time from the first sight of a block to the sight of its QC.
+    round: Duration,
+}
+
+/// A round is three hops: to the relays, to everyone, and back.
+fn travel(round_trip: Duration) -> Duration {
+    3 * round_trip / 2
+}
+
+impl Cadence {
+    pub fn sighted(&mut self, block: BlockRef, now: Time) {
+        self.sighted.push_front((block, now));
+        self.sighted.truncate(2 * limits::WINDOW as usize);
+    }
+
+    pub fn certified(&mut self, block: BlockRef, now: Time) {
+        if let Some((_, sighted)) = self.sighted.iter().find(|(at, _)| *at == block) {
+            self.round = (3 * self.round + (now - *sighted).min(4 * SATURATED)) / 4;
+        }
+    }
+
+    pub fn round(&self) -> Duration {
+        self.round
+    }
+
+    /// The time from one block to the next.
+    pub fn pace(&self, least: Duration, round_trip: Duration) -> Duration {
+        let delay = self.round.saturating_sub(travel(round_trip)).min(SATURATED);
+        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED)))
+    }
+}
+
+/// As many blocks may be in flight as fit in a healthy round.
+pub(crate) fn window(tuning: &Tuning, seats: usize, round_trip: Duration) -> u64 {
+    let fitting = (HEALTHY + travel(round_trip)).as_micros() / tuning.pace(seats).as_micros().max(1);
+    tuning.window.unwrap_or(1 + fitting as u64).clamp(1, limits::WINDOW)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{BlockId, Height};
+
+    use super::*;
+
+    fn pace_ms(round_ms: u64, round_trip_ms: u64) -> u128 {
+        let mut cadence = Cadence::default();
+        for height in 0..100 {
+            let block = BlockRef { height: Height(height), id: BlockId::ZERO };
+            cadence.sighted(block, Time(0));
+            cadence.certified(block, Time(1000 * round_ms + 100));
+        }
+        cadence.pace(Duration::from_millis(10), Duration::from_millis(round_trip_ms)).as_millis()
+    }
+
+    #[test]
+    fn queueing_slows_the_pace_and_distance_does_not() {
+        assert_eq!([pace_ms(30, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 40, 160]);
+        assert_eq!(pace_ms(150, 80), 10);
+    }
+}
