@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_protocol::{CertifiedCheckpoint, Epoch, Excerpt, Invalid, Position, Time};
 
-use crate::replay::Errand;
+use crate::errand::Errand;
 use crate::{Message, Milestone, Replica, Task};
 
 #[derive(Debug)]
@@ -52,19 +52,16 @@ impl Replica {
         }
         let Some((gap, books)) = self.backfill.gap.clone().zip(self.books.as_ref()) else { return };
         if !self.backfill.storing && self.out.due(self.backfill.resume) {
-            let fresh = Errand::new(gap.start, books.ledger.tip().statement);
+            let fresh = Errand::new(gap.start, Position(gap.end.0 - 1), books.ledger.tip().statement, None);
             let mut errand = self.backfill.errand.take().unwrap_or(fresh);
-            self.run_errand(&mut errand, Position(gap.end.0 - 1));
+            self.run_errand(&mut errand);
             self.backfill.errand = Some(errand);
         }
     }
 
     pub(crate) fn on_old_excerpt(&mut self, from: Position, excerpt: Option<Excerpt>) {
-        let Backfill { gap: Some(gap), errand: Some(errand), .. } = &mut self.backfill else { return };
-        let within = |excerpt: &Excerpt| excerpt.entries.last().is_some_and(|entry| entry.position < gap.end);
-        if errand.verified(from)
-            && let Some(excerpt) = excerpt.filter(within)
-        {
+        let errand = self.backfill.errand.as_mut().filter(|errand| errand.awaits(from));
+        if let Some(excerpt) = errand.and_then(|errand| errand.take(excerpt)) {
             let bytes = borsh::object_length(&excerpt).unwrap_or_default() as u64;
             let rest = Duration::from_micros(bytes * 1_000_000 / self.tuning.backfill_bytes_per_s.max(1));
             (self.backfill.storing, self.backfill.resume) = (true, self.out.now + rest);
@@ -75,9 +72,10 @@ impl Replica {
     pub(crate) fn on_gap(&mut self, gap: Option<Range<Position>>) {
         let backfill = &mut self.backfill;
         // The statement stays the same as long as it can: the newest one, peers may not have reached.
-        let under = backfill.errand.take().map(|errand| errand.under);
-        let going_on = gap.as_ref().zip(under).filter(|(gap, under)| gap.end <= under.position.next());
-        backfill.errand = going_on.map(|(gap, under)| Errand::new(gap.start, under));
+        let going_on = gap.as_ref().zip(backfill.errand.take());
+        let going_on = going_on.filter(|(gap, last)| gap.end <= last.under.position.next());
+        backfill.errand = going_on
+            .map(|(gap, last)| Errand::new(gap.start, Position(gap.end.0 - 1), last.under, last.peer));
         (backfill.gap, backfill.storing) = (gap, false);
         self.note_history();
     }

@@ -17,6 +17,8 @@ use crate::{Replica, limits};
 const SHELF_LIFE: Duration = Duration::from_secs(2);
 /// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
 const FULL_BATCH: usize = 256;
+/// In a block this large, what the block costs in itself no longer matters.
+const PLENTY: usize = 512 << 10;
 const MAX_JOBS: usize = 3;
 
 #[derive(Debug, Default)]
@@ -98,17 +100,17 @@ impl Backlog {
 
     /// Whether a block made now would be large enough that waiting for more saves nothing.
     pub fn has_plenty(&self) -> bool {
-        self.ready_bytes >= MAX_PAYLOAD_BYTES / 4
+        self.ready_bytes >= PLENTY
     }
 
     pub fn take_payload(&mut self) -> Payload {
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
+        // A backlog clears sooner in several blocks, whose sending, checking and execution overlap.
+        let most = ((self.ready_bytes + self.unchecked_bytes) / 4).clamp(PLENTY, MAX_PAYLOAD_BYTES);
         let size = |request: &Request| 4 + request.bytes().len();
         let mut bytes: usize = taken.iter().map(|request| size(request)).sum();
-        while let Some(request) =
-            self.ready.pop_front_if(|request| bytes + size(request) <= MAX_PAYLOAD_BYTES)
-        {
+        while let Some(request) = self.ready.pop_front_if(|request| bytes + size(request) <= most) {
             bytes += size(&request);
             self.ready_bytes -= request.bytes().len();
             taken.push(request);

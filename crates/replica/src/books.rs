@@ -178,6 +178,7 @@ impl Replica {
 
     pub(crate) fn governance_changed(&mut self) {
         self.choose_peers();
+        self.copy_server.share_with(self.committee.seats().len());
         self.read_roll_call();
     }
 

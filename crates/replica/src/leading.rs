@@ -28,6 +28,8 @@ pub(crate) struct Term {
     tip_time: Time,
     justified: Height,
     proposed_at: Option<Time>,
+    /// Whether it was left empty on purpose, so that the next need not wait.
+    light: bool,
     /// Our blocks that someone is waiting on, and that no proposal has yet set out to commit.
     awaited: VecDeque<Height>,
     /// Whether the `last` block has been proposed.
@@ -99,6 +101,7 @@ impl Replica {
             tip_time: self.ordering.chain.time_of(base),
             justified: base.height,
             proposed_at: None,
+            light: false,
             awaited: VecDeque::new(),
             over: false,
             unsigned: VecDeque::new(),
@@ -121,6 +124,7 @@ impl Replica {
         let pace = if self.backlog.has_plenty() { least } else { self.pace() };
         let would_commit = term.awaited.front().is_some_and(|&awaited| awaited <= certified);
         let wait = match (self.backlog.has_ready() && !self.is_closed(), would_commit) {
+            (true, _) if term.light => Duration::ZERO,
             // A block that leaves just after a QC carries it at once, so the QCs set the beat.
             (true, _) if certified > term.justified => pace,
             (true, _) => 2 * pace,
@@ -131,7 +135,12 @@ impl Replica {
     }
 
     fn propose(&mut self) {
-        let payload = if self.is_closed() { Payload::default() } else { self.backlog.take_payload() };
+        // All that the last leader left uncommitted waits for the first block's QC, so it travels light.
+        let first = self.ordering.term.as_ref().is_some_and(|term| term.proposed_at.is_none());
+        let light =
+            first && cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip()) > 1;
+        let payload =
+            if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload() };
         let relays = self.choose_relays(payload.bytes().len());
         let stripes = (!relays.is_empty()).then(|| Stripes::cut(payload.bytes(), relays.len()));
         let (now, view) = (self.out.now, self.safety.view());
@@ -155,7 +164,8 @@ impl Replica {
             term.awaited.retain(|&height| height > term.justified);
         }
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
-        if term.proposed_at.replace(now).is_none() || header.payload_len > 0 {
+        (term.proposed_at, term.light) = (Some(now), light);
+        if first || header.payload_len > 0 {
             term.awaited.push_back(header.height);
         }
         (term.tip, term.tip_time, term.over) = (header.reference(), header.time, header.last);
@@ -224,14 +234,17 @@ impl Replica {
     }
 
     pub(crate) fn on_vote(&mut self, from: PublicKey, vote: Vote) {
-        let term = self.ordering.term.as_mut().filter(|_| vote.ballot.view == self.safety.view());
-        let Some((term, seat)) = term.zip(self.committee.seat_of(&from)) else { return };
-        match term.votes.count(&self.committee, seat, vote, &mut self.ordering.forgers) {
+        let Some(seat) = self.committee.seat_of(&from).filter(|_| vote.ballot.view == self.safety.view())
+        else {
+            return;
+        };
+        let votes = self.ordering.term.as_mut().map_or(&mut self.ordering.baton, |term| &mut term.votes);
+        match votes.count(&self.committee, seat, vote, &mut self.ordering.forgers) {
             Counted::Nothing => {}
             Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
             Counted::Certified(qc) => {
                 // The next block will carry it too, but receipts and the next leader should not wait for that.
-                if qc.ballot.last || self.seals_entries(&qc) {
+                if self.ordering.term.is_some() && (qc.ballot.last || self.seals_entries(&qc)) {
                     self.out.send_all(self.peers.connected(), Message::certificate(&qc));
                 }
                 stage("certified", qc.ballot.block.height);

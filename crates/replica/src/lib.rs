@@ -28,6 +28,7 @@ mod cadence;
 mod call;
 mod copy;
 mod copying;
+mod errand;
 mod event;
 mod fetching;
 mod handover;

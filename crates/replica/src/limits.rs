@@ -43,3 +43,6 @@ pub(crate) const CHECKPOINT_PAGE: usize = 8;
 /// Entries replayed before other work gets a turn, and fetched ahead of that.
 pub(crate) const REPLAY_STEP: usize = 2048;
 pub(crate) const REPLAY_AHEAD: usize = 32 << 10;
+/// Stretches of the log that a replay fetches at once, and the entries in each.
+pub(crate) const STRETCHES: usize = 8;
+pub(crate) const STRETCH: u64 = 4096;

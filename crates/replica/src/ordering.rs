@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Safety};
+use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Safety, Votes};
 use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote};
 
 use crate::books::Books;
@@ -20,6 +20,8 @@ pub(crate) struct Ordering {
     pub pacemaker: Pacemaker,
     /// While we lead.
     pub term: Option<Term>,
+    /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
+    pub baton: Votes,
     /// Seats that have sent a false share.
     pub forgers: BTreeSet<SeatIndex>,
     /// Commit certificates that have not been acted on, in order of height.
@@ -45,6 +47,7 @@ impl Ordering {
             chain,
             pacemaker: Pacemaker::new(safety.view(), now),
             term: None,
+            baton: Votes::default(),
             forgers: BTreeSet::new(),
             seals: safety.seal().cloned().into_iter().collect(),
             known_qcs: VecDeque::new(),
@@ -142,6 +145,7 @@ impl Replica {
         let view = self.safety.view();
         if view > self.ordering.pacemaker.view() {
             self.ordering.pacemaker.enter(view, self.out.now);
+            self.ordering.baton = Votes::default();
             self.end_term();
             self.out.reached(Milestone::EnteredView(view));
             self.out.wake_at(self.out.now);
@@ -181,7 +185,11 @@ impl Replica {
 
     pub(crate) fn send_vote(&mut self, vote: Vote) {
         stage("voted", vote.ballot.block.height);
-        self.deliver(self.leader_of(vote.ballot.view), Message::Vote(vote));
+        let (leader, next) = (self.leader_of(vote.ballot.view), self.leader_of(vote.ballot.view.next()));
+        if vote.ballot.last && next != leader {
+            self.deliver(next, Message::Vote(vote.clone()));
+        }
+        self.deliver(leader, Message::Vote(vote));
     }
 
     /// Times out when the view is hopeless, and keeps saying so.

@@ -131,6 +131,11 @@ impl Peers {
         self.known.iter().filter(|(_, known)| known.link == Link::Up).map(|(peer, _)| *peer).collect()
     }
 
+    /// The round trip to one peer; the longest there is if it has not been measured.
+    pub fn distance(&self, peer: &PublicKey) -> Duration {
+        self.known.get(peer).and_then(|known| known.round_trip).unwrap_or(MAX_ROUND_TRIP)
+    }
+
     /// To the farther validators.
     pub fn round_trip(&self) -> Duration {
         self.round_trip

@@ -3,67 +3,60 @@
 //! Entries are proved under the newest root that we trust, so no retired committee's word is taken for
 //! anything, and no client signature or old QC needs checking.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{Entry, Excerpt, Position, PublicKey, Qc, Request, Seal, Statement, Time};
 
-use crate::job::Work;
+use crate::errand::Errand;
 use crate::replica::Fatal;
 use crate::{Committed, Message, Milestone, Replica, limits};
 
-/// After a peer says that it lacks the entries, which it may have a moment later.
-const ASK_AGAIN: Duration = Duration::from_millis(10);
-/// How long peers may go on saying so before the state is copied instead.
+/// How long peers may go on saying that they lack the entries before the state is copied instead.
 const ENTRIES_LOST: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Replay {
     seal: Seal,
+    goal: Statement,
     /// Verified, and not yet executed.
     entries: VecDeque<Entry>,
-    errand: Errand,
+    /// The stretches after those, with what has come of each. One at a time, they would not outrun a busy
+    /// network from a distance.
+    stretches: VecDeque<(Errand, Vec<Entry>)>,
+    /// The first position that is in no stretch yet.
+    unassigned: Position,
+    /// Peers that have served a stretch, and are free for another.
+    obliging: Vec<PublicKey>,
 }
 
-/// Fetches stretches of the log, one at a time, from whichever peer obliges.
-#[derive(Debug)]
-pub(crate) struct Errand {
-    /// The first position still wanted, and the statement under which to prove it.
-    pub from: Position,
-    pub under: Statement,
-    pub next: Time,
-    asked: Option<PublicKey>,
-    verifying: bool,
-    /// The peers that have said that they lack the next stretch, and when the first did.
-    lacking: BTreeSet<PublicKey>,
-    lacking_since: Option<Time>,
-}
+impl Replay {
+    pub fn errands(&mut self) -> impl Iterator<Item = &mut Errand> {
+        self.stretches.iter_mut().map(|(errand, _)| errand)
+    }
 
-impl Errand {
-    pub fn new(from: Position, under: Statement) -> Self {
-        Self {
-            from,
-            under,
-            next: Time(0),
-            asked: None,
-            verifying: false,
-            lacking: BTreeSet::new(),
-            lacking_since: None,
+    /// Moves what has come in order to `entries`, and begins new stretches in place of those that are done.
+    fn shift(&mut self) {
+        while let Some((errand, fetched)) = self.stretches.front_mut() {
+            self.entries.extend(fetched.drain(..));
+            if !errand.is_done() {
+                break;
+            }
+            self.obliging.extend(errand.peer);
+            self.stretches.pop_front();
         }
-    }
-
-    fn is_due(&self, out: &mut crate::outbox::Outbox) -> bool {
-        !self.verifying && out.due(self.next)
-    }
-
-    fn expects(&self, peer: PublicKey, from: Position, under: Position) -> bool {
-        self.asked == Some(peer) && (self.from, self.under.position) == (from, under)
-    }
-
-    /// Whether this is the verdict that the errand was waiting for.
-    pub fn verified(&mut self, from: Position) -> bool {
-        self.from == from && std::mem::take(&mut self.verifying)
+        while self.unassigned <= self.goal.position
+            && self.stretches.len() < limits::STRETCHES
+            && self.entries.len() < limits::REPLAY_AHEAD
+        {
+            let through = Position(self.unassigned.0 + limits::STRETCH - 1).min(self.goal.position);
+            self.stretches.push_back((
+                Errand::new(self.unassigned, through, self.goal, self.obliging.pop()),
+                Vec::new(),
+            ));
+            self.unassigned = through.next();
+        }
     }
 }
 
@@ -93,21 +86,20 @@ impl Replica {
             self.begin_replay();
         }
         let Some(mut replay) = self.replay.take() else { return Ok(()) };
-        let goal = replay.errand.under;
-        if self.is_better_copied(&replay.errand) {
+        if self.is_better_copied(&replay) {
             self.begin_copy();
             return Ok(());
         }
+        replay.shift();
         if self.out.pledges == 0 && !self.is_congested() {
-            self.execute_entries(&mut replay.entries, goal.position)?;
+            self.execute_entries(&mut replay.entries, replay.goal.position)?;
         }
-        if self.position() == goal.position {
-            return self.end_replay(replay.seal, goal);
+        if self.position() == replay.goal.position {
+            return self.end_replay(replay.seal, replay.goal);
         }
-        if replay.errand.from <= goal.position && replay.entries.len() < limits::REPLAY_AHEAD {
-            let asked = self.run_errand(&mut replay.errand, goal.position);
+        for (errand, _) in &mut replay.stretches {
             // The peer may hold the blocks without knowing that they are committed.
-            if let (Some(peer), Seal::Commit(qc)) = (asked, &replay.seal) {
+            if let (Some(peer), Seal::Commit(qc)) = (self.run_errand(errand), &replay.seal) {
                 self.out.send(peer, Message::certificate(qc));
             }
         }
@@ -117,15 +109,17 @@ impl Replica {
 
     /// Whether the entries would take longer than the pages that differ, or are not to be had. Liars alone
     /// cannot make it seem so: the goal is certified, and a blocking set holds someone honest.
-    fn is_better_copied(&self, errand: &Errand) -> bool {
+    fn is_better_copied(&self, replay: &Replay) -> bool {
         let Some((state, tip)) = self.books.as_ref().map(|books| books.ledger.state_at_tip()) else {
             return false;
         };
-        let behind = errand.under.position.0 - tip.statement.position.0;
-        let lacking = errand.lacking.iter().filter_map(|peer| self.committee.seat_of(peer));
-        self.tuning.copy.prefers_copy(behind, state.size())
-            || (errand.lacking_since.is_some_and(|since| self.out.now - since >= ENTRIES_LOST)
-                && self.committee.weigh(lacking) >= self.committee.blocking())
+        let is_lost = |(errand, _): &(Errand, _)| {
+            let lacking = errand.lacking.iter().filter_map(|peer| self.committee.seat_of(peer));
+            errand.lacking_since.is_some_and(|since| self.out.now - since >= ENTRIES_LOST)
+                && self.committee.weigh(lacking) >= self.committee.blocking()
+        };
+        let behind = replay.goal.position.0 - tip.statement.position.0;
+        self.tuning.copy.prefers_copy(behind, state.size()) || replay.stretches.front().is_some_and(is_lost)
     }
 
     fn begin_replay(&mut self) {
@@ -143,8 +137,11 @@ impl Replica {
         }
         self.replay = Some(Replay {
             seal,
+            goal,
             entries: VecDeque::new(),
-            errand: Errand::new(self.position().next(), goal),
+            stretches: VecDeque::new(),
+            unassigned: self.position().next(),
+            obliging: Vec::new(),
         });
     }
 
@@ -186,52 +183,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Asks a peer for the errand's next stretch, if it is time to, and says whom.
-    pub(crate) fn run_errand(&mut self, errand: &mut Errand, through: Position) -> Option<PublicKey> {
-        if !errand.is_due(&mut self.out) {
-            return None;
-        }
-        errand.asked = self.pick_peer();
-        errand.next = self.out.now + if errand.asked.is_some() { self.wait() } else { 10 * ASK_AGAIN };
-        self.out.wake_at(errand.next);
-        let message = Message::FetchEntries { from: errand.from, through, under: errand.under.position };
-        self.out.send(errand.asked?, message);
-        errand.asked
-    }
-
-    pub(crate) fn on_entries(
-        &mut self,
-        peer: PublicKey,
-        from: Position,
-        under: Position,
-        excerpt: Option<Excerpt>,
-    ) {
-        let replay = self.replay.as_mut().map(|replay| &mut replay.errand);
-        let mut errands = replay.into_iter().chain(&mut self.backfill.errand);
-        let Some(errand) = errands.find(|errand| errand.expects(peer, from, under)) else { return };
-        (errand.asked, errand.next, errand.verifying) = (None, self.out.now + ASK_AGAIN, excerpt.is_some());
-        let statement = errand.under;
-        if let Some(excerpt) = excerpt {
-            self.work(Work::Excerpt(from, excerpt, statement));
-        } else {
-            errand.lacking.insert(peer);
-            errand.lacking_since.get_or_insert(self.out.now);
-        }
-    }
-
     pub(crate) fn on_excerpt(&mut self, from: Position, excerpt: Option<Excerpt>) {
-        let Some(replay) = self.replay.as_mut().filter(|replay| replay.errand.from == from) else {
-            return self.on_old_excerpt(from, excerpt);
-        };
-        // A verdict can outlive its replay, and then may reach beyond this one's goal.
-        let goal = replay.errand.under.position;
-        if replay.errand.verified(from)
-            && let Some(excerpt) = excerpt
-        {
-            replay.entries.extend(excerpt.entries.into_iter().take_while(|entry| entry.position <= goal));
-            replay.errand.from = replay.entries.back().map_or(from, |entry| entry.position.next());
-            replay.errand.next = self.out.now;
-            (replay.errand.lacking, replay.errand.lacking_since) = Default::default();
+        let mut stretches = self.replay.iter_mut().flat_map(|replay| &mut replay.stretches);
+        match stretches.find(|(errand, _)| errand.awaits(from)) {
+            Some((errand, fetched)) => {
+                fetched.extend(errand.take(excerpt).into_iter().flat_map(|page| page.entries))
+            }
+            None => self.on_old_excerpt(from, excerpt),
         }
     }
 }

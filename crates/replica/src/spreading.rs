@@ -180,6 +180,9 @@ impl Replica {
                 self.verify_qc(&proposal.header.justify)?;
                 stage("sighted", at.height);
                 self.cadence.sighted(at, self.out.now);
+                if proposal.header.last && self.leader_of(proposal.header.view.next()) == self.me() {
+                    self.ordering.baton.open(at);
+                }
                 let body = Body::Gathering(BTreeMap::new());
                 let goals: Vec<_> = self.goals().collect();
                 self.arrivals.insert(

@@ -16,6 +16,8 @@ pub const MAX_READS: usize = 2;
 pub const LEAST_COST_BYTES: usize = 16 << 10;
 /// The effects in one answer.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// A committee of up to this many serves chunks at each member's full pace, and a larger one no faster in all.
+pub const FULL_PACE_SEATS: usize = 32;
 /// So few entries are replayed however small the state, since a copy leaves a gap in the history.
 const ALWAYS_REPLAYED: u64 = 500_000;
 

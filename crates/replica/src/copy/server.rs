@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use epochal_ledger::{Chunk, Damage, Effects, State, Tip};
 use epochal_protocol::{Hash, Position, PublicKey, Seal, Time};
 
-use super::limits::{ASKS_PER_PEER, CopyTuning, LEAST_COST_BYTES, MAX_READS, MAX_WAITING};
+use super::limits::{ASKS_PER_PEER, CopyTuning, FULL_PACE_SEATS, LEAST_COST_BYTES, MAX_READS, MAX_WAITING};
 use super::message::{Answer, CopyMessage, Want};
 use super::pace::Pace;
 use super::recent::Recent;
@@ -14,6 +14,8 @@ use super::work::{CopyAction, CopyTask, Delivery};
 pub struct CopyServer {
     recent: Recent,
     pace: Pace,
+    /// How many times its size a chunk counts against the pace.
+    weight: usize,
     /// Questions for chunks and for effects take turns, so that neither kind can starve the other.
     waiting: [VecDeque<Question>; 2],
     turn: usize,
@@ -35,10 +37,16 @@ impl CopyServer {
         Self {
             recent: Recent::new(Hash::ZERO, tuning.served_effects_bytes),
             pace: Pace::new(tuning.serve_mib_per_second),
+            weight: 1,
             waiting: Default::default(),
             turn: CHUNKS,
             reads: 0,
         }
+    }
+
+    /// In a large committee each serves less, so that a crowd of newcomers cannot take more in all.
+    pub fn share_with(&mut self, seats: usize) {
+        self.weight = seats.div_ceil(FULL_PACE_SEATS);
     }
 
     /// The node has a new ledger, whose effects have this running hash.
@@ -76,7 +84,7 @@ impl CopyServer {
         Some(match want {
             Want::Chunk(index, held) => {
                 let draft = state.draft_chunk(index, &held);
-                self.pace.charge(now, draft.bytes());
+                self.pace.charge(now, self.weight * draft.bytes());
                 self.reads += 1;
                 let delivery = Delivery { peer, id, seal: seal.clone(), state_bytes: state.size() };
                 CopyAction::Store(CopyTask::Serve(draft, delivery))
