@@ -234,7 +234,8 @@ impl<'a> Asking<'a> {
             // When a stall ends, some validators answer a little before the others. So look twice.
             let suspected = self.overtaken || endpoint.fault() == Some(Fault::Silent);
             self.overtaken = patience.is_overtaken(*sent);
-            if suspected && self.overtaken {
+            // A validator that is busy and still serving is working through a queue, and so are the others.
+            if suspected && self.overtaken && !endpoint.is_queueing(now) {
                 endpoint.shun_if_silent_since(now - limits::MIN_PATIENCE);
             } else if !patience.claim_scout(now) {
                 return false;

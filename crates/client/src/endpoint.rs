@@ -79,6 +79,13 @@ impl Endpoint {
         self.health.lock().last_busy >= Some(then)
     }
 
+    /// Whether it has lately both said that it is busy and given a receipt.
+    pub fn is_queueing(&self, now: Instant) -> bool {
+        let lately = |time: Option<Instant>| time.is_some_and(|time| now < time + limits::MAX_PATIENCE);
+        let health = self.health.lock();
+        lately(health.last_busy) && lately(health.last_receipt)
+    }
+
     /// True for one caller, once its term is over. That caller probes it.
     pub fn claim_probe(&self, now: Instant) -> bool {
         match &mut self.health.lock().shunned {

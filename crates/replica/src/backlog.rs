@@ -17,7 +17,8 @@ use crate::{Replica, limits};
 const SHELF_LIFE: Duration = Duration::from_secs(2);
 /// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
 const FULL_BATCH: usize = 256;
-/// In a block this large, what the block costs in itself no longer matters.
+/// In a block this large, what the block costs in itself no longer matters. We make none larger: a backlog
+/// clears sooner in several blocks whose stages overlap, and the window then bounds what queues on the links.
 const PLENTY: usize = 512 << 10;
 const MAX_JOBS: usize = 3;
 
@@ -106,11 +107,9 @@ impl Backlog {
     pub fn take_payload(&mut self) -> Payload {
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
-        // A backlog clears sooner in several blocks, whose sending, checking and execution overlap.
-        let most = ((self.ready_bytes + self.unchecked_bytes) / 4).clamp(PLENTY, MAX_PAYLOAD_BYTES);
         let size = |request: &Request| 4 + request.bytes().len();
         let mut bytes: usize = taken.iter().map(|request| size(request)).sum();
-        while let Some(request) = self.ready.pop_front_if(|request| bytes + size(request) <= most) {
+        while let Some(request) = self.ready.pop_front_if(|request| bytes + size(request) <= PLENTY) {
             bytes += size(&request);
             self.ready_bytes -= request.bytes().len();
             taken.push(request);

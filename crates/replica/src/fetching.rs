@@ -1,11 +1,13 @@
 //! Pulling the blocks near the head that did not come by themselves.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_protocol::{Block, BlockRef, Proposal, PublicKey, Time};
 
 use crate::peers::pick;
 use crate::spreading::Body;
+use crate::throttle::Throttle;
 use crate::{Message, Milestone, Replica, limits};
 
 /// The block that is being waited for.
@@ -19,6 +21,29 @@ pub(crate) struct Fetch {
 impl Fetch {
     pub fn is_failing(&self) -> bool {
         self.tries > 2
+    }
+}
+
+/// Peers that have asked us for blocks, each once, in turn. When links are congested everyone asks at
+/// once, and answering them all would congest ours until nothing else got out.
+#[derive(Debug)]
+pub(crate) struct Counter {
+    waiting: VecDeque<(PublicKey, BlockRef, u64)>,
+    throttle: Throttle,
+}
+
+impl Default for Counter {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), throttle: Throttle::new(limits::SERVED_BLOCKS_MIB_PER_SECOND) }
+    }
+}
+
+impl Counter {
+    pub fn ask(&mut self, peer: PublicKey, newest: BlockRef, count: u64) {
+        match self.waiting.iter_mut().find(|(asker, ..)| *asker == peer) {
+            Some(question) => *question = (peer, newest, count),
+            None => self.waiting.push_back((peer, newest, count)),
+        }
     }
 }
 
@@ -59,6 +84,9 @@ impl Replica {
             }
             _ => Fetch { block, next: since + patience, tries: 0 },
         };
+        if let Some(arrival) = self.arrivals.blocks.get(&block) {
+            fetch.next = fetch.next.max((arrival.fed + patience).min(since + 3 * patience));
+        }
         if self.out.every(patience, &mut fetch.next) {
             fetch.tries += 1;
             self.ask_for(block, fetch.tries);
@@ -85,8 +113,16 @@ impl Replica {
         self.out.reached(Milestone::FetchedBlock);
     }
 
+    pub(crate) fn serve_blocks(&mut self) {
+        while !self.counter.waiting.is_empty() && self.out.due(self.counter.throttle.ready_at()) {
+            let (peer, newest, count) = self.counter.waiting.pop_front().expect("just seen");
+            let bytes = self.send_blocks(peer, newest, count);
+            self.counter.throttle.charge(self.out.now, bytes);
+        }
+    }
+
     /// Sends what we hold. If the blocks are forgotten, our seal tells the peer to replay entries instead.
-    pub(crate) fn serve_blocks(&mut self, peer: PublicKey, newest: BlockRef, count: u64) {
+    fn send_blocks(&mut self, peer: PublicKey, newest: BlockRef, count: u64) -> usize {
         let mut at = newest;
         let mut bytes = 0;
         for _ in 0..count.min(limits::FETCH_BLOCKS) {
@@ -101,6 +137,7 @@ impl Replica {
         if let Some(seal) = self.safety.seal().filter(|_| at == newest) {
             self.out.send(peer, Message::certificate(seal));
         }
+        bytes
     }
 
     fn held_block(&self, at: BlockRef) -> Option<(Block, BlockRef)> {

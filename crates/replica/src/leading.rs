@@ -15,6 +15,8 @@ use crate::{Message, Replica, cadence};
 
 /// With fewer peers than this, relays save the leader little.
 const MIN_RELAYS: usize = 6;
+/// It takes this many full blocks in flight to keep every stage busy.
+const FULL_BLOCKS: u64 = 6;
 const ONE_SITE: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
@@ -118,10 +120,14 @@ impl Replica {
         let own = high_qc.ballot.view == self.safety.view();
         let certified = if own { high_qc.ballot.block.height } else { term.justified };
         let (least, round_trip) = (self.tuning.pace(seats), self.peers.round_trip());
-        if term.tip.height.0.saturating_sub(certified.0) >= cadence::window(&self.tuning, seats, round_trip) {
+        let window = cadence::window(&self.tuning, seats, round_trip);
+        let (window, pace) = match self.backlog.has_plenty() {
+            true => (self.tuning.window.map_or(window.max(FULL_BLOCKS), |_| window), least),
+            false => (window, self.pace()),
+        };
+        if term.tip.height.0.saturating_sub(certified.0) >= window {
             return None;
         }
-        let pace = if self.backlog.has_plenty() { least } else { self.pace() };
         let would_commit = term.awaited.front().is_some_and(|&awaited| awaited <= certified);
         let wait = match (self.backlog.has_ready() && !self.is_closed(), would_commit) {
             (true, _) if term.light => Duration::ZERO,

@@ -51,6 +51,7 @@ mod spreading;
 mod status;
 mod stripes;
 mod task;
+mod throttle;
 mod tuning;
 
 pub use call::*;

@@ -26,6 +26,8 @@ pub(crate) const ARRIVALS: usize = 128;
 pub(crate) const ARRIVAL_BYTES: usize = 64 << 20;
 /// Blocks sent for one request.
 pub(crate) const FETCH_BLOCKS: u64 = 8;
+/// How fast blocks are sent to all who ask.
+pub(crate) const SERVED_BLOCKS_MIB_PER_SECOND: u32 = 16;
 /// Verified QCs that are remembered, so that each is verified once.
 pub(crate) const KNOWN_QCS: usize = 32;
 /// Messages of the next epoch that are kept for it, from each peer, and their bytes in all.

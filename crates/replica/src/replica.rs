@@ -15,6 +15,7 @@ use crate::books::Books;
 use crate::cadence::Cadence;
 use crate::copy::CopyServer;
 use crate::copying::Copying;
+use crate::fetching::Counter;
 use crate::handover::Handover;
 use crate::history::History;
 use crate::job::{Checker, Finding};
@@ -67,6 +68,7 @@ pub struct Replica {
     pub(crate) admission: Admission,
     pub(crate) backlog: Backlog,
     pub(crate) cadence: Cadence,
+    pub(crate) counter: Counter,
     pub(crate) reads: Reads,
     halted: bool,
 }
@@ -118,6 +120,7 @@ impl Replica {
             admission: Admission::default(),
             backlog: Backlog::default(),
             cadence: Cadence::default(),
+            counter: Counter::default(),
             reads: Reads::default(),
             replay: None,
             copying: Copying::No(None),
@@ -196,6 +199,7 @@ impl Replica {
         self.lead();
         self.vote()?;
         self.fetch_blocks();
+        self.serve_blocks();
         self.attend_roll_call()?;
         self.admit();
         self.check_backlog()?;
@@ -270,7 +274,7 @@ impl Replica {
             Message::Pong(number, whereabouts) => self.on_pong(from, number, whereabouts),
             Message::Challenge { nonce, .. } => self.on_challenge(from, nonce),
             Message::Report { nonce, certificates, .. } => self.on_report(from, nonce, certificates)?,
-            Message::FetchBlocks { newest, count, .. } => self.serve_blocks(from, newest, count),
+            Message::FetchBlocks { newest, count, .. } => self.counter.ask(from, newest, count),
             Message::FetchCheckpoints { from: epoch, limit } => self.serve_checkpoints(from, epoch, limit),
             Message::Checkpoints(checkpoints) => self.on_checkpoints(from, checkpoints)?,
             Message::FetchEntries { from: first, through, under } => {

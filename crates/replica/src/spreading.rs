@@ -25,7 +25,9 @@ pub(crate) struct Arrivals {
 #[derive(Debug)]
 pub(crate) struct Arrival {
     pub proposal: Verified<Proposal>,
+    /// When it was first seen, and when its latest stripe came.
     pub since: Time,
+    pub fed: Time,
     pub body: Body,
     /// It came from our own disk, so we may have voted for it, and must not forget it.
     stored: bool,
@@ -125,6 +127,7 @@ impl Replica {
     pub(crate) fn on_stripe(&mut self, from: PublicKey, stripe: Stripe) -> Result<(), Invalid> {
         let header = &stripe.proposal.header;
         let at = header.reference();
+        let now = self.out.now;
         let from_leader = from == self.leader_of(header.view);
         let relay = from_leader && header.rank() > self.arrivals.relayed;
         if let Some(arrival) = self.sight(at, &stripe.proposal)?.filter(|arrival| arrival.is_incomplete())
@@ -132,7 +135,8 @@ impl Replica {
         {
             stripe.verify()?;
             if held.insert(stripe.index, stripe.bytes.clone()).is_none() && !from_leader {
-                self.peers.update(&from, |known| known.relayed = Some(self.out.now));
+                arrival.fed = now;
+                self.peers.update(&from, |known| known.relayed = Some(now));
             }
         }
         // We pass on the header that we verified: the leader could have spoiled the signature in this copy.
@@ -161,8 +165,13 @@ impl Replica {
         if let Ok(proposal) = block.proposal.verify(&self.committee)
             && self.verify_qc(&proposal.header.justify).is_ok()
         {
-            let arrival =
-                Arrival { proposal, since: self.out.now, body: Body::Valid(block.payload), stored: true };
+            let arrival = Arrival {
+                proposal,
+                since: self.out.now,
+                fed: Time(0),
+                body: Body::Valid(block.payload),
+                stored: true,
+            };
             self.arrivals.blocks.insert(at, arrival);
         }
     }
@@ -187,7 +196,7 @@ impl Replica {
                 let goals: Vec<_> = self.goals().collect();
                 self.arrivals.insert(
                     at,
-                    Arrival { proposal, since: self.out.now, body, stored: false },
+                    Arrival { proposal, since: self.out.now, fed: Time(0), body, stored: false },
                     &goals,
                 );
             }

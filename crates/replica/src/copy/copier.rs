@@ -11,17 +11,17 @@ use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
 use super::check::{Claim, CopyJob, CopyWorked, Proved};
 use super::limits::{CopyTuning, LAST_POLL, POLL, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
 use super::message::{Answer, CopyMessage, Want};
-use super::pace::Pace;
 use super::plan::Plan;
 use super::progress::CopyProgress;
 use super::sources::{Sources, Subject};
 use super::trail::Trail;
 use super::work::{CopyAction, CopyStored, CopyTask};
+use crate::throttle::Throttle;
 
 pub struct Copier {
     gathered_bytes: usize,
     sources: Sources,
-    pace: Pace,
+    pace: Throttle,
     /// Nothing while the disk begins or finishes one.
     pass: Option<Pass>,
     began: Option<Time>,
@@ -54,7 +54,7 @@ impl Copier {
         let mut copier = Self {
             gathered_bytes: tuning.gathered_effects_bytes,
             sources: Sources::new(own, now),
-            pace: Pace::new(tuning.fetch_mib_per_second),
+            pace: Throttle::new(tuning.fetch_mib_per_second),
             pass: None,
             began: None,
             progress: CopyProgress::default(),

@@ -12,7 +12,6 @@ mod check;
 mod copier;
 mod limits;
 mod message;
-mod pace;
 mod plan;
 mod progress;
 mod recent;

@@ -7,13 +7,14 @@ use epochal_protocol::Time;
 /// How far the flow may run ahead of its rate.
 const BURST: Duration = Duration::from_millis(50);
 
-pub struct Pace {
+#[derive(Debug)]
+pub struct Throttle {
     bytes_per_second: u64,
     /// When all that has been charged is paid for.
     paid: Time,
 }
 
-impl Pace {
+impl Throttle {
     pub fn new(mib_per_second: u32) -> Self {
         Self { bytes_per_second: u64::from(mib_per_second.max(1)) << 20, paid: Time(0) }
     }
