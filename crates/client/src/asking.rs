@@ -237,13 +237,19 @@ impl<'a> Asking<'a> {
             // A validator that is busy and still serving is working through a queue, and so are the others.
             if suspected && self.overtaken && !endpoint.is_queueing(now) {
                 endpoint.shun_if_silent_since(now - limits::MIN_PATIENCE);
-            } else if !patience.claim_scout(now) {
+            } else if !(self.can_hedge() && patience.claim_scout(now)) {
                 return false;
             }
         }
         self.hedges += 1;
         self.overtaken = false;
         true
+    }
+
+    /// A call that already waits for everyone must not take a scout's turn from one that has somewhere to go.
+    fn can_hedge(&self) -> bool {
+        self.waiting.len() >= limits::MAX_ATTEMPTS
+            || self.waiting.len() + self.refusers.len() < self.routes.lock().endpoints().len()
     }
 
     fn give_up(&mut self) -> Error {
