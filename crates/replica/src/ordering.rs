@@ -209,6 +209,8 @@ impl Replica {
         let pacemaker = &self.ordering.pacemaker;
         let leader = self.committee.leader(view);
         let absence = match self.safety.seat() == Some(leader) {
+            // With nobody to hand over to, it would only race through its own views.
+            true if self.committee.seats().len() == 1 => None,
             true => (self.recovery.resigned && self.ordering.term.is_none()).then_some(Absence::Certain),
             false if pacemaker.has_timed_out(leader) || self.arrivals.discredit(view) => {
                 Some(Absence::Certain)
