@@ -55,7 +55,7 @@ mod throttle;
 mod tuning;
 
 pub use call::*;
-pub use copy::{CopyMessage, CopyProgress, CopyStored, CopyTask, CopyTuning};
+pub use copy::{Answer as CopyAnswer, CopyMessage, CopyProgress, CopyStored, CopyTask, CopyTuning, Want};
 pub use event::*;
 pub use job::{Job, Worked};
 pub use message::*;

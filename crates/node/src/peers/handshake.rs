@@ -167,3 +167,10 @@ fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
     let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     shown.and_then(raw_keys::key_in).ok_or_else(|| io::Error::other("it showed no node key"))
 }
+
+#[test]
+fn the_hello_has_not_changed() {
+    let (network, stamp) = (NetworkId([2; 32]), Stamp { process: 3, serial: 4 });
+    let hello = codec::encode(&Hello { version: WIRE_VERSION, network, channel: Channel::Bulk, stamp });
+    assert_eq!(hello, [&[1, 0][..], &[2; 32], &[1], &3u64.to_le_bytes(), &4u64.to_le_bytes()].concat());
+}

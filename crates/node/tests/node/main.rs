@@ -6,3 +6,5 @@ mod gate;
 mod history;
 mod solo;
 mod start;
+mod upgrade;
+mod wire;

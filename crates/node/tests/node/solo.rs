@@ -2,8 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -21,6 +21,7 @@ pub struct Solo {
     pub config: Config,
     pub genesis: Genesis,
     halt: Arc<AtomicBool>,
+    overheard: Arc<Mutex<Vec<Event>>>,
     running: Option<JoinHandle<epochal_node::Result<()>>>,
     _folder: TempDir,
 }
@@ -29,7 +30,7 @@ pub fn voting_key() -> VotingSecret {
     VotingSecret::from_seed(&[1; 64])
 }
 
-fn key(seed: u8) -> SecretKey {
+pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed(&[seed; 32])
 }
 
@@ -78,7 +79,15 @@ impl Solo {
                 owners: 1,
             }],
         };
-        Self { home, config, genesis, halt: Arc::default(), running: None, _folder: folder }
+        Self {
+            home,
+            config,
+            genesis,
+            halt: Arc::default(),
+            overheard: Arc::default(),
+            running: None,
+            _folder: folder,
+        }
     }
 
     pub fn founded(adjust: impl FnOnce(&mut Config)) -> Self {
@@ -96,10 +105,10 @@ impl Solo {
     /// Returns once it is ready.
     pub fn start(&mut self) {
         self.halt = Arc::default();
-        let (home, halt) = (self.home.clone(), self.halt.clone());
+        let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
         let running = std::thread::spawn(move || {
             epochal_node::run_with(&home, |setup, recovered, now| {
-                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt })
+                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard })
             })
         });
         let (admin, deadline) = (self.config.admin_listen.unwrap(), Instant::now() + Duration::from_secs(60));
@@ -116,6 +125,21 @@ impl Solo {
         // Any call wakes it.
         http(self.config.admin_listen.unwrap(), "GET /live", "");
         self.running.take()?.join().ok()?.err()
+    }
+
+    /// Why it stopped by itself.
+    pub fn await_stop(&mut self) -> epochal_node::Error {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !self.running.as_ref().unwrap().is_finished() {
+            assert!(Instant::now() < deadline, "it never stopped");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.halt().unwrap()
+    }
+
+    /// The replica gets this at its next turn, as if from a peer.
+    pub fn overhear(&self, event: Event) {
+        self.overheard.lock().unwrap().push(event);
     }
 
     /// From account 0 to account 1.
@@ -163,6 +187,7 @@ pub fn http(address: SocketAddr, line: &str, body: &str) -> Option<(u16, String)
 
 struct Haltable {
     replica: Replica,
+    overheard: Arc<Mutex<Vec<Event>>>,
     halt: Arc<AtomicBool>,
 }
 
@@ -172,6 +197,7 @@ impl Machine for Haltable {
     }
 
     fn advance(&mut self, now: Time) -> Vec<Action> {
+        self.overheard.lock().unwrap().drain(..).for_each(|event| self.replica.handle(now, event));
         if self.halt.load(Relaxed) {
             vec![Action::Halt("the test says so".into())]
         } else {

@@ -25,7 +25,7 @@ mod work;
 pub(crate) use check::{CopyJob, CopyWorked};
 pub(crate) use copier::Copier;
 pub use limits::CopyTuning;
-pub use message::CopyMessage;
+pub use message::{Answer, CopyMessage, Want};
 pub use progress::CopyProgress;
 pub(crate) use server::CopyServer;
 pub(crate) use work::CopyAction;

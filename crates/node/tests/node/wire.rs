@@ -1,0 +1,147 @@
+//! Pins what peers say to one another. If this fails, old and new nodes cannot talk during an upgrade: raise
+//! `WIRE_VERSION` and add a fixture. Before a release, `EPOCHAL_BLESS=1` rewrites this one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_consensus::Opening;
+use epochal_ledger::{ChunkIndex, Held};
+use epochal_protocol::log_tree::{Frontier, RangeProof};
+use epochal_protocol::*;
+use epochal_replica::{CopyAnswer, CopyMessage, Message, Stripe, Want, Whereabouts};
+
+use crate::solo::{key, voting_key};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/wire-1.txt");
+
+fn hash(byte: u8) -> Hash {
+    Hash([byte; 32])
+}
+
+/// For a type whose fields are private.
+fn encoded_as<T: BorshDeserialize>(fields: impl BorshSerialize) -> T {
+    codec::decode(&codec::encode(&fields)).unwrap()
+}
+
+/// Fields of one type have different values, so that swapping two shows.
+fn samples() -> Vec<(&'static str, Message)> {
+    let (network, epoch, view, time) = (NetworkId([1; 32]), Epoch(2), View(3), Time(4));
+    let statement = Statement {
+        epoch,
+        position: Position(5),
+        time,
+        log_root: hash(6),
+        state_root: hash(7),
+        effects_hash: hash(8),
+    };
+    let block = |n: u8| BlockRef { height: Height(n.into()), id: BlockId([n + 1; 32]) };
+    let ballot = Ballot {
+        epoch,
+        view,
+        block: block(9),
+        last: true,
+        commits: Some(Commit { block: block(11), statement }),
+    };
+    let quorum = QuorumSignature { signers: vec![13], signature: BlsSignature([14; 48]) };
+    let qc = Qc { ballot, quorum: quorum.clone() };
+    let (high, seat, signature) =
+        (Rank { view: View(15), height: Height(16) }, SeatIndex(17), Signature([18; 64]));
+    let tc = Tc { view: View(19), timeouts: vec![(seat, high, signature)], high_qc: qc.clone() };
+
+    let id = RequestId { sender: Sender::Client(ClientId(20)), sequence: Sequence(21) };
+    let request = Request::sign(network, &key(1), id, &Operation::Void).unwrap();
+    let payload = Payload::new([&request]);
+    let header = Header {
+        epoch,
+        view,
+        height: Height(22),
+        parent: BlockId([23; 32]),
+        time,
+        last: false,
+        justify: qc.clone(),
+        payload_hash: hash(24),
+        payload_len: 25,
+        striping: Some(Striping { needed: 26, total: 27, root: hash(28) }),
+    };
+    let proposal = Proposal { header, signature };
+    let proof = RangeProof { before: vec![hash(29)], after: vec![hash(30)] };
+    let stripe =
+        Stripe { proposal: proposal.clone(), index: 31, bytes: vec![32, 33].into(), proof: proof.clone() };
+
+    let next = vec![Seat {
+        member: MemberId(34),
+        stake: Stake(35),
+        voting_key: voting_key().public(),
+        node_key: key(2).public(),
+        address: "bank.example:7100".into(),
+    }];
+    let checkpoint =
+        Checkpoint { network, statement, next, next_version: 36, trusting_seconds: 37, previous: hash(38) };
+    let share = voting_key().share(&checkpoint.message(&checkpoint.next_committee().unwrap()));
+    let here = Whereabouts { epoch, checkpoint: hash(39), view, can_lead: true };
+    let (from, through, under) = (Position(40), Position(41), Position(42));
+    let content = Content::Request { request: request.clone(), outcome: Outcome::Done };
+    let excerpt = Some(Excerpt { entries: vec![Entry { position: from, epoch, time, content }], proof });
+
+    let ask = |want| Message::Copy(CopyMessage::Ask { id: 43, at_least: from, want });
+    let answer = |answer| Message::Copy(CopyMessage::Answer { id: 44, answer });
+    let chunk = encoded_as((vec![45u8], vec![46u8, 47], vec![hash(48)]));
+    let (effects, frontier) = (vec![encoded_as(vec![49u8, 50])], Frontier::new(1, vec![hash(51)]).unwrap());
+    vec![
+        ("forward", Message::Forward(payload.clone())),
+        ("block", Message::Block(Block { proposal, payload })),
+        ("stripe", Message::Stripe(stripe)),
+        ("vote", Message::Vote(Vote { ballot, share })),
+        ("certificate", Message::Certificate(Opening::Qc(qc.clone().into()))),
+        (
+            "timeout",
+            Message::Timeout { timeout: Timeout { epoch, view, high, seat, signature }, high_qc: qc.clone() },
+        ),
+        ("answer", Message::Answer(request)),
+        ("checkpoint-share", Message::CheckpointShare { digest: hash(52), share, seal: qc.clone() }),
+        ("ping", Message::Ping(53, here)),
+        ("pong", Message::Pong(Some(54), here)),
+        ("challenge", Message::Challenge { epoch, nonce: 55 }),
+        ("report", Message::Report { epoch, nonce: 56, certificates: vec![Opening::Tc(tc.into())] }),
+        ("fetch-blocks", Message::FetchBlocks { epoch, newest: block(57), count: 59 }),
+        ("fetch-checkpoints", Message::FetchCheckpoints { from: epoch, limit: 60 }),
+        ("checkpoints", Message::Checkpoints(vec![Arc::new(CertifiedCheckpoint { checkpoint, quorum })])),
+        ("fetch-entries", Message::FetchEntries { from, through, under }),
+        ("entries", Message::Entries { from, under, excerpt }),
+        ("want-chunk", ask(Want::Chunk(ChunkIndex::FIRST.sibling(1), Held::new(vec![hash(61)])))),
+        ("want-effects", ask(Want::Effects(Some(hash(62))))),
+        ("chunk", answer(CopyAnswer::Chunk { chunk, seal: Seal::Commit(qc.into()), state_bytes: 63 })),
+        (
+            "effects",
+            answer(CopyAnswer::Effects { effects, seal: Seal::Checkpoint(statement.into()), frontier }),
+        ),
+        ("not-now", answer(CopyAnswer::NotNow)),
+        ("gone", answer(CopyAnswer::Gone)),
+    ]
+}
+
+#[test]
+fn every_message_is_written_and_read_as_pinned() {
+    let line = |name: &str, message: &Message| format!("{name} {}\n", hex::encode(codec::encode(message)));
+    let written: String = samples().iter().map(|(name, message)| line(name, message)).collect();
+    if std::env::var_os("EPOCHAL_BLESS").is_some() {
+        std::fs::write(FIXTURE, &written).unwrap();
+    }
+    let pinned = std::fs::read_to_string(FIXTURE).unwrap();
+    assert_eq!(written.lines().count(), pinned.lines().count());
+    for (written, pinned) in written.split_inclusive('\n').zip(pinned.split_inclusive('\n')) {
+        assert_eq!(written, pinned, "a message has changed; see the top of this file");
+        let (name, bytes) = pinned.trim().split_once(' ').unwrap();
+        assert_eq!(line(name, &codec::decode(&hex::decode(bytes).unwrap()).unwrap()), pinned);
+    }
+}
+
+#[test]
+fn no_kind_of_message_lacks_a_sample() {
+    let sampled: BTreeSet<_> = samples().iter().map(|(_, message)| codec::encode(message)[0]).collect();
+    for tag in (0..=u8::MAX).filter(|tag| !sampled.contains(tag)) {
+        let flaw = codec::decode::<Message>(&[tag]).unwrap_err().to_string();
+        assert!(flaw.contains("Unexpected variant"), "there is a message with the tag {tag}");
+    }
+}
