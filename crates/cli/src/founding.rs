@@ -186,10 +186,10 @@ fn parse_accounts(text: &str) -> Result<AccountRun> {
 #[derive(clap::Args)]
 pub struct GenesisFiles {
     /// genesis.json
-    genesis: PathBuf,
+    pub genesis: PathBuf,
     /// More opening accounts: a CSV file with the columns owner, currency and balance
     #[arg(long, value_name = "FILE")]
-    accounts_csv: Option<PathBuf>,
+    pub accounts_csv: Option<PathBuf>,
 }
 
 impl GenesisFiles {

@@ -17,6 +17,7 @@ mod reading;
 mod receipt;
 mod sending;
 mod session;
+mod statement;
 mod status;
 mod trust;
 
@@ -56,6 +57,8 @@ enum Command {
     Account(paying::AccountCommand),
     /// Read an account, with a proof
     Balance(reading::BalanceArgs),
+    /// List what moved an account's money, or find a transfer by its reference
+    Statement(statement::Args),
     /// Fetch or verify a receipt
     #[command(subcommand)]
     Receipt(receipt::Command),
@@ -98,7 +101,7 @@ enum Command {
     #[command(subcommand)]
     Governor(membership::GovernorCommand),
 
-    /// Replay the log from genesis, checking every signature, outcome, root and committee
+    /// Replay the log from genesis or a checkpoint, checking every signature, outcome, root and committee
     Audit(audit::Args),
     /// Check proof that a validator or a committee signed twice
     #[command(subcommand)]
@@ -130,6 +133,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Transfer(args) => block_on(args.run(output)),
         Command::Account(command) => block_on(command.run(output)),
         Command::Balance(args) => block_on(args.run(output)),
+        Command::Statement(args) => block_on(args.run(output)),
         Command::Receipt(command) => block_on(command.run(output)),
         Command::Submit(args) => block_on(args.run(output)),
         Command::Void(args) => block_on(args.run(output)),
@@ -147,7 +151,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Member(command) => block_on(command.run(output)),
         Command::Validator(command) => block_on(command.run(output)),
         Command::Governor(command) => block_on(command.run(output)),
-        Command::Audit(args) => block_on(args.run(output)),
+        Command::Audit(args) => args.run(output),
         Command::Evidence(command) => command.run(output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -71,7 +71,7 @@ fn read_batch(path: &Path) -> Result<Vec<Transfer>> {
     transfers.collect()
 }
 
-fn parse_reference(text: &str) -> Result<Reference, String> {
+pub fn parse_reference(text: &str) -> Result<Reference, String> {
     text.replace('-', "").parse().map_err(|why| format!("`{text}` is not a reference: {why}"))
 }
 

@@ -205,6 +205,14 @@ impl<'a> Asking<'a> {
                 Next::Elsewhere
             }
             Code::HistoryMissing | Code::Unspecified => Next::Elsewhere,
+            // Any one of the others may keep them.
+            Code::NoStatements => {
+                self.refusers.push(endpoint.clone());
+                if self.refusers.len() >= self.routes.lock().endpoints().len() {
+                    self.refusal = Some(problem.clone());
+                }
+                Next::Elsewhere
+            }
             Code::Malformed | Code::BadSignature | Code::UnknownSender | Code::WrongKey | Code::NotFound => {
                 self.refusers.push(endpoint.clone());
                 self.refusal = Some(problem.clone());
@@ -216,8 +224,8 @@ impl<'a> Asking<'a> {
     /// One validator's word is not enough, unless there is no other to ask.
     fn is_refused(&self) -> bool {
         let (refusers, known) = (self.refusers.len(), self.routes.lock().endpoints().len());
-        refusers >= limits::REFUSALS.min(known.max(1))
-            || (refusers > 1 && refusers + self.failed.len() >= known)
+        let all_have_spoken = refusers > 1 && refusers + self.failed.len() >= known;
+        self.refusal.is_some() && (refusers >= limits::REFUSALS.min(known.max(1)) || all_have_spoken)
     }
 
     fn pause(&self) -> Duration {

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use epochal_api::problem::Code;
 use epochal_api::{
-    GetBalanceRequest, GetLogRequest, GetReceiptRequest, GetSequenceRequest, GetStatusRequest,
-    ReceiptResponse, StatusResponse,
+    GetBalanceRequest, GetLogRequest, GetReceiptRequest, GetSequenceRequest, GetStatementRequest,
+    GetStatusRequest, ReceiptResponse, StatusResponse,
 };
 use epochal_protocol::{
-    Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, LogPage, Outcome, Position, Receipt,
-    Request, RequestId, Seal, Sender, Sequence, Statement, codec, state_tree,
+    Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, Line, LogPage, Outcome, Position,
+    Posting, Receipt, Reference, Request, RequestId, Seal, Sender, Sequence, Statement, codec, lines_of,
+    state_tree,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -55,6 +56,16 @@ pub struct Reading {
     pub position: Position,
     /// Nothing if it is proved that there is no such account.
     pub account: Option<Account>,
+}
+
+/// A page of an account's statement. Each transfer is proved; that none is left out is one node's word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lines {
+    pub lines: Vec<Line>,
+    /// How far that node had read the log.
+    pub through: Position,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<Position>,
 }
 
 /// The sequences that a sender has used, on one validator's word.
@@ -202,6 +213,46 @@ impl Client {
             }
             self.has_seen(excerpt.entries[excerpt.entries.len() - 1].position);
             Ok(excerpt.entries)
+        };
+        Ok(self.ask(deadline, attempt).await?.0)
+    }
+
+    /// What moved the account's money from that position on, or only the transfers with that reference. A page
+    /// has the lines of at most `limit` entries, unless that is 0. Some endpoint must keep statements.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        reference: Option<Reference>,
+        from: Position,
+        limit: u32,
+        deadline: Duration,
+    ) -> Result<Lines, Error> {
+        let seen = self.seen();
+        let attempt = |connection: Arc<Connection>| async move {
+            let call = GetStatementRequest {
+                account: account.0,
+                from: from.0,
+                limit,
+                reference: reference.map(|reference| reference.to_string()).unwrap_or_default(),
+                min_position: seen.0,
+            };
+            let answer = connection.api()?.get_statement(call).await?.into_inner();
+            Setback::if_any(answer.problem)?;
+            let postings: Vec<Posting> = codec::decode(&answer.postings)?;
+            for Posting { receipt, .. } in &postings {
+                receipt.verify(&self.open(&receipt.seal, &connection).await?)?;
+            }
+            let lines = lines_of(&postings, account, from, reference)?;
+            let (through, next) =
+                (Position(answer.position), (answer.next > 0).then_some(Position(answer.next)));
+            let last = lines.last().map(|line| line.position);
+            if through < seen || next.is_some_and(|next| last.is_none_or(|last| next <= last)) {
+                return Err(Setback::False(
+                    "the statement is older than was asked, or does not go on".into(),
+                ));
+            }
+            self.has_seen(last.unwrap_or_default());
+            Ok(Lines { lines, through, next })
         };
         Ok(self.ask(deadline, attempt).await?.0)
     }

@@ -35,7 +35,7 @@ mod signer;
 mod stream;
 pub mod trust_file;
 
-pub use client::{Client, Reading, Saved, Sequences, status};
+pub use client::{Client, Lines, Reading, Saved, Sequences, status};
 pub use connection::Options;
 pub use epochal_api::StatusResponse;
 pub use epochal_api::problem::Code;

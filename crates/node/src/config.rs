@@ -8,7 +8,7 @@ use epochal_protocol::{Hash, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, limits};
+use crate::{History, Statements, limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,9 +41,11 @@ pub struct Config {
     pub threads: Option<usize>,
     #[serde(default)]
     pub log_format: LogFormat,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub history: History,
-    #[serde(default)]
+    /// Switches on the index of account statements.
+    pub statements: Option<Statements>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub tuning: Tuning,
 }
 
@@ -68,6 +70,11 @@ pub enum LogFormat {
     #[default]
     Text,
     Json,
+}
+
+/// Defaults that were written out would outlive an upgrade that improves them.
+fn is_default<T: Default + Serialize>(table: &T) -> bool {
+    toml::to_string(table) == toml::to_string(&T::default())
 }
 
 fn default_max_clients() -> usize {
@@ -96,6 +103,7 @@ impl Config {
             threads: None,
             log_format: LogFormat::default(),
             history: History::default(),
+            statements: None,
             tuning: Tuning::default(),
         }
     }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use epochal_protocol::Position;
+use epochal_protocol::limits::MAX_REQUEST_BYTES;
 use epochal_replica::{Answer, Call, Problem, Reply, Status};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
@@ -12,6 +14,7 @@ use crate::inbox::{Inbox, Input, ReplyTo, Waiter};
 use crate::limits;
 use crate::peers::{Peers, Traffic};
 use crate::slots::{Allowance, Pool};
+use crate::statements::Index;
 use crate::vitals::Vitals;
 
 pub struct Desk {
@@ -20,6 +23,7 @@ pub struct Desk {
     pool: Pool,
     pub peers: Arc<Peers>,
     pub vitals: Arc<Vitals>,
+    pub statements: Option<Arc<Index>>,
 }
 
 /// One connection's place at the desk.
@@ -36,14 +40,21 @@ pub struct Detail<'a> {
     status: &'a Status,
     traffic: &'a Traffic,
     software: &'static str,
+    /// How far account statements reach, if it keeps them.
+    statements: Option<Position>,
 }
 
 impl Desk {
     /// Must be called within a runtime.
-    pub fn open(inbox: Inbox, peers: Arc<Peers>, vitals: Arc<Vitals>) -> Arc<Self> {
+    pub fn open(
+        inbox: Inbox,
+        peers: Arc<Peers>,
+        vitals: Arc<Vitals>,
+        statements: Option<Arc<Index>>,
+    ) -> Arc<Self> {
         let (calls, handed_in) = mpsc::unbounded_channel();
         tokio::spawn(carry(handed_in, inbox));
-        Arc::new(Self { calls, pool: Pool::default(), peers, vitals })
+        Arc::new(Self { calls, pool: Pool::default(), peers, vitals, statements })
     }
 
     pub fn caller(self: &Arc<Self>) -> Caller {
@@ -51,7 +62,8 @@ impl Desk {
     }
 
     pub fn detail<'a>(&'a self, status: &'a Status) -> Detail<'a> {
-        Detail { status, traffic: &self.peers.traffic, software: env!("CARGO_PKG_VERSION") }
+        let statements = self.statements.as_ref().and_then(|index| index.position());
+        Detail { status, traffic: &self.peers.traffic, software: env!("CARGO_PKG_VERSION"), statements }
     }
 
     /// A node that is stopping sends its callers elsewhere.
@@ -60,7 +72,7 @@ impl Desk {
     }
 
     /// A reply that the replica had no part in.
-    fn refuse(&self, problem: Problem) -> Reply {
+    pub fn refuse(&self, problem: Problem) -> Reply {
         self.vitals.refused(problem);
         let (epoch, position) = self.vitals.standing();
         Reply { epoch, position, answer: Err(problem) }
@@ -80,7 +92,7 @@ impl Caller {
     pub fn hand_in(&self, call: Call, reply_to: ReplyTo) -> Option<Reply> {
         let bytes = match &call {
             Call::Submit(request) => request.bytes().len(),
-            Call::Log { .. } => limits::PAGE_BYTES,
+            Call::Log { limit, .. } => limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES),
             // These must fit in a connection's own slots, or a flood would keep clients from the next epoch.
             Call::Checkpoints { .. } | Call::Status => limits::OWN_SLOTS / 4 * limits::SLOT_BYTES,
             Call::Receipt(_) | Call::Balance { .. } | Call::Sequences(_) => 0,

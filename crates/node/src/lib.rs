@@ -34,6 +34,7 @@ mod pulse;
 mod queue;
 mod run;
 mod slots;
+mod statements;
 mod threads;
 mod vitals;
 
@@ -46,6 +47,7 @@ pub use home::Home;
 pub use import::Import;
 pub use key_file::{read_key, write_key};
 pub use run::{run, run_with};
+pub use statements::Statements;
 
 /// Randomness from the operating system.
 fn entropy() -> epochal_protocol::Entropy {

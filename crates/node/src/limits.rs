@@ -48,6 +48,19 @@ pub const ADMIN_PATIENCE: Duration = Duration::from_secs(5);
 /// How far back the console's plots go.
 pub const PULSE_SECONDS: u64 = 300;
 
+// Account statements.
+/// Entries on a page, and how many of them are fetched at once.
+pub const STATEMENT_ENTRIES: usize = 100;
+pub const STATEMENT_FETCHES: usize = 32;
+/// Threads that may be reading the index.
+pub const STATEMENT_READERS: usize = 4;
+/// How long a call waits for the index to catch up, or for a reader.
+pub const STATEMENT_PATIENCE: Duration = Duration::from_millis(400);
+/// The index's rest at the head of the log, so that it takes several blocks at a time.
+pub const STATEMENT_REST: Duration = Duration::from_millis(50);
+/// For its ledger's pages, and as much again for its tables.
+pub const STATEMENT_CACHE_BYTES: usize = 128 << 20;
+
 // The process.
 /// Time for a leader to end its term after SIGTERM: a few round trips between continents.
 pub const RESIGNATION: Duration = Duration::from_millis(500);

@@ -19,6 +19,7 @@ use crate::driver::{Driver, Machine};
 use crate::inbox::{Inbox, Input};
 use crate::listen::Port;
 use crate::peers::{Arrival, Deliver, Peers};
+use crate::statements::Index;
 use crate::threads::Threads;
 use crate::vitals::Vitals;
 use crate::{Error, Home, LogFormat, Result, admin, api, limits};
@@ -39,6 +40,7 @@ pub fn run_with<M: Machine>(
     let _lock = home.lock()?;
     home.check_for_conflict()?;
     let (node_key, trusted, gate) = (home.node_key()?, home.trusted()?, Gate::new(home, &config)?);
+    let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
     let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
@@ -75,7 +77,11 @@ pub fn run_with<M: Machine>(
 
     peer_runtime.spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?));
     peers.admit(Vec::new());
-    let desk = within(&client_runtime, || Desk::open(inbox.clone(), peers.clone(), vitals.clone()));
+    let desk =
+        within(&client_runtime, || Desk::open(inbox.clone(), peers.clone(), vitals.clone(), statements));
+    if let Some(index) = desk.statements.clone() {
+        client_runtime.spawn(index.keep_up(network, desk.caller()));
+    }
     client_runtime.spawn(api::serve(within(&client_runtime, || api_port.open())?, gate, desk.clone()));
     if let Some(port) = admin_port {
         client_runtime.spawn(admin::serve(within(&client_runtime, || port.open())?, desk));

@@ -4,6 +4,7 @@
 //! There are no threads or clocks here. Whoever holds the [`Store`] runs its lanes.
 
 mod archive;
+mod archived_log;
 mod backfill;
 mod backup;
 mod catalog;
@@ -32,6 +33,7 @@ mod upkeep;
 mod verify;
 mod volume;
 
+pub use archived_log::ArchivedLog;
 pub use backup::{copy_data, network_of};
 pub use disk::{Archive, Disk, DiskFile};
 pub use error::StoreError;

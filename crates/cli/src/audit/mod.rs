@@ -1,45 +1,73 @@
-//! `epochal audit`: trust nothing but genesis, and work the whole log out again.
+//! `epochal audit`: trust nothing but genesis or one checkpoint, and work the log out again from there.
 
+mod base;
 mod replay;
 mod transcript;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use epochal_ledger::MemoryPages;
+use anyhow::{Context, Result};
+use epochal_node::{History, Home};
+use epochal_protocol::Hash;
+use epochal_storage::ArchivedLog;
 
 use crate::founding::GenesisFiles;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
+use base::Base;
 use replay::Replay;
 pub use transcript::export;
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    genesis: GenesisFiles,
+    /// genesis.json, or with --checkpoint a state that an earlier audit saved
+    start: PathBuf,
+    /// More opening accounts, if the network was founded with such a file
+    #[arg(long, value_name = "FILE", conflicts_with = "checkpoint")]
+    accounts_csv: Option<PathBuf>,
+    /// Start from the checkpoint with this digest, and not from genesis
+    #[arg(long, value_name = "DIGEST")]
+    checkpoint: Option<Hash>,
     /// Audit this file, from `epochal log --export`, and ask no node
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
+    /// Audit this archive, and ask no node: a folder, or s3://bucket/prefix with the usual AWS_* variables
+    #[arg(long, value_name = "LOCATION", conflicts_with = "log")]
+    archive: Option<String>,
+    /// Write the state at the latest checkpoint here, for the next audit to start from
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArgs,
 }
 
 impl Args {
-    pub async fn run(self, output: Output) -> Result<()> {
-        let pages = MemoryPages::new();
-        let mut replay = Replay::new(self.genesis.build(Some(&pages))?, pages)?;
+    pub fn run(self, output: Output) -> Result<()> {
+        let base = match self.checkpoint {
+            Some(digest) => Base::read(&self.start, digest)?,
+            None => Base::of_genesis(&GenesisFiles { genesis: self.start, accounts_csv: self.accounts_csv })?,
+        };
+        let after = base.checkpoint.statement.position;
+        let mut replay = Replay::new(base)?;
         let mut take = |item| Ok(replay.take(item)?);
-        match &self.log {
-            Some(path) => transcript::read(path, &mut take)?,
-            None => self.network.session(async |session| transcript::fetch(session, &mut take).await).await?,
+        let archive = Home::at(".").archive(&History { archive: self.archive, ..History::default() })?;
+        match (&self.log, archive) {
+            (Some(path), _) => transcript::read(path, after, take)?,
+            (None, Some(archive)) => {
+                let archive = ArchivedLog::open(archive).context("cannot list the archive")?;
+                transcript::read_archive(&archive, after, take)?;
+            }
+            (None, None) => crate::block_on(
+                self.network.session(async |session| transcript::fetch(session, after, &mut take).await),
+            )?,
         }
-        let found = replay.finish()?;
+        let (found, base) = replay.finish()?;
+        self.save.map(|path| base.write(&path)).transpose()?;
         let text = format!(
-            "The log is sound up to position {}, in epoch {}.\n\
+            "The log is sound from position {} up to position {}, in epoch {}.\n\
              Every outcome and root was worked out again, and {} signed requests and {} checkpoints were verified.\n\
              Latest checkpoint: {}",
-            found.position, found.epoch, found.requests, found.checkpoints, found.digest,
+            found.from, found.position, found.epoch, found.requests, found.checkpoints, found.digest,
         );
         output.show(found, text)
     }

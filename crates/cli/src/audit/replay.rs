@@ -1,14 +1,12 @@
 //! Executes the log's requests again, block by block, and holds the result against what was certified.
 
-use std::sync::Arc;
-
-use epochal_ledger::{Damage, Ledger, MemoryPages, Tip};
+use epochal_ledger::{Damage, Ledger, Tip};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
-use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Committee, Entropy, Entry, Epoch, Hash, Position, Request, Seal,
+    CertifiedCheckpoint, Committee, Entropy, Entry, Epoch, Hash, Position, Request, Seal,
 };
 
+use super::base::Base;
 use super::transcript::Item;
 use crate::keygen::entropy;
 use crate::output::entry_line;
@@ -30,6 +28,8 @@ pub enum Wrong {
 
 #[derive(serde::Serialize)]
 pub struct Findings {
+    /// The first position that was audited.
+    pub from: Position,
     pub epoch: Epoch,
     pub position: Position,
     pub requests: u64,
@@ -39,7 +39,9 @@ pub struct Findings {
 
 pub struct Replay {
     ledger: Ledger,
-    checkpoint: Checkpoint,
+    /// The state at the latest checkpoint, and where the audit began.
+    base: Base,
+    start: (Epoch, Position),
     committee: Committee,
     /// Entries that share a time, and so a block, waiting for the rest of it.
     block: Vec<Entry>,
@@ -51,15 +53,17 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(genesis: Checkpoint, pages: MemoryPages) -> anyhow::Result<Self> {
-        let (hashes, tip) =
-            (pages.hashes(), Tip { statement: genesis.statement, frontier: Frontier::default() });
+    /// Fails unless the base's pages are the state that its checkpoint certifies.
+    pub fn new(base: Base) -> anyhow::Result<Self> {
+        let statement = base.checkpoint.statement;
+        let tip = Tip { statement, frontier: base.frontier.clone() };
         Ok(Self {
-            ledger: Ledger::open(Arc::new(pages), hashes, tip, CACHE_BYTES)?,
-            committee: genesis.next_committee()?,
-            checkpoint: genesis,
+            ledger: Ledger::open(base.pages.clone(), base.pages.hashes(), tip, CACHE_BYTES)?,
+            committee: base.checkpoint.next_committee()?,
+            base,
+            start: (statement.epoch, statement.position),
             block: Vec::new(),
-            certified: Position(0),
+            certified: statement.position,
             is_sealed: false,
             requests: 0,
             entropy: entropy(),
@@ -81,14 +85,24 @@ impl Replay {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Findings, Wrong> {
+    pub fn finish(mut self) -> Result<(Findings, Base), Wrong> {
         self.execute_block()?;
         if !self.is_sealed {
             return Err(self.uncertified("it ends without a certificate"));
         }
-        let Self { checkpoint, committee, certified, requests, .. } = self;
-        let (checkpoints, digest) = (checkpoint.epoch().0, checkpoint.digest());
-        Ok(Findings { epoch: committee.epoch(), position: certified, requests, checkpoints, digest })
+        let Self { base, start: (first_epoch, start), committee, certified: position, requests, .. } = self;
+        let (checkpoints, digest) = (base.checkpoint.epoch().0 - first_epoch.0, base.checkpoint.digest());
+        Ok((
+            Findings {
+                from: start.next(),
+                epoch: committee.epoch(),
+                position,
+                requests,
+                checkpoints,
+                digest,
+            },
+            base,
+        ))
     }
 
     fn execute_block(&mut self) -> Result<(), Wrong> {
@@ -135,7 +149,7 @@ impl Replay {
         let certified =
             certified.map_err(|why| self.uncertified(&format!("the checkpoint is false: {why}")))?;
         let checkpoint = certified.into_inner().checkpoint;
-        if self.ledger.checkpoint(self.committee.network(), self.checkpoint.digest()).as_ref()
+        if self.ledger.checkpoint(self.committee.network(), self.base.checkpoint.digest()).as_ref()
             != Some(&checkpoint)
         {
             return Err(
@@ -144,14 +158,15 @@ impl Replay {
         }
         self.committee = checkpoint.next_committee().map_err(|why| self.uncertified(&why.to_string()))?;
         self.certified = checkpoint.statement.position;
-        self.checkpoint = checkpoint;
+        self.ledger.state().flush_all(|flush| self.base.pages.write(flush));
+        (self.base.checkpoint, self.base.frontier) = (checkpoint, self.ledger.tip().frontier.clone());
         Ok(())
     }
 
     fn check_seal(&mut self, seal: Seal) -> Result<(), Wrong> {
         let statement =
             *seal.statement().ok_or_else(|| self.uncertified("the certificate commits nothing"))?;
-        let is_certified = statement == self.checkpoint.statement
+        let is_certified = statement == self.base.checkpoint.statement
             || matches!(seal, Seal::Commit(qc) if qc.as_ref().clone().verify(&self.committee).is_ok());
         if !is_certified {
             return Err(self.uncertified("the last certificate is false"));

@@ -1,4 +1,4 @@
-//! The log with its certificates, in the order in which an audit needs them, from a network or from a file.
+//! The log with its certificates, in the order in which an audit needs them, from a network, a file or an archive.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{CertifiedCheckpoint, Content, Entry, Position, Seal};
+use epochal_storage::ArchivedLog;
 
 use crate::session::Session;
 
@@ -23,19 +24,30 @@ pub enum Item {
     Seal(Seal),
 }
 
-/// Everything that has committed by now.
-pub async fn fetch(session: &Session, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
+/// Whether the entry closes an epoch whose checkpoint the seal builds on.
+fn needs_checkpoint(entry: &Entry, seal: &Seal) -> bool {
+    let is_past = seal.statement().is_some_and(|head| entry.epoch < head.epoch);
+    matches!(entry.content, Content::Close { .. }) && (is_past || matches!(seal, Seal::Checkpoint(_)))
+}
+
+/// Everything after that position that has committed by now.
+pub async fn fetch(
+    session: &Session,
+    after: Position,
+    mut take: impl FnMut(Item) -> Result<()>,
+) -> Result<()> {
     let Session { client, timeout, .. } = session;
+    client.has_seen(after);
     let seal = client.seal(*timeout).await?;
     let head = *seal.statement().context("the seal has no statement")?;
-    let (mut next, mut checkpoints) = (Position(1), VecDeque::new());
+    let (mut next, mut checkpoints) = (after.next(), VecDeque::new());
     while next <= head.position {
         let entries = client.log(next, 0, *timeout).await?;
         for entry in entries.into_iter().take_while(|entry| entry.position <= head.position) {
-            let (epoch, closes) = (entry.epoch, matches!(entry.content, Content::Close { .. }));
+            let (epoch, closes) = (entry.epoch, needs_checkpoint(&entry, &seal));
             take(Item::Entry(entry))?;
             next = next.next();
-            if closes && (epoch < head.epoch || matches!(seal, Seal::Checkpoint(_))) {
+            if closes {
                 if checkpoints.is_empty() {
                     checkpoints = client.checkpoints(epoch, *timeout).await?.into();
                 }
@@ -60,15 +72,43 @@ pub async fn export(session: &Session, path: &Path) -> Result<Position> {
         }
         Ok(item.serialize(&mut file)?)
     };
-    fetch(session, write).await?;
+    fetch(session, Position(0), write).await?;
     file.into_inner()?.sync_all()?;
     Ok(last)
 }
 
-pub fn read(path: &Path, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
+/// Everything after that position for which the archive has a certificate.
+pub fn read_archive(
+    archive: &ArchivedLog,
+    after: Position,
+    mut take: impl FnMut(Item) -> Result<()>,
+) -> Result<()> {
+    let seal = archive.seal()?.context("the archive has no sealed segment with a certificate yet")?;
+    let head = seal.statement().context("the seal has no statement")?.position;
+    ensure!(head >= after, "the archive ends at position {head}, before the audit begins");
+    let mut next = after.next();
+    while next <= head {
+        let entries = archive.entries_from(next)?;
+        ensure!(!entries.is_empty(), "position {next} is missing from the archive, or damaged");
+        for entry in entries.into_iter().take((head.0 + 1 - next.0) as usize) {
+            let closed = needs_checkpoint(&entry, &seal).then_some(entry.epoch);
+            take(Item::Entry(entry))?;
+            next = next.next();
+            if let Some(epoch) = closed {
+                let lacking =
+                    || format!("the checkpoint of epoch {epoch} is missing from the archive, or damaged");
+                take(Item::Checkpoint(Box::new(archive.checkpoint(epoch)?.with_context(lacking)?)))?;
+            }
+        }
+    }
+    take(Item::Seal(seal))
+}
+
+/// Everything after that position.
+pub fn read(path: &Path, after: Position, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
     let mut file =
         BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?);
-    let (mut magic, mut last) = ([0; MAGIC.len()], Position(0));
+    let (mut magic, mut last, mut has_begun) = ([0; MAGIC.len()], Position(0), after == Position(0));
     let is_log = file.read_exact(&mut magic).is_ok() && magic == *MAGIC;
     ensure!(is_log, "{} is not from `epochal log --export`", path.display());
     while !file.fill_buf()?.is_empty() {
@@ -77,7 +117,11 @@ pub fn read(path: &Path, mut take: impl FnMut(Item) -> Result<()>) -> Result<()>
         if let Item::Entry(entry) = &item {
             last = entry.position;
         }
-        take(item)?;
+        has_begun |= last > after;
+        if has_begun || matches!(item, Item::Seal(_)) {
+            ensure!(last >= after, "the file ends at position {last}, before the audit begins");
+            take(item)?;
+        }
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_ledger::{AccountRun, Genesis, GenesisClient, Rules};
-use epochal_node::{Config, Home, write_key};
+use epochal_node::{Config, Home, Statements, write_key};
 use epochal_protocol::{ClientId, MemberId, PublicKey, Stake, VotingSecret};
 
 use crate::profile::{self, Profile};
@@ -67,6 +67,8 @@ impl Folder {
                 admin_listen: Some(admin),
                 localnet: true,
                 threads: Some(2),
+                statements: (nth == 0)
+                    .then(|| Statements { genesis: "../genesis.json".into(), accounts_csv: None }),
                 ..Config::new(peer, api)
             };
             self.home(nth).create(&config, &node_key)?;

@@ -128,6 +128,7 @@ impl Args {
         for command in [
             "transfer --from 0 --to 1 --amount 250".into(),
             "balance 1".into(),
+            "statement 1".into(),
             "log --follow".into(),
             "status".into(),
             format!(

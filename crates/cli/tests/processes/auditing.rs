@@ -64,6 +64,30 @@ fn an_audit_passes_the_true_log_and_names_the_first_wrong_position_of_a_false_on
 }
 
 #[test]
+fn an_audit_goes_on_from_a_checkpoint_but_only_with_its_true_state() {
+    let mut cluster = with_history();
+    let first = cluster.json("audit genesis.json --save state.bin");
+    let resume = |file: &str| format!("audit {file} --checkpoint {}", first["digest"].as_str().unwrap());
+    cluster.close_epoch();
+    cluster.fails("transfer --from 0 --to 1 --amount 999991", 3, "holds less");
+    cluster.succeeds("log --export log.bin");
+    let whole = cluster.json("audit genesis.json --log log.bin");
+    for source in ["", "--log log.bin"] {
+        let rest = cluster.json(&format!("{} {source} --save later.bin", resume("state.bin")));
+        assert_eq!((&rest["from"], &rest["checkpoints"]), (&first["position"], &1.into()));
+        assert_eq!(rest["digest"], whole["digest"]);
+        assert!(rest["position"].as_u64() >= whole["position"].as_u64());
+    }
+
+    cluster.fails(&resume("later.bin"), 1, "its checkpoint has the digest");
+    let mut richer = fs::read(cluster.path().join("state.bin")).unwrap();
+    let at = richer.windows(8).position(|bytes| bytes == 999_995u64.to_le_bytes()).unwrap();
+    richer[at] += 1;
+    fs::write(cluster.path().join("richer.bin"), richer).unwrap();
+    cluster.fails(&resume("richer.bin"), 1, "not the one that was certified");
+}
+
+#[test]
 fn a_true_receipt_of_an_old_epoch_verifies_and_a_forged_one_does_not() {
     let cluster = with_history();
     assert_eq!(cluster.json("receipt verify old.json")["position"], 2);

@@ -69,6 +69,28 @@ fn pruned_receipts_are_served_across_epochs_and_the_archive_is_verified() {
 }
 
 #[test]
+fn an_archive_is_audited_with_no_node_running() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are archived", || sealed(&cluster, "node-0/archive").len() >= 2);
+    cluster.close_epoch();
+    let audit = "audit genesis.json --archive node-0/archive";
+    until("the next epoch is archived", || cluster.json(audit)["checkpoints"] == 1);
+    traffic.finish(&cluster);
+    let digest = cluster.json("trust show")["digest"].take();
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let whole = cluster.json(&format!("{audit} --save state.bin"));
+    assert_eq!(whole["digest"], digest);
+    let segments = sealed(&cluster, "node-0/archive");
+    spoil(&segments[0]);
+    cluster.fails(audit, 1, "is missing from the archive, or damaged");
+    let resume =
+        format!("audit state.bin --archive node-0/archive --checkpoint {}", digest.as_str().unwrap());
+    assert_eq!(cluster.json(&resume)["position"], whole["position"]);
+}
+
+#[test]
 fn a_validator_comes_back_from_a_backup_that_was_taken_under_load() {
     let mut cluster = running();
     let traffic = Traffic::start(&cluster, 4);

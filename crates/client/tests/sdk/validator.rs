@@ -222,6 +222,10 @@ impl Ledger for Service {
         })))
     }
 
+    async fn get_statement(&self, _: Call<GetStatementRequest>) -> Answer<StatementResponse> {
+        Err(tonic::Status::unimplemented("the tests of real nodes cover statements"))
+    }
+
     async fn get_sequence(&self, _: Call<GetSequenceRequest>) -> Answer<SequenceResponse> {
         Ok(SequenceResponse::default().into())
     }

@@ -209,10 +209,21 @@ impl State {
 
     /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].
     pub fn flush(&mut self, now: Time) -> Option<Flush> {
+        self.next_flush(now, self.sweep.dirty() > self.cache.capacity() * 7 / 8)
+    }
+
+    /// Hands over every committed change at once, for a replay that keeps no time.
+    pub fn flush_all(&mut self, mut write: impl FnMut(&Flush)) {
+        while let Some(flush) = self.next_flush(Time(0), true) {
+            write(&flush);
+            self.flushed(flush.done());
+        }
+    }
+
+    fn next_flush(&mut self, now: Time, hurry: bool) -> Option<Flush> {
         if self.flushing.is_some() {
             return None;
         }
-        let hurry = self.sweep.dirty() > self.cache.capacity() * 7 / 8;
         let (mut pages, mut slots) = (Vec::new(), Vec::new());
         for page in self.sweep.due(now, hurry) {
             let slot = self.cache.peek(page).expect("a dirty page is pinned");

@@ -58,6 +58,10 @@ impl Ledger for Grpc {
         call(request, async |caller, first| follow(caller, first)).await
     }
 
+    async fn get_statement(&self, request: Request<GetStatementRequest>) -> Answer<StatementResponse> {
+        call(request, methods::get_statement).await
+    }
+
     async fn get_checkpoints(&self, request: Request<GetCheckpointsRequest>) -> Answer<CheckpointsResponse> {
         call(request, methods::get_checkpoints).await
     }

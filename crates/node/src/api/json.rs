@@ -19,6 +19,7 @@ pub fn routes() -> Router {
         .route("/v1/get_receipt", method(methods::get_receipt))
         .route("/v1/get_balance", method(methods::get_balance))
         .route("/v1/get_log", method(methods::get_log))
+        .route("/v1/get_statement", method(methods::get_statement))
         .route("/v1/get_checkpoints", method(methods::get_checkpoints))
         .route("/v1/get_sequence", method(methods::get_sequence))
         .route("/v1/get_status", post(status).get(status))
@@ -56,7 +57,7 @@ async fn parse<Q: DeserializeOwned>(body: Body) -> Result<Q, String> {
 fn respond(response: impl responses::Response) -> Response {
     let Some(problem) = response.problem() else { return Json(response).into_response() };
     let status = match problem.code() {
-        Code::NotFound => StatusCode::NOT_FOUND,
+        Code::NotFound | Code::NoStatements => StatusCode::NOT_FOUND,
         Code::Busy => StatusCode::TOO_MANY_REQUESTS,
         _ if problem.retry_after_ms == 0 => StatusCode::BAD_REQUEST,
         _ => StatusCode::SERVICE_UNAVAILABLE,

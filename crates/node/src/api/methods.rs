@@ -8,6 +8,8 @@ use epochal_replica::Call;
 
 use super::responses::{self, Response};
 use crate::desk::Caller;
+use crate::limits;
+use crate::statements::Query;
 
 pub async fn submit(caller: Caller, call: SubmitRequest) -> ReceiptResponse {
     let response = match submission(&call) {
@@ -43,6 +45,32 @@ pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {
     }
     let limit = if call.limit == 0 { u32::MAX } else { call.limit } as usize;
     responses::log(caller.ask(Call::Log { from: Position(call.from), limit }).await)
+}
+
+pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> StatementResponse {
+    let reference = match (!call.reference.is_empty()).then(|| call.reference.parse()).transpose() {
+        Ok(reference) => reference,
+        Err(flaw) => return malformed(&caller, format!("the reference: {flaw}")),
+    };
+    let limit = if call.limit == 0 { usize::MAX } else { call.limit as usize }.min(limits::STATEMENT_ENTRIES);
+    let (account, from, min_position) =
+        (AccountId(call.account), Position(call.from), Position(call.min_position));
+    let page = match &caller.desk.statements {
+        Some(index) => index.page(&caller, Query { account, reference, from, limit, min_position }).await,
+        None => None,
+    };
+    let (epoch, position) = caller.desk.vitals.standing();
+    match page {
+        Some(Ok(page)) => responses::statement(account, reference, epoch, page),
+        Some(Err(problem)) => responses::unanswered(caller.desk.refuse(problem)),
+        None => {
+            let message =
+                "this node keeps no account statements; ask one that has `[statements]` in its config";
+            let problem =
+                Problem { code: Code::NoStatements.into(), message: message.into(), retry_after_ms: 0 };
+            StatementResponse::failed(epoch, position, problem)
+        }
+    }
 }
 
 pub async fn get_checkpoints(caller: Caller, call: GetCheckpointsRequest) -> CheckpointsResponse {

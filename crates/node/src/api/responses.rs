@@ -2,12 +2,16 @@
 
 use epochal_api::{
     self as api, BalanceResponse, CheckpointsResponse, LogResponse, ReceiptResponse, SequenceResponse,
+    StatementResponse, statement_response,
 };
 use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
-use epochal_protocol::{Account, AccountId, Epoch, Outcome, Position, Seal, codec};
+use epochal_protocol::{
+    Account, AccountId, Epoch, Line, Outcome, Position, Reference, Seal, codec, lines_of,
+};
 use epochal_replica::{Answer, Reply};
 
 use crate::codes::code_of;
+use crate::statements::Page;
 
 /// What every response has.
 pub trait Response: Default + serde::Serialize {
@@ -29,7 +33,14 @@ macro_rules! responses {
     )*};
 }
 
-responses!(ReceiptResponse, BalanceResponse, LogResponse, CheckpointsResponse, SequenceResponse);
+responses!(
+    ReceiptResponse,
+    BalanceResponse,
+    LogResponse,
+    StatementResponse,
+    CheckpointsResponse,
+    SequenceResponse
+);
 
 pub fn receipt(reply: Reply) -> ReceiptResponse {
     let Ok(Answer::Receipt(receipt)) = &reply.answer else { return unanswered(reply) };
@@ -64,6 +75,32 @@ pub fn log(reply: Reply) -> LogResponse {
     LogResponse { epoch, position, problem: None, page: codec::encode(page).into(), next }
 }
 
+pub fn statement(
+    account: AccountId,
+    reference: Option<Reference>,
+    epoch: Epoch,
+    page: Page,
+) -> StatementResponse {
+    let plain = |Line { position, transfer, change, balance, .. }| statement_response::Line {
+        position: position.0,
+        debit: u64::try_from(-change).unwrap_or(0),
+        credit: u64::try_from(change).unwrap_or(0),
+        balance,
+        other_account: transfer
+            .map(|transfer| if transfer.from == account { transfer.to.0 } else { transfer.from.0 }),
+        reference: transfer.map(|transfer| transfer.reference.to_string()),
+    };
+    let lines = lines_of(&page.postings, account, Position(0), reference).unwrap_or_default();
+    StatementResponse {
+        epoch: epoch.0,
+        position: page.through.0,
+        problem: None,
+        postings: codec::encode(&page.postings).into(),
+        lines: lines.into_iter().map(plain).collect(),
+        next: page.next.map_or(0, |next| next.0),
+    }
+}
+
 pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
     let Ok(Answer::Checkpoints(page)) = &reply.answer else { return unanswered(reply) };
     let checkpoints = page.iter().map(|checkpoint| codec::encode(checkpoint).into()).collect();
@@ -81,7 +118,7 @@ pub fn account_in(proof: &LeafProof, id: AccountId) -> Option<Account> {
     Account::from_record(&proof.leaf.as_chunks().0[(id.0 % RECORDS_PER_LEAF) as usize])
 }
 
-fn unanswered<R: Response>(reply: Reply) -> R {
+pub fn unanswered<R: Response>(reply: Reply) -> R {
     let problem = reply.answer.expect_err("an answer is of its call's kind");
     let retry_after_ms = problem.retry_after().map_or(0, |delay| delay.as_millis() as u32);
     let told = api::Problem { code: code_of(problem).into(), message: problem.to_string(), retry_after_ms };

@@ -27,6 +27,7 @@ from .operations import MAX_TRANSFERS, OpenAccount, Operation, Transfer, Transfe
 from .profile import Profile
 from .proofs import Account, Receipt
 from .request import Request, Role, SecretKey, Sender, Signer
+from .statement import Line, Lines
 from .trust import Conflict, Distrust, Expired, Trust
 
 __all__ = [
@@ -48,6 +49,8 @@ __all__ = [
     "Executed",
     "Expired",
     "Invalid",
+    "Line",
+    "Lines",
     "MAX_TRANSFERS",
     "Malformed",
     "OpenAccount",

@@ -17,7 +17,7 @@ SETBACKS = (Unreachable, TimeoutError, Problem, Behind, Retired, *LIES)
 """What another validator, or the same one later, may do better than."""
 
 _NOT_YET_KNOWN = {"UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND"}
-_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", "UNAUTHENTICATED"}
+_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", "UNAUTHENTICATED", "NO_STATEMENTS"}
 
 
 class Asking(Generic[T]):
@@ -53,7 +53,7 @@ class Asking(Generic[T]):
             for task in self._waiting:
                 task.cancel()
             await asyncio.gather(*self._waiting, return_exceptions=True)
-        if self._declined and (self._is_declined() or self._others_failed()):
+        if self._is_declined() or (self._declined and self._others_failed() and not self._seeks_statements()):
             problem = next(iter(self._declined.values()))
             raise Declined(problem.code, str(problem))
         raise OutcomeUnknown(f"no verified answer in time; it is safe to resend the same ({self._reason})")
@@ -98,7 +98,13 @@ class Asking(Generic[T]):
     def _is_declined(self) -> bool:
         """One validator's word is not enough, unless there is no other to ask."""
         count = len(self._declined)
+        if self._seeks_statements():
+            return count == len(self._endpoints)
         return count >= min(limits.REFUSALS, len(self._endpoints)) or (count > 1 and self._others_failed())
+
+    def _seeks_statements(self) -> bool:
+        """However many validators keep none, another may."""
+        return any(problem.code == "NO_STATEMENTS" for problem in self._declined.values())
 
     def _others_failed(self) -> bool:
         return len(self._declined) + len(self._failed) == len(self._endpoints)

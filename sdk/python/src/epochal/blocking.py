@@ -13,6 +13,7 @@ from .limits import DEADLINE
 from .profile import Profile
 from .proofs import Receipt
 from .request import Request, Sender
+from .statement import Lines
 
 T = TypeVar("T")
 
@@ -62,6 +63,16 @@ class Client:
             if entries:
                 start = entries[-1].position + 1
                 yield entries
+
+    def statement(
+        self,
+        account: int,
+        start: int = 1,
+        limit: int = 0,
+        reference: bytes | None = None,
+        deadline: float = DEADLINE,
+    ) -> Lines:
+        return self._wait(self._client.statement(account, start, limit, reference, deadline))
 
     def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
         return self._wait(self._client.sequences(sender, deadline))

@@ -19,6 +19,7 @@ from .limits import DEADLINE
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Account, Balance, LogPage, Receipt
 from .request import Request, Sender
+from .statement import Lines, Postings, lines_of
 from .trust import Trust
 
 T = TypeVar("T")
@@ -143,6 +144,37 @@ class AsyncClient:
             if entries:
                 start = entries[-1].position + 1
                 yield entries
+
+    async def statement(
+        self,
+        account: int,
+        start: int = 1,
+        limit: int = 0,
+        reference: bytes | None = None,
+        deadline: float = DEADLINE,
+    ) -> Lines:
+        """What moved the account's money from that position on, or only the transfers with that reference.
+
+        A page has the lines of at most `limit` entries, unless that is 0. Some endpoint must keep statements.
+        """
+        require(reference is None or len(reference) == 16, "a reference is 16 bytes")
+        seen = self.seen
+
+        async def attempt(endpoint: Endpoint) -> Lines:
+            where = {"account": str(account), "from": str(start), "min_position": str(seen)}
+            fields: dict[str, str | int] = {**where, "limit": limit, "reference": (reference or b"").hex()}
+            answer = await endpoint.call("get_statement", fields)
+            page = decode(Postings, unbase64(answer.get("postings"))).page
+            for receipt in (posting.receipt for posting in page):
+                receipt.proof.verify([receipt.entry], await self._cross_check.open(receipt.seal, endpoint))
+            lines = lines_of(page, account, start, reference)
+            through, following = number(answer, "position"), number(answer, "next")
+            if through < seen or (following and (not lines or following <= lines[-1].position)):
+                raise Invalid("the statement is older than was asked, or does not go on")
+            self.seen = max(self.seen, lines[-1].position if lines else 0)
+            return Lines(lines, through, following or None)
+
+        return await self._ask(attempt, deadline)
 
     async def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
         """A hint, with no proof. A false one can waste a request or leave a gap, but never pay twice."""

@@ -1,0 +1,125 @@
+//! Account statements, from the one node of four that keeps them.
+
+use std::fs;
+
+use epochal_client::{Client, Code, Error};
+use epochal_node::{Config, Home, Statements};
+use epochal_protocol::{AccountId, Line, Position};
+use epochal_replica::Role;
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::command::{DEADLINE, until};
+use crate::traffic::Traffic;
+
+const INVOICE: &str = "0123456789abcdef0123456789abcdef";
+
+/// The keeper is the last endpoint, so that a client has to look for it.
+fn running(genesis: &str) -> Cluster {
+    let mut cluster = Cluster::found(&[1000; 4], "");
+    let statements = Some(Statements { genesis: genesis.into(), accounts_csv: None });
+    let home = Home::at(cluster.path().join("node-3"));
+    home.set_config(&Config { statements, ..home.config().unwrap() }).unwrap();
+    let theirs = fs::read_to_string(cluster.path().join("genesis.json")).unwrap();
+    fs::write(cluster.path().join("other.json"), theirs.replace("1000000", "1000001")).unwrap();
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
+    cluster
+}
+
+/// Each line's change and balance.
+fn printed(cluster: &Cluster, arguments: &str) -> Value {
+    let lines = cluster.succeeds(&format!("statement {arguments} --json"));
+    let lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.map(|line| json!([line["change"], line["balance"]])).collect()
+}
+
+fn paged(cluster: &Cluster, client: &Client, account: u64, limit: u32) -> Vec<Line> {
+    let (mut lines, mut next) = (Vec::new(), Some(Position(1)));
+    while let Some(from) = next {
+        let page = client.statement(AccountId(account), None, from, limit, DEADLINE);
+        let page = cluster.runtime.block_on(page).unwrap();
+        assert!(page.lines.len() <= limit as usize);
+        lines.extend(page.lines);
+        next = page.next;
+    }
+    lines
+}
+
+#[test]
+fn a_statement_has_what_moved_money_and_nothing_else() {
+    let mut cluster = running("../genesis.json");
+    cluster.succeeds(&format!("transfer --from 0 --to 1 --amount 5 --reference {INVOICE}"));
+    cluster.fails("transfer --from 0 --to 1 --amount 5000000", 3, "holds less");
+    let batch = format!("from,to,amount,reference\n1,0,20,\n0,2,1,\n0,0,7,\n0,4,100,{INVOICE}\n");
+    fs::write(cluster.path().join("batch.csv"), batch).unwrap();
+    cluster.fails("transfer --batch batch.csv --all-or-nothing", 3, "currencies differ");
+    cluster.fails("transfer --batch batch.csv", 3, "currencies differ");
+    cluster.as_operator(0, "validator stake 1500 --from 0");
+    cluster.close_epoch();
+    cluster.as_operator(0, "validator stake 1200 --from 0");
+    cluster.succeeds("transfer --from 1 --to 0 --amount 1");
+
+    let expected = json!([
+        [-5, 999_995],
+        [20, 1_000_015],
+        [0, 1_000_015],
+        [-100, 999_915],
+        [-500, 999_415],
+        [1, 999_416]
+    ]);
+    assert_eq!(printed(&cluster, "0"), expected);
+    assert_eq!(cluster.json("balance 0")["balance"], 999_416);
+    assert_eq!(
+        printed(&cluster, &format!("0 --reference {INVOICE}")),
+        json!([[-5, 999_995], [-100, 999_915]])
+    );
+    assert_eq!(printed(&cluster, &format!("4 --reference {INVOICE}")), json!([[100, 1_000_100]]));
+    assert_eq!(printed(&cluster, "1 --from 5"), json!([[-1, 999_984]]));
+    assert_eq!(printed(&cluster, "2"), json!([]));
+    cluster.fails("statement 99", 1, "there is no account 99");
+
+    assert!(!cluster.path().join("node-0/statements").exists());
+    cluster.use_nodes(0..3);
+    cluster.fails("statement 0", 1, "keeps no account statements");
+}
+
+#[test]
+fn a_statement_is_whole_after_crashes_under_load_and_after_losing_the_index() {
+    let mut cluster = running("../genesis.json");
+    let (traffic, client) = (Traffic::start(&cluster, 4), cluster.client(0..4));
+    for _ in 0..3 {
+        traffic.flows();
+        paged(&cluster, &client, 5, 100);
+        cluster.kill(3);
+        traffic.flows();
+        cluster.start(3);
+        cluster.close_epoch();
+    }
+    let mut positions: Vec<_> = traffic.finish(&cluster).iter().map(|saved| saved.entry.position).collect();
+    positions.sort();
+    client.has_seen(positions[positions.len() - 1]);
+    let lines = paged(&cluster, &client, 5, 37);
+    assert!(
+        lines.iter().map(|line| (line.position, line.balance)).eq(positions.into_iter().zip(1_000_001..))
+    );
+
+    assert_eq!(cluster.terminate(3), Some(0));
+    fs::remove_dir_all(cluster.path().join("node-3/statements")).unwrap();
+    cluster.start(3);
+    assert_eq!(paged(&cluster, &client, 5, 100), lines);
+}
+
+#[test]
+fn the_wrong_genesis_stops_the_index_and_not_the_validator() {
+    let mut cluster = running("../other.json");
+    let log = cluster.path().join("node-3.log");
+    until("it says why", || {
+        fs::read_to_string(&log).unwrap().contains("not those that this network was founded")
+    });
+    let client = cluster.client([3]);
+    let asked = cluster.runtime.block_on(client.statement(AccountId(0), None, Position(1), 0, DEADLINE));
+    assert!(matches!(asked, Err(Error::Refused { code: Code::NoStatements, .. })), "{asked:?}");
+    cluster.kill(0);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 5");
+}

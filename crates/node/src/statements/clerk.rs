@@ -1,0 +1,142 @@
+//! Executes the log a second time, on a ledger of its own, and notes each balance as it changes.
+//!
+//! Entries alone would not do: they state neither opening balances nor how much stake was moved.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use epochal_ledger::{Genesis, Ledger, Tip};
+use epochal_protocol::log_tree::Frontier;
+use epochal_protocol::{AccountId, Entry, LogPage, NetworkId, Position, Sender};
+
+use super::Trouble;
+use super::shelves::{Batch, Row, Shelves};
+use crate::{Import, limits};
+
+pub struct Clerk {
+    ledger: Ledger,
+    shelves: Arc<Shelves>,
+}
+
+impl Clerk {
+    /// Goes on from where the shelves stand, or begins at genesis.
+    pub fn open(
+        shelves: Arc<Shelves>,
+        network: NetworkId,
+        genesis: &Genesis,
+        accounts_csv: Option<&Path>,
+    ) -> Result<Self, Trouble> {
+        let tip = match shelves.tip()? {
+            Some(tip) => tip,
+            None => {
+                let imported = || -> Result<_, Trouble> {
+                    let import = accounts_csv.map(|path| Import::open(path, genesis.clients.len()));
+                    Ok(import.transpose()?.into_iter().flatten().map(|row| Ok(row?)))
+                };
+                // A dry run first, so that wrong files leave nothing behind.
+                if genesis.build(imported()?, |_, _, _| Ok::<_, Trouble>(()))?.network != network {
+                    return Err(Trouble::OtherGenesis);
+                }
+                let first = genesis.build(imported()?, |index, page, _| shelves.put_genesis(index, page))?;
+                let tip = Tip { statement: first.statement, frontier: Frontier::default() };
+                shelves.write(Batch::default(), &tip)?;
+                tip
+            }
+        };
+        let ledger =
+            Ledger::open(shelves.clone(), shelves.page_hashes()?, tip, limits::STATEMENT_CACHE_BYTES)?;
+        Ok(Self { ledger, shelves })
+    }
+
+    pub fn position(&self) -> Position {
+        self.ledger.tip().statement.position
+    }
+
+    /// Takes the page that begins just after [`Self::position`].
+    pub fn take(&mut self, LogPage { excerpt, seal }: LogPage) -> Result<(), Trouble> {
+        let diverges = Trouble::Diverges(self.position().next());
+        if Frontier::new(self.position().0, excerpt.proof.before).as_ref()
+            != Some(&self.ledger.tip().frontier)
+        {
+            return Err(diverges);
+        }
+        let mut batch = Batch::default();
+        // Only an operator moves stake. Executed alone, its entry shows how much.
+        let is_clients = |entry: &Entry| {
+            entry.request().is_some_and(|(request, _)| matches!(request.id().sender, Sender::Client(_)))
+        };
+        for run in excerpt.entries.chunk_by(|a, b| a.time == b.time && is_clients(a) && is_clients(b)) {
+            // The ledger makes its own entries unasked.
+            if run[0].position > self.position() {
+                self.execute(run, &mut batch)?;
+            }
+        }
+        let ours = self.ledger.tip().statement;
+        if seal.statement().is_some_and(|sealed| {
+            sealed.position == ours.position
+                && (sealed.log_root, sealed.state_root) != (ours.log_root, ours.state_root)
+        }) {
+            return Err(diverges);
+        }
+        self.shelves.write(batch, self.ledger.tip())?;
+        // The shelves have every changed word, so the pages themselves need no writing.
+        self.ledger.state().flush_all(|_| ());
+        Ok(())
+    }
+
+    fn execute(&mut self, run: &[Entry], batch: &mut Batch) -> Result<(), Trouble> {
+        let requests: Vec<_> = run.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
+        let execution = self.ledger.execute(run[0].epoch, run[0].time, &requests)?;
+        if !execution.entries.starts_with(run) {
+            return Err(Trouble::Diverges(run[0].position));
+        }
+        batch.apply(&execution.effects);
+        let mut balances = BTreeMap::new();
+        run.iter().try_for_each(|entry| self.post_transfers(entry, &mut balances, batch))?;
+
+        let staked = run[0].stake_moved().map(|(account, _)| account);
+        let before = staked.map(|account| self.balance(account)).transpose()?;
+        self.ledger.commit()?;
+        if let Some((account, before)) = staked.zip(before) {
+            let after = self.balance(account)?;
+            if after != before {
+                batch.post(account, None, Row { position: run[0].position, before, after });
+            }
+        }
+        Ok(())
+    }
+
+    /// `balances` are those that have changed since the last commit.
+    fn post_transfers(
+        &mut self,
+        entry: &Entry,
+        balances: &mut BTreeMap<AccountId, u64>,
+        batch: &mut Batch,
+    ) -> Result<(), Trouble> {
+        let (transfers, mut rows) = (entry.transfers_made(), BTreeMap::new());
+        for transfer in &transfers {
+            let amount = i128::from(transfer.amount);
+            for (account, change) in [(transfer.from, -amount), (transfer.to, amount)] {
+                let before =
+                    balances.get(&account).map_or_else(|| self.balance(account), |known| Ok(*known))?;
+                let after =
+                    u64::try_from(i128::from(before) + change).or(Err(Trouble::Diverges(entry.position)))?;
+                balances.insert(account, after);
+                rows.entry(account).or_insert(Row { position: entry.position, before, after }).after = after;
+            }
+        }
+        for transfer in transfers {
+            for account in [transfer.from, transfer.to] {
+                batch.post(account, None, rows[&account]);
+                batch.post(account, Some(transfer.reference), rows[&account]);
+            }
+        }
+        Ok(())
+    }
+
+    /// An account that has only just been opened holds nothing.
+    fn balance(&mut self, account: AccountId) -> Result<u64, Trouble> {
+        Ok(self.ledger.account(account)?.map_or(0, |account| account.balance))
+    }
+}

@@ -1,0 +1,154 @@
+//! What the index keeps on disk. Keys are big-endian, so that their order is that of the numbers.
+//!
+//! Nothing is synced. A crash loses the latest batches whole, and they are worked out again from the log.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::path::Path;
+
+use epochal_ledger::{Damage, Effects, PAGE_BYTES, Page, PageIndex, PageSource, Tip, page_hash};
+use epochal_protocol::{AccountId, Hash, Position, Reference, codec};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+
+use super::Trouble;
+use crate::limits;
+
+/// Its name changes with the layout, so that an index of another layout is refused.
+const TIP: &str = "tip 1";
+
+/// An entry that moved an account's money, and the balance on either side of it.
+#[derive(Clone, Copy)]
+pub struct Row {
+    pub position: Position,
+    pub before: u64,
+    pub after: u64,
+}
+
+pub struct Shelves {
+    database: Database,
+    head: Keyspace,
+    /// The state is the pages of genesis, under each word that has changed since.
+    genesis: Keyspace,
+    words: Keyspace,
+    by_account: Keyspace,
+    by_reference: Keyspace,
+}
+
+/// Changes that reach the shelves together. No key is in it twice.
+#[derive(Default)]
+pub struct Batch {
+    words: BTreeMap<(PageIndex, u16), [u8; 8]>,
+    rows: BTreeMap<(AccountId, Option<Reference>, Position), Row>,
+}
+
+impl Batch {
+    pub fn apply(&mut self, effects: &Effects) {
+        self.words.extend(effects.words().map(|(page, offset, value)| ((page, offset as u16), value)));
+    }
+
+    pub fn post(&mut self, account: AccountId, reference: Option<Reference>, row: Row) {
+        self.rows.insert((account, reference, row.position), row);
+    }
+}
+
+impl Shelves {
+    pub fn open(folder: &Path) -> Result<Self, Trouble> {
+        let builder = Database::builder(folder).cache_size(limits::STATEMENT_CACHE_BYTES as u64);
+        let database = builder.worker_threads(1).open()?;
+        let shelf = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        Ok(Self {
+            head: shelf("head")?,
+            genesis: shelf("genesis")?,
+            words: shelf("words")?,
+            by_account: shelf("by_account")?,
+            by_reference: shelf("by_reference")?,
+            database,
+        })
+    }
+
+    /// Nothing until genesis is whole.
+    pub fn tip(&self) -> Result<Option<Tip>, Trouble> {
+        match self.head.get(TIP)? {
+            Some(bytes) => Ok(Some(codec::decode(&bytes).or(Err(Trouble::Unreadable))?)),
+            None if self.head.is_empty()? => Ok(None),
+            None => Err(Trouble::Unreadable),
+        }
+    }
+
+    pub fn put_genesis(&self, index: PageIndex, page: &Page) -> Result<(), Trouble> {
+        Ok(self.genesis.insert(index.0.to_be_bytes(), &page[..])?)
+    }
+
+    pub fn write(&self, Batch { words, rows }: Batch, tip: &Tip) -> Result<(), Trouble> {
+        let mut batch = self.database.batch();
+        for ((page, offset), value) in words {
+            batch.insert(&self.words, [&page.0.to_be_bytes()[..], &offset.to_be_bytes()].concat(), value);
+        }
+        for ((account, reference, position), Row { before, after, .. }) in rows {
+            let value = codec::encode(&(position, before, after));
+            batch.insert(self.shelf_of(reference), key(account, reference, position), value);
+        }
+        batch.insert(&self.head, TIP, codec::encode(tip));
+        Ok(batch.commit()?)
+    }
+
+    /// The first `limit` of those from one position through another.
+    pub fn rows(
+        &self,
+        account: AccountId,
+        reference: Option<Reference>,
+        [from, through]: [Position; 2],
+        limit: usize,
+    ) -> Result<Vec<Row>, Trouble> {
+        if from > through {
+            return Ok(Vec::new());
+        }
+        let keys = key(account, reference, from)..=key(account, reference, through);
+        let row = |found: fjall::Guard| {
+            let (position, before, after) = codec::decode(&found.value()?).or(Err(Trouble::Unreadable))?;
+            Ok(Row { position, before, after })
+        };
+        self.shelf_of(reference).range(keys).take(limit).map(row).collect()
+    }
+
+    /// Reads the whole state.
+    pub fn page_hashes(&self) -> Result<BTreeMap<PageIndex, Hash>, Trouble> {
+        let mut hashes = BTreeMap::new();
+        for found in self.genesis.iter().chain(self.words.iter()) {
+            let index =
+                PageIndex(u64::from_be_bytes(*found.key()?.first_chunk().ok_or(Trouble::Unreadable)?));
+            if let Entry::Vacant(vacant) = hashes.entry(index) {
+                vacant.insert(page_hash(&self.page(index)?));
+            }
+        }
+        Ok(hashes)
+    }
+
+    fn page(&self, index: PageIndex) -> Result<Page, Trouble> {
+        let mut page = match self.genesis.get(index.0.to_be_bytes())? {
+            Some(bytes) => Page::try_from(&bytes[..]).or(Err(Trouble::Unreadable))?,
+            None => [0; PAGE_BYTES],
+        };
+        for word in self.words.prefix(index.0.to_be_bytes()) {
+            let (key, value) = word.into_inner()?;
+            let offset = usize::from(u16::from_be_bytes(*key.last_chunk().ok_or(Trouble::Unreadable)?));
+            page.get_mut(offset..offset + value.len()).ok_or(Trouble::Unreadable)?.copy_from_slice(&value);
+        }
+        Ok(page)
+    }
+
+    fn shelf_of(&self, reference: Option<Reference>) -> &Keyspace {
+        if reference.is_some() { &self.by_reference } else { &self.by_account }
+    }
+}
+
+impl PageSource for Shelves {
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
+        *into = self.page(page).map_err(|trouble| Damage(trouble.to_string()))?;
+        Ok(())
+    }
+}
+
+fn key(account: AccountId, reference: Option<Reference>, position: Position) -> Vec<u8> {
+    let reference = reference.as_ref().map_or(&[][..], |reference| &reference.0);
+    [&account.0.to_be_bytes(), reference, &position.0.to_be_bytes()].concat()
+}

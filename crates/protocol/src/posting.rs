@@ -1,0 +1,162 @@
+//! An account statement is made of postings: the entries that moved the account's money.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::verified::require;
+use crate::{
+    AccountId, Entry, Epoch, Invalid, Operation, Outcome, Position, Receipt, Reference, Time, Transfer,
+};
+
+/// The receipt proves the entry. The account's balance before it and after it is one node's word.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Posting {
+    pub receipt: Receipt,
+    pub before: u64,
+    pub after: u64,
+}
+
+/// One movement of money, as the account's holder sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Line {
+    pub position: Position,
+    pub epoch: Epoch,
+    pub time: Time,
+    /// Nothing if it is stake that was bonded or withdrawn. No entry states that amount, so it is not proved.
+    pub transfer: Option<Transfer>,
+    /// Negative for a debit.
+    pub change: i128,
+    /// Afterwards. It is not proved.
+    pub balance: u64,
+}
+
+impl Line {
+    pub fn has(&self, reference: Reference) -> bool {
+        self.transfer.is_some_and(|transfer| transfer.reference == reference)
+    }
+}
+
+impl Posting {
+    /// Fails unless the entry moved the account's money, and leads from the one balance to the other.
+    pub fn lines(&self, account: AccountId) -> Result<Vec<Line>, Invalid> {
+        let unbalanced = Invalid::Shape("the balances do not follow from the entry");
+        let entry = &self.receipt.entry;
+        let Entry { position, epoch, time, .. } = *entry;
+        if let Some((_, bonds)) = entry.stake_moved().filter(|(moved, _)| *moved == account) {
+            let change = i128::from(self.after) - i128::from(self.before);
+            require(if bonds { change < 0 } else { change > 0 }, unbalanced)?;
+            return Ok(vec![Line { position, epoch, time, transfer: None, change, balance: self.after }]);
+        }
+        let (mut lines, mut balance) = (Vec::new(), self.before);
+        for transfer in entry.transfers_made() {
+            let (is_debit, is_credit) = (transfer.from == account, transfer.to == account);
+            if is_debit || is_credit {
+                let change = i128::from(transfer.amount) * (i128::from(is_credit) - i128::from(is_debit));
+                balance = u64::try_from(i128::from(balance) + change).or(Err(unbalanced))?;
+                lines.push(Line { position, epoch, time, transfer: Some(transfer), change, balance });
+            }
+        }
+        require(!lines.is_empty(), Invalid::Shape("the entry did not move this account's money"))?;
+        require(balance == self.after, unbalanced)?;
+        Ok(lines)
+    }
+}
+
+/// The lines of a page that was asked for from that position, or only those with the reference. The caller
+/// verifies the receipts.
+pub fn lines_of(
+    page: &[Posting],
+    account: AccountId,
+    from: Position,
+    reference: Option<Reference>,
+) -> Result<Vec<Line>, Invalid> {
+    let (mut lines, mut next, mut balance) = (Vec::new(), from, None);
+    for posting in page {
+        let position = posting.receipt.entry.position;
+        require(position >= next, Invalid::Shape("the entries are out of order"))?;
+        let follows = reference.is_some() || balance.is_none_or(|balance| balance == posting.before);
+        require(follows, Invalid::Shape("the running balance skips"))?;
+        let mut own = posting.lines(account)?;
+        own.retain(|line| reference.is_none_or(|reference| line.has(reference)));
+        require(!own.is_empty(), Invalid::Shape("the entry lacks that reference"))?;
+        lines.extend(own);
+        (next, balance) = (position.next(), Some(posting.after));
+    }
+    Ok(lines)
+}
+
+impl Entry {
+    /// In order, without those that were refused.
+    pub fn transfers_made(&self) -> Vec<Transfer> {
+        let Some((request, outcome)) = self.request() else { return Vec::new() };
+        match (request.operation(), outcome) {
+            (Operation::Transfers { transfers, .. }, Outcome::Done) => transfers,
+            (Operation::Transfers { transfers, .. }, Outcome::PartlyRefused(refused)) => {
+                let is_made = |nth: &u32| refused.binary_search_by_key(nth, |(index, _)| *index).is_err();
+                (0..).zip(transfers).filter(|(nth, _)| is_made(nth)).map(|(_, transfer)| transfer).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The account that stake may have been taken from (true) or paid back to (false).
+    pub fn stake_moved(&self) -> Option<(AccountId, bool)> {
+        match self.request().filter(|(_, outcome)| **outcome == Outcome::Done)?.0.operation() {
+            Operation::SetStake { account, .. } => Some((account, true)),
+            Operation::Withdraw { account } => Some((account, false)),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::*;
+
+    const OURS: AccountId = AccountId(1);
+
+    fn posting(position: u64, operation: Operation, outcome: Outcome, [before, after]: [u64; 2]) -> Posting {
+        let is_clients = matches!(operation, Operation::Transfers { .. });
+        let sender = if is_clients { Sender::Client(ClientId(0)) } else { Sender::Operator(MemberId(0)) };
+        let id = RequestId { sender, sequence: Sequence(position) };
+        let request =
+            Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[1; 32]), id, &operation).unwrap();
+        let (position, epoch, time, root) = (Position(position), Epoch(1), Time(0), Hash::ZERO);
+        let entry = Entry { position, epoch, time, content: Content::Request { request, outcome } };
+        let statement =
+            Statement { epoch, position, time, log_root: root, state_root: root, effects_hash: root };
+        let receipt = Receipt { entry, proof: Default::default(), seal: Seal::Checkpoint(statement.into()) };
+        Posting { receipt, before, after }
+    }
+
+    fn pays(from: u64, to: u64) -> Operation {
+        let transfer =
+            Transfer { from: AccountId(from), to: AccountId(to), amount: 5, reference: Reference::ZERO };
+        Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] }
+    }
+
+    #[test]
+    fn a_page_that_does_not_add_up_is_refused() {
+        let done = |position, operation, balances| posting(position, operation, Outcome::Done, balances);
+        let withdraw = || Operation::Withdraw { account: OURS };
+        let (credit, debit) = (done(2, pays(0, 1), [0, 5]), done(4, pays(1, 0), [5, 0]));
+        let honest = [credit.clone(), debit.clone(), done(5, withdraw(), [0, 9])];
+        let lines = lines_of(&honest, OURS, Position(2), None).unwrap();
+        assert!(lines.iter().map(|line| (line.change, line.balance)).eq([(5, 5), (-5, 0), (9, 9)]));
+
+        assert!(lines_of(&honest, OURS, Position(3), None).is_err());
+        assert!(lines_of(&honest[..1], OURS, Position(1), Some(Reference([1; 16]))).is_err());
+        for lie in [
+            vec![debit, credit.clone()],
+            vec![credit, done(3, pays(0, 1), [10, 15])],
+            vec![done(2, pays(0, 1), [0, 6])],
+            vec![done(2, pays(0, 1), [u64::MAX, 4])],
+            vec![done(2, pays(0, 2), [0, 0])],
+            vec![done(2, withdraw(), [9, 0])],
+            vec![posting(2, pays(0, 1), Outcome::Refused(Refusal::InsufficientFunds), [0, 5])],
+        ] {
+            assert!(lines_of(&lie, OURS, Position(1), None).is_err(), "{lie:?}");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads the log out of an archive, for an audit. It proves nothing of what it returns.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_protocol::{CertifiedCheckpoint, Entry, Epoch, Position, Seal};
+
+use crate::archive::Remote;
+use crate::error::Result;
+use crate::names::{INDEX, SegmentName};
+use crate::survey::survey;
+use crate::volume::SegmentFile;
+use crate::{Archive, DiskFile, StoreError, checkpoints, frame};
+
+pub struct ArchivedLog {
+    archive: Arc<dyn Archive>,
+    sizes: BTreeMap<String, u64>,
+    /// With the leaves that each holds, by their end. They overlap where one was repaired.
+    segments: Vec<(SegmentName, Range<u64>)>,
+}
+
+impl ArchivedLog {
+    pub fn open(archive: Arc<dyn Archive>) -> Result<Self, StoreError> {
+        let sizes: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
+        let mut segments: Vec<_> =
+            sizes.keys().filter_map(|name| SegmentName::parse_beside(name, INDEX)).collect();
+        segments.sort_by_key(|(_, leaves)| leaves.end);
+        Ok(Self { archive, sizes, segments })
+    }
+
+    /// The latest seal on entries that are here: the last segment's own, or else a checkpoint's.
+    pub fn seal(&self) -> Result<Option<Seal>, StoreError> {
+        let Some((name, leaves)) = self.segments.last() else { return Ok(None) };
+        let head = self.segment(*name).map(|file| survey(&file, |_, _, _| Ok(()))).transpose()?;
+        let own = head.and_then(|survey| survey.head?.seal);
+        if let Some(sealed) = own.as_ref().and_then(Seal::statement) {
+            // A segment can reach the archive a moment before the checkpoint that its seal builds on.
+            let parent = sealed.epoch.0.saturating_sub(matches!(own, Some(Seal::Commit(_))).into());
+            let has_parent = parent == 0 || self.sizes.contains_key(&checkpoints::file_name(Epoch(parent)));
+            if has_parent && sealed.position.0 == leaves.end {
+                return Ok(own);
+            }
+        }
+        for epoch in self.sizes.keys().rev().filter_map(|name| checkpoints::epoch_of(name)) {
+            let statement = self.checkpoint(epoch)?.map(|certified| certified.checkpoint.statement);
+            if let Some(statement) = statement.filter(|statement| statement.position.0 <= leaves.end) {
+                return Ok(Some(Seal::Checkpoint(Arc::new(statement))));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The intact entries from that position to the end of a segment. None if no segment has it intact.
+    pub fn entries_from(&self, from: Position) -> Result<Vec<Entry>, StoreError> {
+        let holders =
+            self.segments.iter().filter(|(_, leaves)| leaves.start < from.0 && from.0 <= leaves.end);
+        let mut entries = Vec::new();
+        for file in holders.filter_map(|(name, _)| self.segment(*name)) {
+            survey(&file, |_, found, growth| {
+                if let Some(known) = (from.0 - 1 + entries.len() as u64).checked_sub(growth.before().leaves())
+                {
+                    entries.extend(found.into_iter().skip(known as usize));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(entries)
+    }
+
+    pub fn checkpoint(&self, epoch: Epoch) -> Result<Option<CertifiedCheckpoint>, StoreError> {
+        self.object(checkpoints::file_name(epoch)).map_or(Ok(None), |file| frame::load(&*file, 0))
+    }
+
+    fn segment(&self, name: SegmentName) -> Option<SegmentFile> {
+        Some(SegmentFile { name, file: self.object(name.to_string())? })
+    }
+
+    fn object(&self, name: String) -> Option<Arc<dyn DiskFile>> {
+        let size = *self.sizes.get(&name)?;
+        Some(Arc::new(Remote::unchecked(self.archive.clone(), name, size)))
+    }
+}

@@ -1,0 +1,70 @@
+"""Account statements, which the localnet's first validator keeps."""
+
+import base64
+import dataclasses
+from collections.abc import Callable
+
+import pytest
+from conftest import Json, Localnet, Serve, balance_of
+
+import epochal
+from epochal import Client, Transfer, decode, encode
+from epochal.statement import Posting, Postings
+
+
+def test_pages_add_up_to_the_proved_balance(localnet: Localnet, client: Client) -> None:
+    signer, invoice = localnet.signer(client), Transfer(0, 7, 30)
+    start = client.submit(signer.transfer(Transfer(0, 7, 10))).entry.position
+    client.submit(signer.sign(epochal.Transfers.of([Transfer(7, 0, 1), Transfer(7, 0, 1 << 63), invoice])))
+    client.submit(signer.transfer(Transfer(7, 0, 4)))
+
+    # The validators that keep no statements come first.
+    endpoints = list(reversed(localnet.profile.endpoints))
+    with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as reader:
+        reader.seen = client.seen
+        first = reader.statement(7, start, limit=2)
+        assert first.next is not None
+        last = reader.statement(7, first.next)
+        assert [line.change for line in first.lines + last.lines] == [10, -1, 30, -4]
+        assert (last.next, last.lines[-1].balance) == (None, balance_of(client, 7))
+        assert reader.statement(7, reference=invoice.reference).lines == first.lines[-1:]
+
+    with (
+        Client(dataclasses.replace(localnet.profile, endpoints=endpoints[:-1])) as reader,
+        pytest.raises(epochal.Declined, match="keeps no account statements"),
+    ):
+        reader.statement(7)
+
+
+def moved(posting: Posting) -> Posting:
+    entry = dataclasses.replace(posting.receipt.entry, time=1)
+    return dataclasses.replace(posting, receipt=dataclasses.replace(posting.receipt, entry=entry))
+
+
+LIES: dict[str, Callable[[list[Posting]], list[Posting]]] = {
+    "a changed entry": lambda page: [moved(page[0]), *page[1:]],
+    "an entry left out": lambda page: [page[0], page[2]],
+    "the wrong order": lambda page: page[::-1],
+    "a false balance": lambda page: [dataclasses.replace(page[0], after=10**9)],
+}
+
+
+@pytest.mark.parametrize("kind", LIES)
+def test_a_doctored_page_is_refused(localnet: Localnet, client: Client, serve: Serve, kind: str) -> None:
+    signer = localnet.signer(client)
+    start = min(client.submit(signer.transfer(Transfer(0, 8, 1))).entry.position for _ in range(3))
+    told = []
+
+    def lie(method: str, fields: Json) -> Json:
+        answer = localnet.forward(method, fields)
+        if answer.get("postings"):
+            page = LIES[kind](list(decode(Postings, base64.b64decode(answer["postings"])).page))
+            answer["postings"] = base64.b64encode(encode(Postings(tuple(page)))).decode()
+            told.append(page)
+        return answer
+
+    with Client(dataclasses.replace(localnet.profile, endpoints=[serve(lie)])) as captive:
+        captive.seen = client.seen
+        with pytest.raises(epochal.OutcomeUnknown):
+            captive.statement(8, start, deadline=3)
+    assert told
