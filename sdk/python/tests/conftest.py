@@ -53,6 +53,12 @@ def serve() -> Iterator[Serve]:
         yield start
 
 
+def free_ports() -> int:
+    """The first of twenty, below those that the system hands out and unlikely to be another run's."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return 10_000 + int(probe.getsockname()[1]) % 1_000 * 20
+
+
 def wait_until(condition: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + 120
     while not condition():
@@ -98,10 +104,7 @@ def localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
     if "EPOCHAL" not in os.environ:
         pytest.fail("set EPOCHAL to the path of the epochal binary, or run ./check")
     folder = tmp_path_factory.mktemp("net") / "localnet"
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        # Below the ports that the system hands out, and unlikely to be another run's.
-        port = 10_000 + probe.getsockname()[1] % 1_000 * 20
-    options = ["--dir", str(folder), "--epoch-length", "2s", "--listen", f"127.0.0.1:{port}"]
+    options = ["--dir", str(folder), "--epoch-length", "2s", "--listen", f"127.0.0.1:{free_ports()}"]
     output = folder.with_name("output")
     with (
         output.open("w") as file,

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -24,7 +24,7 @@ fn once_settles_a_transfer_and_a_second_run_resumes_the_same_log() {
 }
 
 /// Returns once the first transfer has settled, with the validators' API addresses and the suggested commands.
-fn start(folder: &Path) -> (Child, Vec<String>, String) {
+pub fn start(folder: &Path) -> (Child, Vec<String>, String) {
     let mut command = epochal(folder, &format!("localnet --json --listen {}:17200", own_address()));
     let (remarks, stderr) = std::io::pipe().unwrap();
     let mut child = Child(command.stdout(Stdio::piped()).stderr(stderr).spawn().unwrap());
@@ -65,17 +65,4 @@ fn no_validator_outlives_a_localnet_that_is_killed() {
     let (localnet, apis, _) = start(folder.path());
     drop(localnet);
     until("the validators stop", || apis.iter().all(|api| TcpStream::connect(api).is_err()));
-}
-
-#[test]
-fn the_commands_in_the_guide_to_paying_work() {
-    let folder = TempDir::new().unwrap();
-    let _localnet = start(folder.path());
-    let blocks = include_str!("../../../../docs/paying.md").split("```sh\n").skip(1);
-    let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
-    let script = script.replace("epochal ", concat!("'", env!("CARGO_BIN_EXE_epochal"), "' "));
-    let shell =
-        Command::new("sh").args(["-ec", &script]).current_dir(&folder).env_remove("EPOCHAL_PROFILE").output();
-    assert!(shell.as_ref().unwrap().status.success(), "{shell:?}");
-    assert_eq!(json(folder.path(), "balance 1")["balance"], 1_000_355);
 }

@@ -1,0 +1,84 @@
+"""A network that is founded as the runbook says, so that its API needs TLS and a credential."""
+
+import dataclasses
+import datetime
+import ipaddress
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import free_ports
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+import epochal
+
+
+def issue_certificate(folder: Path, name: str) -> None:
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
+    subject, day = x509.Name.from_rfc4514_string(f"CN={name}"), datetime.timedelta(days=1)
+    builder = x509.CertificateBuilder(subject, subject, key.public_key(), 1, now - day, now + day)
+    hosts = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
+    certificate = builder.add_extension(hosts, critical=False).sign(key, hashes.SHA256())
+    pem, plain = serialization.Encoding.PEM, serialization.NoEncryption()
+    (folder / f"{name}.pem").write_bytes(certificate.public_bytes(pem))
+    (folder / f"{name}.key").touch(0o600)
+    (folder / f"{name}.key").write_bytes(key.private_bytes(pem, serialization.PrivateFormat.PKCS8, plain))
+
+
+@pytest.fixture(scope="module")
+def profile(tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profile]:
+    folder, port, program = tmp_path_factory.mktemp("tls"), free_ports(), os.environ["EPOCHAL"]
+    peer, api = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+
+    def run(line: str) -> str:
+        return subprocess.check_output([program, *line.split()], cwd=folder, text=True, timeout=120).strip()
+
+    issue_certificate(folder, "api")
+    operator, governor, client = (run(f"keygen {role}.key") for role in ["operator", "governor", "client"])
+    run(
+        f"genesis founder --home home --name bank --address {peer} --stake 1000000 --operator-key {operator} "
+        f"--tls-certificate api.pem --tls-key api.key --peer-listen {peer} --api-listen {api} --out bank.json"
+    )
+    run(f"genesis assemble bank.json --name n --governor {governor} --client 0:{client} --accounts 0:EUR:9:2")
+    digest = json.loads(run("genesis digest genesis.json --json"))["digest"]
+    run(f"genesis install genesis.json --home home --digest {digest}")
+    with (folder / "home/config.toml").open("a") as config:
+        config.write(run("credential payroll --out payroll.token"))
+    (folder / "epochal.toml").write_text(
+        f"endpoints = ['https://{api}']\ndigest = '{digest}'\n"
+        "token_file = 'payroll.token'\nca_file = 'api.pem'\nkey = 'client.key'"
+    )
+    with subprocess.Popen([program, "node", "--home", "home"], cwd=folder) as node:
+        try:
+            profile = dataclasses.replace(epochal.Profile.read(folder / "epochal.toml"), trust_file=None)
+            epochal.Client(profile, deadline=120).close()
+            yield profile
+        finally:
+            node.terminate()
+
+
+def test_a_caller_with_a_credential_pays_over_tls(profile: epochal.Profile) -> None:
+    assert profile.key
+    with epochal.Client(profile) as client:
+        key = epochal.SecretKey.read(profile.key)
+        signer = epochal.Signer(client.trust.network, key, epochal.Sender.client(0), 0)
+        assert client.submit(signer.transfer(epochal.Transfer(0, 1, 4)), 120).entry.outcome == epochal.Done()
+        assert client.balance(1).account == epochal.Account(13, 0, "EUR")
+
+
+@pytest.mark.parametrize("token", [None, "guess"])
+def test_a_caller_without_a_credential_is_told_so(profile: epochal.Profile, token: str | None) -> None:
+    with pytest.raises(epochal.Declined, match="credential"):
+        epochal.Client(dataclasses.replace(profile, token=token))
+
+
+def test_a_certificate_from_anyone_else_is_refused(profile: epochal.Profile, tmp_path: Path) -> None:
+    issue_certificate(tmp_path, "other")
+    for ca_file in [tmp_path / "other.pem", None]:
+        with pytest.raises(epochal.OutcomeUnknown, match="CERTIFICATE_VERIFY_FAILED"):
+            epochal.Client(dataclasses.replace(profile, ca_file=ca_file), deadline=3)
