@@ -155,6 +155,7 @@ impl<'a> Asking<'a> {
     ) -> Result<Option<(Arc<Connection>, Duration)>, Error> {
         let endpoint = connection.endpoint.clone();
         let next = self.judge(&setback, &endpoint)?;
+        let no_quorum = setback.code() == Some(Code::NoQuorum);
         self.retries += 1;
         // A validator's reason says more than a dead one's silence.
         if setback.code().is_some()
@@ -173,7 +174,11 @@ impl<'a> Asking<'a> {
         if self.is_refused() {
             return Err(self.give_up());
         }
-        let Some(connection) = self.choose(Instant::now()) else { return Ok(None) };
+        let now = Instant::now();
+        if no_quorum && !self.may_resend(now) {
+            return Ok(None);
+        }
+        let Some(connection) = self.choose(now) else { return Ok(None) };
         let starts_over = self.failed.len() < failed;
         let is_hopeful = !starts_over && connection.endpoint.fault().is_none();
         Ok(Some((connection, if is_hopeful { Duration::ZERO } else { self.pause() })))
@@ -232,10 +237,19 @@ impl<'a> Asking<'a> {
         (limits::MIN_PAUSE * 2u32.pow(self.retries.saturating_sub(1).min(8))).min(limits::MAX_PAUSE)
     }
 
+    fn may_resend(&self, now: Instant) -> bool {
+        self.patience.is_none_or(|patience| patience.may_resend(now))
+    }
+
     fn is_time_to_hedge(&mut self, now: Instant) -> bool {
-        let Some((endpoint, sent)) = self.waiting.last() else { return true };
+        let Some((endpoint, sent)) = self.waiting.last() else { return self.may_resend(now) };
         let limit = self.patience.map_or(limits::MIN_PATIENCE, Patience::limit);
         if now < *sent + (limit + limit * self.hedges / 2).min(limits::MAX_PATIENCE) {
+            return false;
+        }
+        // A call with nobody left to ask must not use up the scouts' turns.
+        let known = self.routes.lock().endpoints().len();
+        if known < limits::MAX_ATTEMPTS && self.waiting.len() >= known {
             return false;
         }
         if let Some(patience) = self.patience {

@@ -3,7 +3,8 @@
 //! While a leader is being replaced, or under overload, every validator is slow. Resending then doubles the
 //! load just when the backlog must clear. So a submission goes to a second validator only once it has waited
 //! unusually long *and* a later one has overtaken it. While nothing is overtaken, a few scouts go anyway, in
-//! case all of this process's traffic is at the faulty validator.
+//! case all of this process's traffic is at the faulty validator. Those that are told of no quorum wait
+//! likewise, until some submission has a receipt.
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ struct Waits {
     youngest_answered: Option<Instant>,
     /// The time in the newest statement verified, and when that was.
     newest_statement: Option<(Time, Instant)>,
+    last_receipt: Option<Instant>,
     last_scout: Option<Instant>,
 }
 
@@ -40,6 +42,7 @@ impl Patience {
     pub fn answered(&self, sent: Instant, now: Instant) {
         let wait = now - sent;
         let mut waits = self.0.lock();
+        waits.last_receipt = Some(now);
         // A request that had its entry already is answered at once, even while nothing commits.
         if waits.newest_statement.is_none_or(|(_, verified)| verified < sent) {
             return;
@@ -58,6 +61,12 @@ impl Patience {
     /// Whether a submission sent well after this one already has its receipt.
     pub fn is_overtaken(&self, sent: Instant) -> bool {
         self.0.lock().youngest_answered > Some(sent + limits::RECHECK)
+    }
+
+    /// Whether a submission that was told of no quorum may be sent again.
+    pub fn may_resend(&self, now: Instant) -> bool {
+        let is_served = self.0.lock().last_receipt.is_some_and(|last| now < last + limits::MIN_PATIENCE);
+        is_served || self.claim_scout(now)
     }
 
     pub fn claim_scout(&self, now: Instant) -> bool {

@@ -79,6 +79,23 @@ async fn a_stall_of_the_whole_network_sets_off_scouts_and_no_storm() {
 }
 
 #[tokio::test]
+async fn being_told_of_no_quorum_sets_off_scouts_and_no_storm() {
+    let scene = Scene::new(4);
+    let clients = vec![scene.client(0); 500];
+    let all_behave = |conduct| scene.validators.iter().for_each(|validator| validator.behave(conduct));
+    all_behave(Conduct::Says(Code::NoQuorum));
+    let start = Instant::now();
+    let watch = async {
+        let sent = || scene.submissions().iter().sum::<usize>();
+        until(|| sent() >= 520).await;
+        // Scouts leave 50 ms apart.
+        assert!((sent() - 500) as u128 <= 1 + start.elapsed().as_millis() / 50, "{:?}", scene.submissions());
+        all_behave(Conduct::Honest);
+    };
+    tokio::join!(round(&scene, &clients), watch);
+}
+
+#[tokio::test]
 async fn new_requests_do_not_starve_those_that_a_busy_validator_refused() {
     let scene = Scene::new(1);
     scene.validators[0].behave(Conduct::Holds(8));
