@@ -76,7 +76,8 @@ impl Replica {
             Call::Log { from, .. } => from,
             _ => Position(0),
         };
-        let (ready, position) = (self.is_ready(), self.position());
+        let ready = if let Call::Submit(_) = call { self.is_ready() } else { self.is_readable() };
+        let position = self.position();
         let sealed = self.books.as_mut().and_then(|books| Some((books.seal.clone()?, &mut books.ledger)));
         let Some((seal, ledger)) = sealed.filter(|_| ready && position >= needs) else {
             self.postpone(ticket, call, until);
@@ -120,7 +121,7 @@ impl Replica {
         if hopeful && self.reads.waiting.len() < limits::WAITING_READS {
             self.reads.stirred |= !self.is_ready();
             self.reads.waiting.push_back((ticket, call, until));
-        } else if self.is_ready() {
+        } else if self.is_readable() {
             self.reply(ticket, Err(Problem::NotYet));
         } else if self.recovery.is_asking() {
             self.reply(ticket, Err(Problem::NoQuorum));

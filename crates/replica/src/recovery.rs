@@ -15,6 +15,9 @@ const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
 #[derive(Debug)]
 pub(crate) struct Recovery {
     stage: Stage,
+    /// The height of the high QC that a quorum reported, until as much is committed. A leader may have given
+    /// receipts that far and died with the only commit certificate, so an earlier read could lack them.
+    in_doubt: Option<Height>,
     /// The newest voting key made since this start. No earlier life of this node can have signed with it.
     pub fresh_key: Option<VotingKey>,
     /// The process is about to stop.
@@ -41,7 +44,7 @@ impl Stage {
 
 impl Recovery {
     pub fn new(entropy: &mut Entropy) -> Self {
-        Self { stage: Stage::asking(entropy), fresh_key: None, resigned: false }
+        Self { stage: Stage::asking(entropy), in_doubt: None, fresh_key: None, resigned: false }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -54,9 +57,14 @@ impl Recovery {
 }
 
 impl Replica {
-    /// Whether the node may answer clients.
+    /// Whether the node may take requests, and vote if it has a seat.
     pub(crate) fn is_ready(&self) -> bool {
         self.recovery.is_awake() && self.is_anchored()
+    }
+
+    /// Whether the ledger holds all that had a receipt when the node started, so that it may be read.
+    pub(crate) fn is_readable(&self) -> bool {
+        self.is_ready() && self.recovery.in_doubt.is_none()
     }
 
     pub(crate) fn can_vote(&self) -> bool {
@@ -66,6 +74,7 @@ impl Replica {
     /// In a new epoch, only a node that was awake and has no older key to sign with may skip the challenge.
     pub(crate) fn recover_in_new_epoch(&mut self) {
         let key = self.safety.seat().map(|seat| self.committee[seat].voting_key);
+        self.recovery.in_doubt = None;
         if !self.recovery.is_awake() || key.is_some_and(|key| Some(key) != self.recovery.fresh_key) {
             self.recovery.stage = Stage::asking(&mut self.entropy);
         }
@@ -79,6 +88,7 @@ impl Replica {
                 reported.extend(seat);
                 if self.committee.weigh(reported.iter().copied()) >= self.committee.quorum() {
                     self.recovery.stage = Stage::CatchingUp(self.safety.sealed_height());
+                    self.recovery.in_doubt = Some(self.safety.high_qc().ballot.block.height);
                     self.out.reached(Milestone::Recovered);
                     // An earlier life may have voted in this view, and lost the record of it.
                     self.time_out();
@@ -91,6 +101,11 @@ impl Replica {
                 self.recovery.stage = Stage::Awake;
             }
             _ => {}
+        }
+        let committed = self.ordering.chain.root().height;
+        if self.recovery.in_doubt.take_if(|height| *height <= committed).is_some() {
+            self.reads.stir();
+            self.out.wake_at(self.out.now);
         }
     }
 

@@ -99,7 +99,7 @@ impl Replica {
             node_key: self.me(),
             member: self.attendance.member,
             role,
-            ready: self.is_ready() && !self.is_stalled(),
+            ready: self.is_readable() && !self.is_stalled(),
             trouble: self.handover.trouble.clone(),
             committee: committee.collect(),
             quorum: self.committee.quorum(),

@@ -1,6 +1,7 @@
-//! Bugs that the simulator found. Journal 018 tells each one's story.
+//! Bugs that the simulator or the audit found. Journals 018 and 020 tell each one's story.
 
-use epochal_sim::{Plan, Verdict, World, ms};
+use epochal_replica::Message;
+use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -28,4 +29,32 @@ fn a_receipt_found_while_the_state_is_given_up_still_reports_its_position() -> V
     wait(&mut world, "m0 gives up its state", |world| world.coverage.count("CopyBegan") > 0)?;
     assert!(!world.is_finished(errand));
     wait(&mut world, "m0 finds the receipt", |world| world.is_finished(errand))
+}
+
+#[test]
+fn a_restarted_node_does_not_deny_a_receipt_whose_certificate_died_with_the_leader() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
+    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    let before = world.history.position();
+    world.lose_messages(Box::new(move |_, _, message| match message {
+        Message::Block(block) => {
+            block.header().justify.ballot.commits.is_some_and(|commit| commit.statement.position > before)
+        }
+        other => matches!(other, Message::Certificate(_)),
+    }));
+    let payment = world.pay(Some(0));
+    wait(&mut world, "the transfer is saved", |world| world.saved(payment).is_some())?;
+    assert!((1..4).all(|id| world.status(id).expect("running").position == before));
+
+    (0..4).for_each(|id| world.crash(id, Crash::Kill));
+    world.heal_network();
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
+    (1..4).try_for_each(|id| world.start(id))?;
+    let errand = world.look_up(payment, Some(1));
+    world.run_for(seconds(1))?;
+    world.heal_network();
+    wait(&mut world, "m1 finds the receipt", |world| world.is_finished(errand))?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    Ok(())
 }
