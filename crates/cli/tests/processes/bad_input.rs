@@ -90,6 +90,7 @@ fn malformed_and_oversized_messages_are_named_and_the_node_carries_on() {
         (request(8 << 20), "longer than 98304 bytes"),
     ] {
         let answer = post(&api, &body);
+        assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("MALFORMED"), "{answer}");
         assert!(answer.contains(expected), "expected {expected}: {answer}");
     }
     for address in [api, cluster.address(0)] {

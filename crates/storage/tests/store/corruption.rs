@@ -117,14 +117,14 @@ fn bad_page_hashes_are_rebuilt_and_a_bad_page_is_never_read() {
     assert_eq!(Node::open(&disk).unwrap().committed, BLOCKS);
 
     // A start reads a few pages itself. If it meets the bad one, there is no state.
-    let mut started = 0;
+    let mut started = Vec::new();
     for page in 0..8 {
         let disk = disk.copy(page);
         assert!(disk.corrupt("accounts.pages", page * 4096 + 8));
         if let Some(mut ledger) = Node::open(&disk).unwrap().ledger {
             assert!(ledger.state().committed(FIRST_ACCOUNT + page * 128).is_err());
-            started += 1;
+            started.push(page);
         }
     }
-    assert!(started > 0);
+    assert_eq!(started, [2, 4], "a start must survive damage to the pages that it does not need");
 }

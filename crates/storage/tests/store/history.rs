@@ -116,6 +116,17 @@ fn many_receipts_that_are_asked_for_together_each_go_to_their_own_ticket() {
 }
 
 #[test]
+fn a_page_of_the_log_does_not_wait_behind_a_burst_of_receipts() {
+    let mut node = Node::open(&finished()).unwrap();
+    let ids = CHAIN.entries.iter().filter_map(|entry| Some(entry.request()?.0.id()));
+    let burst = ids.map(|id| Task::FindReceipt { ticket: Ticket(1), id, seal: CHAIN.seal(BLOCKS) });
+    let (asker, under) = (Asker::Client { ticket: Ticket(0), seal: None }, CHAIN.statement(BLOCKS).position);
+    let page = Task::ReadEntries { asker, from: Position(1), under, limit: 100, max_bytes: usize::MAX };
+    let answers = node.run(Lane::Read, burst.chain([page]).collect()).unwrap();
+    assert!(matches!(answers[..], [Stored::Entries { excerpt: Some(_), .. }, Stored::Receipt { .. }, ..]));
+}
+
+#[test]
 fn a_read_outside_the_log_finds_nothing_and_one_inside_finds_at_least_an_entry() {
     let mut node = Node::open(&finished()).unwrap();
     let end = CHAIN.statement(BLOCKS).position;
