@@ -20,6 +20,10 @@ pub struct Sources {
     peers: BTreeMap<PublicKey, Source>,
     /// The last peer asked. It starts at our own key, so that newcomers do not all start at one server.
     cursor: PublicKey,
+    /// The last peer whose answer was good. It is asked out of turn after a silence, and only then, so that
+    /// neither a run of silent peers nor one slow liar can hold the copy up.
+    helpful: Option<PublicKey>,
+    after_silence: bool,
     questions: BTreeMap<u64, Question>,
     next_id: u64,
     patience: Duration,
@@ -29,6 +33,8 @@ pub struct Sources {
 struct Source {
     connected: bool,
     rests_until: Time,
+    has_helped: bool,
+    was_late: bool,
 }
 
 struct Question {
@@ -45,6 +51,8 @@ impl Sources {
         Self {
             peers: BTreeMap::new(),
             cursor: own,
+            helpful: None,
+            after_silence: false,
             questions: BTreeMap::new(),
             next_id: now.0,
             patience: PATIENCE.0,
@@ -65,14 +73,19 @@ impl Sources {
 
     /// Chooses whom to ask, and numbers the question.
     pub fn ask(&mut self, now: Time, subject: Subject) -> Option<(PublicKey, u64)> {
+        let helpful = self.helpful.filter(|_| self.after_silence);
+        let out_of_turn = helpful.and_then(|peer| self.peers.get_key_value(&peer));
         let later = self.peers.range((Bound::Excluded(self.cursor), Bound::Unbounded));
-        let mut rotation = later.chain(self.peers.range(..=self.cursor));
+        let mut rotation = out_of_turn.into_iter().chain(later).chain(self.peers.range(..=self.cursor));
         let (&peer, _) = rotation.find(|(peer, source)| {
             source.connected
                 && source.rests_until <= now
                 && (subject == Subject::Effects || self.has_room(peer))
         })?;
-        self.cursor = peer;
+        if helpful != Some(peer) {
+            self.cursor = peer;
+        }
+        self.after_silence = false;
         self.next_id += 1;
         let question = Question { peer, subject, asked: now, expires: Some(now + self.patience) };
         self.questions.insert(self.next_id, question);
@@ -97,8 +110,10 @@ impl Sources {
     /// Ends a question, and leaves its peer alone for a while.
     pub fn close(&mut self, now: Time, id: u64, rest: Duration) -> Option<Subject> {
         let Question { peer, subject, .. } = self.questions.remove(&id)?;
-        if !rest.is_zero() {
-            let source = self.peers.entry(peer).or_default();
+        let source = self.peers.entry(peer).or_default();
+        if rest.is_zero() {
+            (source.has_helped, self.helpful) = (true, Some(peer));
+        } else {
             source.rests_until = source.rests_until.max(now + rest);
         }
         Some(subject)
@@ -107,9 +122,17 @@ impl Sources {
     /// Ends the questions that have gone unanswered.
     pub fn expire(&mut self, now: Time) -> Vec<Subject> {
         let late = self.questions.iter().filter(|(_, question)| question.expires.is_some_and(|at| at <= now));
-        let late: Vec<u64> = late.map(|(&id, _)| id).collect();
-        if !late.is_empty() {
-            // The link may be slower than any answer so far has shown.
+        let (late, peers): (Vec<u64>, Vec<_>) = late.map(|(&id, question)| (id, question.peer)).unzip();
+        self.after_silence |= !late.is_empty();
+        // The link may be slower than any answer so far has shown. A peer that has never helped is more likely
+        // gone, unless nobody has helped and we have come round to it again.
+        let mut may_be_slow = false;
+        for peer in peers {
+            let source = self.peers.entry(peer).or_default();
+            may_be_slow |= source.has_helped || (source.was_late && self.helpful.is_none());
+            source.was_late = true;
+        }
+        if may_be_slow {
             self.patience = (self.patience * 5 / 4).min(PATIENCE.1);
         }
         late.into_iter().filter_map(|id| self.close(now, id, REST_SILENT)).collect()

@@ -155,6 +155,18 @@ fn one_honest_server_is_enough_beside_a_silent_one_and_one_that_denies_all() {
 }
 
 #[test]
+fn a_crowd_of_silent_peers_costs_about_a_second_each() {
+    for honest in 0..3 {
+        let mut rig = Rig::new(CopyTuning::default(), MemoryPages::new());
+        (0..3).filter(|&server| server != honest).for_each(|server| rig.servers[server].tamper = |_| None);
+        (20..30).for_each(|absent| rig.copier.connected(key(absent)));
+        let start = rig.now;
+        rig.finish();
+        assert!(rig.now - start < Duration::from_secs(2 * 12), "{:?}", rig.now - start);
+    }
+}
+
+#[test]
 fn a_forged_certificate_on_the_checkpoints_own_statement_is_not_kept() {
     let mut rig = Rig::new(CopyTuning::default(), MemoryPages::new());
     let forged = Qc { ballot: ballot(Epoch(1), rig.trust.latest().statement), quorum: QuorumSignature::NONE };

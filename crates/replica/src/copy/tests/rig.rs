@@ -185,7 +185,9 @@ impl Rig {
         for action in self.copier.advance(self.now) {
             match action {
                 CopyAction::Send(peer, CopyMessage::Ask { id, at_least, want }) => {
-                    let server = self.servers.iter_mut().find(|server| server.key == peer).unwrap();
+                    let Some(server) = self.servers.iter_mut().find(|server| server.key == peer) else {
+                        continue;
+                    };
                     server.asked += 1;
                     let at_least = if server.stale { Position(0) } else { at_least };
                     let refusal = server.serving.asked(key(9), id, at_least, want);
