@@ -1,6 +1,6 @@
-# 025. The two things that set the tail: changes of leader, and overload
+# 025. What sets the tail: changes of leader, and overload
 
-All on 150 validators in three sites 80 ms apart, 36 eight-core machines at 1 Gbit/s, 30,000 transfers a second, 32 MB of
+Unless said otherwise, on 150 validators in three sites 80 ms apart, 36 eight-core machines at 1 Gbit/s, 30,000 transfers a second, 32 MB of
 state. Single runs.
 
 ## A change of leader
@@ -16,6 +16,12 @@ all of its own blocks before it goes makes those who arrive meanwhile wait four 
 leader, which saves a hop. Seconds with a change then had a p99 of about 650 to 830 ms. Over a run with a handover, and a second
 one in which 30% crash, the worst 10 s p99 went from 1,294 ms to 1,042. With those 30% still down and skipped by timeouts,
 the p99 of each second was 520 to 900 ms.
+
+## A leader that falls silent
+
+A killed leader is noticed at once, by its link. A paused one was waited for 750 ms, which was long enough for the slowest
+rounds seen. The wait is now 400 ms and two measured rounds. With 12 validators at 5,000 a second on 12 cores, and two leaders
+paused in 10 s, two runs each, alternately: the worst p99 went from 868 and 905 ms to 528 and 532.
 
 ## Overload
 

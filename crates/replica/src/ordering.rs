@@ -64,7 +64,7 @@ impl Replica {
     pub(crate) fn patience(&self) -> Patience {
         let round_trip = self.peers.round_trip();
         Patience {
-            stall: Duration::from_millis(self.tuning.timeout_ms) + 2 * round_trip,
+            stall: Duration::from_millis(self.tuning.timeout_ms) + round_trip + 2 * self.cadence.round(),
             term: Duration::from_millis(self.tuning.term_ms) + 8 * round_trip,
         }
     }

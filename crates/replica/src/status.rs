@@ -69,7 +69,7 @@ impl std::fmt::Display for Role {
 impl Replica {
     /// Whether nothing has committed for longer than one failed leader would explain.
     pub(crate) fn is_stalled(&self) -> bool {
-        self.books.as_ref().is_none_or(|books| self.out.now - books.committed_at > 3 * self.patience().stall)
+        self.books.as_ref().is_none_or(|books| self.out.now - books.committed_at > 5 * self.patience().stall)
     }
 
     pub fn status(&self) -> Status {

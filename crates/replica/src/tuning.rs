@@ -38,7 +38,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            timeout_ms: 750,
+            timeout_ms: 400,
             term_ms: 1000,
             heartbeat_ms: 250,
             pace_us: None,
