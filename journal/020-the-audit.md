@@ -1,0 +1,45 @@
+# 020. The audit: ask single nodes, and doubt the tests that were changed
+
+**Problem.** The code and its checkers had the same authors, and several tests had been changed after they failed.
+
+**Choice.** `bench/audit` draws its own workloads and faults, and judges the clients' records with a checker of its own.
+The SDK hides a bad answer by going elsewhere, so probes also ask each node directly. Only they found the first failure.
+[docs/assurance.md](../docs/assurance.md) has the latest results.
+
+**Found.** Each fix has a test that was seen to fail without it.
+
+1. *A restarted node answered a read older than a receipt* (seed 6 of the first 24). A leader gave receipts, and everyone
+   was killed before its commit certificate was on a disk. The reports of a quorum then proved only the commit before.
+   Nothing was lost, but the node could have said that a saved request had no entry. A quorum does hold the QC beneath any
+   receipt, so reads now wait until the reported high QC's height is committed. Votes cannot wait for that, as it takes votes.
+2. *A copier behind nine silent peers had not finished after 30 s,* and a bare quorum needed it. It asked them in turn, and
+   took each silence for a slow link, so every wait was a quarter longer. Now a peer that has never helped does not
+   lengthen the wait, and after a silence the last helpful peer is asked. Staying with that peer would let a liar stall it.
+3. *The SDK resent at once whatever was told `NO_QUORUM`.* Such requests now wait for a receipt or a scout's turn.
+4. *With two endpoints, calls that had asked both used up the scouts' turns,* so the others never tried the second.
+
+**The changed tests.**
+
+| Change | Verdict |
+|---|---|
+| A copy may fetch the changed pages and 2%, not a quarter of the state | Right. 55% of the pages had changed, and it fetched 53% |
+| Requests held behind `BUSY`, or never sent, are no silent drop | Right. They still fail the run, as unresolved |
+| A start may find no state if a page is bad | Right, but one good start in eight passed it. It now names the pages that must survive |
+| The node's tests pick ports below the outgoing range | Right. No assertion changed |
+| An oversized body gets the node's message, not 413 | Right by `api.md`, but it no longer checked the status. It does again |
+| The SDK's stall test counts scouts | Stricter, and fails without its rule. It also failed 11 times in 12 on busy cores, which was failure 4; now 0 in 12 |
+| Five seeds for determinism; twins crash at `FoundEvidence`; the checker sees commits before a crash, and judges evictions | All stricter |
+| The setup of the test of a receipt read as a copy begins | Right. It catches its planted bug |
+| Simulated clients mostly retry where they were last answered | Easier, but needed: among ten silent machines in twelve, 30 blind tries all miss once in 240. Without it 2,999 of 3,000 seeds passed; the other was failure 2 |
+
+**Three sightings from an overloaded machine.**
+- *9.3 s without a commit, after 2 s without a quorum* (journal 016). It did not recur, with 7 validators and their clients
+  on two cores at 2,000 a second. That rate is a fifth of the original's, so it stays unexplained. Fix 3 made no measurable
+  difference there: 51,130 and 52,108 retries before, 91,271 and 44,585 after, at load averages of 77 to 124. Most were of
+  connections to dead nodes. The run with 91,271 settled a tenth of its load for 4 s with five validators up; we do not know why.
+- *A page of the log waited 30 s behind receipt look-ups.* 6e9fc72 had since put pages first in each batch, and a test now
+  holds it to that. 4,096 look-ups took 1.1 s on busy cores.
+- *A copier waits 8 s for a lost trail.* Since 937d5b9 it waits as long as its pass has run, from 2 to 8 s. Left as it is:
+  one liar can say that the trail is gone, and should not be able to restart a long pass cheaply.
+
+**Wrong guess.** The audit's first three runs failed because it spelt `retry_after_ms` in camel case. They were run again.
