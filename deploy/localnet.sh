@@ -20,7 +20,8 @@ await() {
 start_localnet() {
   local root
   root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
-  [[ -n $1 ]] || cargo build --quiet --manifest-path "$root/Cargo.toml" --bin epochal
+  # With the examples, it shares every dependency with `cargo test --workspace`.
+  [[ -n $1 ]] || cargo build --quiet --manifest-path "$root/Cargo.toml" --workspace --bins --examples
   epochal=$(realpath "${1:-${CARGO_TARGET_DIR:-$root/target}/debug/epochal}")
   scratch=$(mktemp -d)
   trap 'kill "${started[@]}" 2> /dev/null || true; wait; rm -rf "$scratch"' EXIT
