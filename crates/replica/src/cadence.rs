@@ -13,6 +13,13 @@ use crate::{Tuning, limits};
 const HEALTHY: Duration = Duration::from_millis(40);
 /// At this delay, blocks follow one another a whole delay apart. Below it the gap falls with the square.
 const SATURATED: Duration = Duration::from_millis(160);
+const SLOWEST_PACE: Duration = Duration::from_millis(400);
+/// It takes this many full blocks in flight to keep every stage busy.
+const FULL_BLOCKS: u64 = 6;
+/// Full blocks may queue for this long. Much longer, and voters would take the leader for dead.
+const QUEUE: Duration = Duration::from_millis(400);
+/// A longer round is an outage, and says no more about the next than this one would.
+const LONGEST_ROUND: Duration = Duration::from_millis(1200);
 
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
@@ -34,7 +41,7 @@ impl Cadence {
 
     pub fn certified(&mut self, block: BlockRef, now: Time) {
         if let Some((_, sighted)) = self.sighted.iter().find(|(at, _)| *at == block) {
-            self.round = (3 * self.round + (now - *sighted).min(4 * SATURATED)) / 4;
+            self.round = (3 * self.round + (now - *sighted).min(LONGEST_ROUND)) / 4;
         }
     }
 
@@ -44,8 +51,15 @@ impl Cadence {
 
     /// The time from one block to the next.
     pub fn pace(&self, least: Duration, round_trip: Duration) -> Duration {
-        let delay = self.round.saturating_sub(travel(round_trip)).min(SATURATED);
-        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED)))
+        let delay = self.round.saturating_sub(travel(round_trip)).min(SLOWEST_PACE);
+        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED).min(1.0)))
+    }
+
+    /// How many blocks may be in flight while there is enough to fill them.
+    pub fn full_window(&self, window: u64, round_trip: Duration) -> u64 {
+        let delay = self.round.saturating_sub(travel(round_trip));
+        let room = QUEUE.div_duration_f64(delay).min(1.0);
+        ((window.max(FULL_BLOCKS) as f64 * room * room) as u64).max(2)
     }
 }
 
@@ -73,7 +87,7 @@ mod tests {
 
     #[test]
     fn queueing_slows_the_pace_and_distance_does_not() {
-        assert_eq!([pace_ms(30, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 40, 160]);
+        assert_eq!([pace_ms(30, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 40, 400]);
         assert_eq!(pace_ms(150, 80), 10);
     }
 }

@@ -15,8 +15,6 @@ use crate::{Message, Replica, cadence};
 
 /// With fewer peers than this, relays save the leader little.
 const MIN_RELAYS: usize = 6;
-/// It takes this many full blocks in flight to keep every stage busy.
-const FULL_BLOCKS: u64 = 6;
 const ONE_SITE: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
@@ -122,7 +120,9 @@ impl Replica {
         let (least, round_trip) = (self.tuning.pace(seats), self.peers.round_trip());
         let window = cadence::window(&self.tuning, seats, round_trip);
         let (window, pace) = match self.backlog.has_plenty() {
-            true => (self.tuning.window.map_or(window.max(FULL_BLOCKS), |_| window), least),
+            true => {
+                (self.tuning.window.map_or(self.cadence.full_window(window, round_trip), |_| window), least)
+            }
             false => (window, self.pace()),
         };
         if term.tip.height.0.saturating_sub(certified.0) >= window {

@@ -13,6 +13,9 @@ use crate::peers::Absence;
 use crate::replica::Fatal;
 use crate::{Message, Milestone, Replica, limits};
 
+/// The longest round that timeouts and terms allow for. A leader that is slow on purpose can stretch them no further.
+const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
+
 /// One epoch's ordering.
 #[derive(Debug)]
 pub(crate) struct Ordering {
@@ -62,10 +65,10 @@ impl Replica {
     }
 
     pub(crate) fn patience(&self) -> Patience {
-        let round_trip = self.peers.round_trip();
+        let (round_trip, round) = (self.peers.round_trip(), self.cadence.round().min(MAX_ALLOWANCE));
         Patience {
-            stall: Duration::from_millis(self.tuning.timeout_ms) + round_trip + 2 * self.cadence.round(),
-            term: Duration::from_millis(self.tuning.term_ms) + 8 * round_trip,
+            stall: Duration::from_millis(self.tuning.timeout_ms) + round_trip + 2 * round,
+            term: Duration::from_millis(self.tuning.term_ms) + 4 * round_trip + 2 * round,
         }
     }
 
