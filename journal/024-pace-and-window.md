@@ -29,6 +29,11 @@ the machine up. Offered 9,000 a second, it settled 1,400 to 3,700 (three runs), 
 grows with the square of the rest: 10 ms at a delay of 40, and 160 at 160. A block that is already 512 KiB goes at once.
 Shrinking the window instead was rejected on paper: across sites a full link would shrink it to one, and the rate with it.
 
+That still queued seconds of full blocks when saturated, and leaders were timed out. Now the gap goes on to 400 ms, fewer full
+blocks fly once they queue for 400 ms, and terms allow for the round. With 56 validators on 12 cores, one run each, before
+and after: at 10,000 a second the p99 went from 1,439 to 1,354 ms, which is within noise. Offered 25,000, it settled 11,100
+and then 12,700 a second, and the timeouts after the start fell from 90 to none.
+
 **Memory is the cost of a large state.** With 2 GB the first 20 s were a backlog, with waits of 2 to 4 s, and half of the
 replica's thread went on first touches of fresh memory. A node now fills its cache before it votes, for at most 8 s.
 

@@ -28,6 +28,8 @@ pub fn spawn_tied(command: &[OsString], log: &Path) -> Result<Child> {
 pub fn become_tied(parent: i32, command: &[OsString]) -> Result<std::convert::Infallible> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(process::getppid() == Pid::from_raw(parent), "the lab has already gone");
+    // Clients would have machines of their own. Here they must not queue behind a thousand validators' threads.
+    process::nice(10)?;
     let (program, arguments) = command.split_first().context("there is no command")?;
     Err(Command::new(program).args(arguments).exec()).with_context(|| program.display().to_string())
 }
