@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
+use bank::CLIENTS;
 use epochal_protocol::*;
 use epochal_replica::{Committed, Lane, Stored, Task, Ticket};
 use epochal_storage::{Folder, Options, Store};
 
-const CLIENTS: u64 = 2000;
+mod bank;
+
 const ACCOUNTS: u64 = 1_000_000;
 /// 30,000 transfers a second, in a block every 20 ms.
 const PER_BLOCK: u64 = 600;
@@ -22,7 +23,9 @@ fn main() -> Result<()> {
     let blocks: u64 = args.next().map_or(Ok(5000), |blocks| blocks.parse())?;
     let data = Arc::new(Folder::open(home.path().join("data"))?);
     let keys = Arc::new(Folder::open(home.path().join("keys"))?);
-    let root = Qc::root(&Store::found(data.clone(), &genesis(), std::iter::empty())?.next_committee()?);
+    let root = Qc::root(
+        &Store::found(data.clone(), &bank::genesis(ACCOUNTS), std::iter::empty())?.next_committee()?,
+    );
     let (store, recovered) = Store::open(data.clone(), keys.clone(), Options::default())?;
     let mut ledger = recovered.state.ok_or("no state")?.ledger;
 
@@ -107,19 +110,11 @@ fn id(n: u64) -> RequestId {
     RequestId { sender: Sender::Client(ClientId((n % CLIENTS) as u32)), sequence: Sequence(n / CLIENTS) }
 }
 
-fn key(n: u64) -> PublicKey {
-    PublicKey(Domain::ENTRY.digest(&n).0)
-}
-
-/// Nothing here checks a signature, so none is made.
 fn block(height: u64, justify: &Qc) -> Result<Block> {
     let request = |n: u64| {
         let scatter = n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
         let from = AccountId(scatter % (ACCOUNTS / CLIENTS) * CLIENTS + n % CLIENTS);
-        let transfer =
-            Transfer { from, to: AccountId(scatter / 7 % ACCOUNTS), amount: 1, reference: Reference::ZERO };
-        let operation = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] };
-        Request::parse(codec::encode(&(key(n % CLIENTS), id(n), operation, Signature::ZERO)).into())
+        bank::pay(id(n), from, AccountId(scatter / 7 % ACCOUNTS))
     };
     let requests = ((height - 1) * PER_BLOCK..height * PER_BLOCK).map(request);
     let payload = Payload::new(&requests.collect::<std::result::Result<Vec<_>, _>>()?);
@@ -136,34 +131,4 @@ fn block(height: u64, justify: &Qc) -> Result<Block> {
         striping: None,
     };
     Ok(Block { proposal: Proposal { header, signature: Signature::ZERO }, payload })
-}
-
-fn genesis() -> Genesis {
-    let (voting_key, rules) = (VotingSecret::from_seed(&[1; 64]), Rules::default());
-    let founder = Founder {
-        name: "bank".into(),
-        operator_key: key(CLIENTS),
-        node_key: key(CLIENTS + 1),
-        voting_key: voting_key.public(),
-        possession: voting_key.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
-        address: "localhost:1".into(),
-        stake: rules.min_stake,
-    };
-    let (currency, owners) = (rules.stake_currency, CLIENTS as u32);
-    Genesis {
-        name: "log cost".into(),
-        time: Time(0),
-        rules,
-        governors: vec![key(CLIENTS + 2)],
-        governor_threshold: 1,
-        founders: vec![founder],
-        clients: (0..CLIENTS).map(|n| GenesisClient { member: MemberId(0), key: key(n) }).collect(),
-        accounts: vec![AccountRun {
-            count: ACCOUNTS,
-            balance: 1 << 30,
-            currency,
-            first_owner: ClientId(0),
-            owners,
-        }],
-    }
 }

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use crate::error::{Result, StoreError};
 use crate::names::UNFINISHED;
 
+pub(crate) const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
+
 /// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
 pub trait Disk: Send + Sync {
     /// Makes an empty file that only its owner can read, in place of any that had the name.
@@ -30,6 +32,19 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Changes how long other calls take, and never what they do.
+    fn advise(&self, _advice: Advice) {}
+}
+
+/// How a file is about to be used.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Reads are scattered, so to read ahead is a waste.
+    Scattered,
+    /// These bytes are wanted next. Begin to read them, and do not wait.
+    Soon(Range<u64>),
+    /// These bytes are not worth keeping in memory.
+    Done(Range<u64>),
 }
 
 /// A store of objects that are written once, such as a bucket. Its calls block.

@@ -111,4 +111,17 @@ impl DiskFile for FolderFile {
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(at(&self.path))
     }
+
+    #[cfg(target_os = "linux")]
+    fn advise(&self, advice: crate::Advice) {
+        use rustix::fs::Advice::{DontNeed, Random, WillNeed};
+        let (bytes, advice) = match advice {
+            crate::Advice::Scattered => (0..0, Random),
+            crate::Advice::Soon(bytes) => (bytes, WillNeed),
+            crate::Advice::Done(bytes) => (bytes, DontNeed),
+        };
+        // Advice that is refused costs only time.
+        let _ =
+            rustix::fs::fadvise(&self.file, bytes.start, (bytes.end - bytes.start).try_into().ok(), advice);
+    }
 }

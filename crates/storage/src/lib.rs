@@ -35,7 +35,7 @@ mod volume;
 
 pub use archived_log::ArchivedLog;
 pub use backup::{copy_data, network_of};
-pub use disk::{Archive, Disk, DiskFile};
+pub use disk::{Advice, Archive, Disk, DiskFile};
 pub use error::StoreError;
 #[cfg(feature = "faulty")]
 pub use faulty::FaultyDisk;

@@ -11,8 +11,10 @@ use epochal_protocol::{Hash, Position, codec};
 
 use crate::error::Result;
 use crate::slots::Slots;
-use crate::{Disk, DiskFile};
+use crate::{Advice, Disk, DiskFile};
 
+static MODE: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("PAGE_MODE").unwrap_or("soon scattered".into()));
 const REDO_FILE: &str = "state.redo";
 const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
 const HASH_BYTES: usize = size_of::<Hash>();
@@ -72,11 +74,24 @@ impl Pages {
         Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
     }
 
-    /// The pages must ascend. Neighbours share a read.
+    /// The pages must ascend. Neighbours share a read, and all reads are begun before any is waited for.
     fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
-        pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
+        let runs = || pages.chunk_by(|&a, &b| are_neighbours(a, b));
+        if MODE.contains("soon") {
+            runs().for_each(|run| self.advise(run[0], run.len(), Advice::Soon));
+        }
+        runs().try_for_each(|run| {
             self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
-        })
+        })?;
+        if MODE.contains("drop") {
+            runs().for_each(|run| self.advise(run[0], run.len(), Advice::Done));
+        }
+        Ok(())
+    }
+
+    fn advise(&self, first: PageIndex, pages: usize, advice: fn(Range<u64>) -> Advice) {
+        let (region, nth) = self.locate(first);
+        region.pages.advise(advice(nth * PAGE_BYTES as u64..(nth + pages as u64) * PAGE_BYTES as u64));
     }
 
     /// The pages must ascend. Neighbours share a write.
@@ -181,14 +196,18 @@ pub struct StateFile {
     /// The pages hold all effects up to here. Nothing if they are not a state at all.
     redo_from: Option<Position>,
     unsynced_pages: usize,
+    written: Vec<PageIndex>,
 }
 
 impl StateFile {
     pub fn open(disk: &dyn Disk) -> Result<Self> {
         let pages = Pages::open(|name| Ok(disk.open(name)?.map_or_else(|| disk.create(name), Ok)?))?;
+        if MODE.contains("scattered") {
+            pages.0.iter().for_each(|region| region.pages.advise(Advice::Scattered));
+        }
         let (redo, redo_from) = Slots::open(disk, REDO_FILE)?;
         let redo_from = redo_from.and_then(|bytes| codec::decode(&bytes).ok()?);
-        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0 })
+        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0, written: Vec::new() })
     }
 
     pub fn redo_from(&self) -> Option<Position> {
@@ -199,13 +218,17 @@ impl StateFile {
     pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
         self.pages.sync()?;
         self.unsynced_pages = 0;
+        self.drop_written();
         self.redo.save(&codec::encode(&position))?;
         self.redo_from = position;
         Ok(())
     }
 
     pub fn write<'a>(&mut self, pages: impl Iterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
-        self.pages.write(pages.inspect(|_| self.unsynced_pages += 1))
+        self.pages.write(pages.inspect(|page| {
+            self.unsynced_pages += 1;
+            self.written.push(page.0)
+        }))
     }
 
     /// Takes words of effects, oldest first. It visits each page once, in the order of the file.
@@ -238,7 +261,14 @@ impl StateFile {
         if self.unsynced_pages >= MAX_UNSYNCED_PAGES {
             self.unsynced_pages = 0;
             self.pages.0.iter().try_for_each(|region| region.pages.sync())?;
+            self.drop_written();
         }
         Ok(())
+    }
+
+    fn drop_written(&mut self) {
+        for page in self.written.drain(..).filter(|_| MODE.contains("drop")) {
+            self.pages.advise(page, 1, Advice::Done);
+        }
     }
 }

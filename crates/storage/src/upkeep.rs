@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 
 use crate::backfill::Backfill;
 use crate::catalog::{Segment, Stage};
+use crate::disk::{Advice, WHOLE_FILE};
 use crate::error::Result;
 use crate::index::OpenIndex;
 use crate::names::{Kind, SegmentName};
@@ -30,6 +31,9 @@ pub fn seal(volume: &Volume) -> Result<()> {
         let sealed = Segment { name, leaves, stage: Stage::Sealed };
         if let Some(file) = volume.disk.open(&name.to_string())? {
             file.sync()?;
+            if let Some(older) = volume.last_sealed.lock().replace(file) {
+                older.advise(Advice::Done(WHOLE_FILE));
+            }
         }
         index.read().write(&*volume.disk, &sealed.index_name())?;
         volume.catalog.lock().insert(sealed);

@@ -40,6 +40,8 @@ pub struct Volume {
     pub checkpoints: Checkpoints,
     /// The next log segment, made ahead of time so that no vote waits for the folder to be synced.
     pub spare: Mutex<Option<SegmentFile>>,
+    /// The segment sealed last, which is left in the system's cache for those who are a little behind.
+    pub last_sealed: Mutex<Option<Arc<dyn DiskFile>>>,
     pub fetched: Arc<Fetched>,
     next_number: AtomicU64,
 }
@@ -62,6 +64,7 @@ impl Volume {
             options,
             catalog: Mutex::default(),
             spare: Mutex::default(),
+            last_sealed: Mutex::default(),
             fetched: Arc::default(),
             next_number: segments.map(|name| name.number + 1).max().unwrap_or(0).into(),
         }

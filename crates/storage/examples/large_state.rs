@@ -1,0 +1,189 @@
+//! Drives one ledger and its store flat out, on a state that outgrows its cache. `bench/large/ledger` runs it.
+//!
+//! `large_state DIR ACCOUNTS` founds the state; `large_state DIR ACCOUNTS zipf|uniform CACHE_MIB SECONDS` measures
+//! it, after as long again to fill the cache. The log is synced and pages are flushed, each on a thread of its own
+//! as in a node. There is no consensus, and no signature is checked.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bank::CLIENTS;
+use epochal_ledger::{Flushed, Ledger, PAGE_BYTES};
+use epochal_protocol::*;
+use epochal_replica::{Committed, Lane, Stored, Task};
+use epochal_storage::{Folder, Options, Store};
+use rand::{RngExt, SeedableRng};
+
+mod bank;
+
+const PER_BLOCK: usize = 600;
+/// Blocks that may wait for the log.
+const WINDOW: usize = 8;
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+fn main() -> Result<()> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    match &arguments[..] {
+        [home, accounts] => found(home.as_ref(), accounts.parse()?),
+        [home, accounts, skew, cache_mib, seconds] => {
+            let options = Options { cache_bytes: cache_mib.parse::<usize>()? << 20, ..Options::default() };
+            measure(home.as_ref(), options, accounts.parse()?, skew == "zipf", seconds.parse()?)
+        }
+        _ => Err("give DIR ACCOUNTS [zipf|uniform CACHE_MIB SECONDS]".into()),
+    }
+}
+
+/// Balances are random, so that no two pages are alike.
+fn found(home: &Path, accounts: u64) -> Result<()> {
+    let (genesis, mut entropy, began) = (bank::genesis(CLIENTS), Entropy::seed_from_u64(1), Instant::now());
+    let imported = (CLIENTS..accounts).map(|account| {
+        let (balance, owner) = (entropy.random_range(1 << 24..1 << 34), ClientId((account % CLIENTS) as u32));
+        Ok(Account { balance, owner, currency: genesis.rules.stake_currency })
+    });
+    Store::found(Arc::new(Folder::open(home.join("data"))?), &genesis, imported)?;
+    println!("founded in {:.1?}", began.elapsed());
+    Ok(())
+}
+
+fn measure(home: &Path, options: Options, accounts: u64, zipf: bool, seconds: u64) -> Result<()> {
+    let began = Instant::now();
+    let [data, keys] = ["data", "keys"].map(|name| Folder::open(home.join(name)).map(Arc::new));
+    let (store, recovered) = Store::open(data?, keys?, options)?;
+    let started = began.elapsed();
+    let mut node = Node::new(store, recovered.state.ok_or("found the state first")?.ledger);
+    let mut traffic = Traffic::new(&mut node.ledger, accounts, zipf)?;
+
+    let span = Duration::from_secs(seconds);
+    node.run(&mut traffic, span)?;
+    let before = node.disk_use()?;
+    let mut blocks = node.run(&mut traffic, span)?;
+    let (after, transfers) = (node.disk_use()?, (blocks.len() * PER_BLOCK) as f64);
+    let [read, written, pages] = [0, 1, 2].map(|at| (after[at] - before[at]) as f64 / transfers);
+    blocks.sort();
+    let [p50, p99] = [50, 99].map(|share| blocks[(blocks.len() - 1) * share / 100]);
+    println!(
+        "{:.0}/s; for each, {:.2} pages read, {pages:.2} written, {written:.0} bytes written in all; \
+         block p50 {p50:.0?}, p99 {p99:.0?}; started in {started:.1?}",
+        transfers / span.as_secs_f64(),
+        read / PAGE_BYTES as f64
+    );
+    Ok(())
+}
+
+struct Node {
+    ledger: Ledger,
+    log: mpsc::SyncSender<Task>,
+    flushed: mpsc::Receiver<Flushed>,
+    pages_written: Arc<AtomicU64>,
+}
+
+impl Node {
+    fn new(store: Store, ledger: Ledger) -> Self {
+        let (store, pages_written) = (Arc::new(store), Arc::new(AtomicU64::new(0)));
+        let ((log, to_log), (background, to_flush)) = (mpsc::sync_channel(WINDOW), mpsc::sync_channel(1));
+        let (report, flushed) = mpsc::channel();
+
+        let log_store = store.clone();
+        std::thread::spawn(move || {
+            while let Ok(first) = to_log.recv() {
+                let batch = std::iter::once(first).chain(to_log.try_iter().take(WINDOW));
+                // A flush follows the sync of its effects.
+                let (flushes, mut tasks): (Vec<_>, Vec<_>) =
+                    batch.partition(|task| matches!(task, Task::Flush(_)));
+                tasks.push(Task::Sync);
+                log_store.run(Lane::Log, tasks, drop).expect("the log is written");
+                flushes.into_iter().for_each(|flush| drop(background.send(flush)));
+            }
+        });
+        let pages = pages_written.clone();
+        std::thread::spawn(move || {
+            for task in to_flush {
+                if let Task::Flush(flush) = &task {
+                    pages.fetch_add(flush.pages.len() as u64, Relaxed);
+                }
+                let report = |stored| {
+                    if let Stored::Flushed(done) = stored {
+                        let _ = report.send(done);
+                    }
+                };
+                store.run(Lane::Background, vec![task], report).expect("pages are written");
+            }
+        });
+        Self { ledger, log, flushed, pages_written }
+    }
+
+    /// Gives how long each block took, waits for the disk included.
+    fn run(&mut self, traffic: &mut Traffic, span: Duration) -> Result<Vec<Duration>> {
+        let (began, opened, mut blocks) = (Instant::now(), self.ledger.tip().statement.time, Vec::new());
+        while began.elapsed() < span {
+            let requests = traffic.block()?;
+            let before = began.elapsed();
+            let execution = self.ledger.execute(Epoch(1), opened + before, &requests)?;
+            assert_eq!(execution.entries.len(), PER_BLOCK);
+            self.ledger.commit()?;
+            self.log.send(Task::Commit(Committed { executions: vec![(None, execution)], seal: None }))?;
+
+            let state = self.ledger.state();
+            self.flushed.try_iter().for_each(|done| state.flushed(done));
+            loop {
+                if let Some(flush) = state.flush(opened + began.elapsed()) {
+                    self.log.send(Task::Flush(flush))?;
+                }
+                if !state.is_congested() {
+                    break;
+                }
+                state.flushed(self.flushed.recv()?);
+            }
+            blocks.push(began.elapsed() - before);
+        }
+        Ok(blocks)
+    }
+
+    /// Bytes read from the disk and written to it, as Linux counts them, and pages flushed.
+    fn disk_use(&self) -> Result<[u64; 3]> {
+        let counts = std::fs::read_to_string("/proc/self/io")?;
+        let count = |name| counts.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).ok_or(name);
+        Ok([count("read_bytes: ")?, count("write_bytes: ")?, self.pages_written.load(Relaxed)])
+    }
+}
+
+struct Traffic {
+    entropy: Entropy,
+    accounts: u64,
+    zipf: bool,
+    /// For each client.
+    next: Vec<Sequence>,
+}
+
+impl Traffic {
+    fn new(ledger: &mut Ledger, accounts: u64, zipf: bool) -> Result<Self> {
+        let entropy = Entropy::seed_from_u64(ledger.tip().statement.position.0);
+        let next =
+            (0..CLIENTS).map(|client| Ok(ledger.sequences(sender(client))?.ok_or("no such client")?.next));
+        Ok(Self { entropy, accounts, zipf, next: next.collect::<Result<_>>()? })
+    }
+
+    fn block(&mut self) -> Result<Vec<Request>> {
+        let request = |_| {
+            let (from, to) = (self.account(), self.account());
+            let next = &mut self.next[(from.0 % CLIENTS) as usize];
+            let sequence = std::mem::replace(next, Sequence(next.0 + 1));
+            Ok(bank::pay(RequestId { sender: sender(from.0 % CLIENTS), sequence }, from, to)?)
+        };
+        (0..PER_BLOCK).map(request).collect()
+    }
+
+    /// Uniform, or Zipf(0.99) with the busy accounts far apart.
+    fn account(&mut self) -> AccountId {
+        let (draw, all): (f64, _) = (self.entropy.random(), self.accounts as f64);
+        let rank = if self.zipf { (1.0 + draw * (all.powf(0.01) - 1.0)).powi(100) } else { all * draw };
+        AccountId((rank as u128 * 2_654_435_761 % u128::from(self.accounts)) as u64)
+    }
+}
+
+fn sender(client: u64) -> Sender {
+    Sender::Client(ClientId(client as u32))
+}
