@@ -63,7 +63,8 @@ fn measure(home: &Path, options: Options, accounts: u64, zipf: bool, seconds: u6
     let (after, transfers) = (node.disk_use()?, (blocks.len() * PER_BLOCK) as f64);
     let [read, written, pages] = [0, 1, 2].map(|at| (after[at] - before[at]) as f64 / transfers);
     blocks.sort();
-    let [p50, p99] = [50, 99].map(|share| blocks[(blocks.len() - 1) * share / 100]);
+    let last = blocks.len().checked_sub(1).ok_or("there was no time for a block")?;
+    let [p50, p99] = [50, 99].map(|share| blocks[last * share / 100]);
     println!(
         "{:.0}/s; for each, {:.2} pages read, {pages:.2} written, {written:.0} bytes written in all; \
          block p50 {p50:.0?}, p99 {p99:.0?}; started in {started:.1?}",

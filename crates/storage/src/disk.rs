@@ -8,8 +8,6 @@ use std::sync::Arc;
 use crate::error::{Result, StoreError};
 use crate::names::UNFINISHED;
 
-pub(crate) const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
-
 /// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
 pub trait Disk: Send + Sync {
     /// Makes an empty file that only its owner can read, in place of any that had the name.
@@ -43,8 +41,8 @@ pub enum Advice {
     Scattered,
     /// These bytes are wanted next. Begin to read them, and do not wait.
     Soon(Range<u64>),
-    /// These bytes are not worth keeping in memory.
-    Done(Range<u64>),
+    /// The file is no longer worth keeping in memory.
+    Done,
 }
 
 /// A store of objects that are written once, such as a bucket. Its calls block.

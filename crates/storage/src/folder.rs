@@ -115,10 +115,11 @@ impl DiskFile for FolderFile {
     #[cfg(target_os = "linux")]
     fn advise(&self, advice: crate::Advice) {
         use rustix::fs::Advice::{DontNeed, Random, WillNeed};
+        // No bytes stands for the whole file.
         let (bytes, advice) = match advice {
             crate::Advice::Scattered => (0..0, Random),
             crate::Advice::Soon(bytes) => (bytes, WillNeed),
-            crate::Advice::Done(bytes) => (bytes, DontNeed),
+            crate::Advice::Done => (0..0, DontNeed),
         };
         // Advice that is refused costs only time.
         let _ =

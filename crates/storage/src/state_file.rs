@@ -13,11 +13,10 @@ use crate::error::Result;
 use crate::slots::Slots;
 use crate::{Advice, Disk, DiskFile};
 
-static MODE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("PAGE_MODE").unwrap_or("soon scattered".into()));
 const REDO_FILE: &str = "state.redo";
 const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
 const HASH_BYTES: usize = size_of::<Hash>();
+const HASHES_PER_BLOCK: u64 = 4096 / HASH_BYTES as u64;
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
 pub const PAGES_AT_ONCE: usize = 512;
@@ -74,29 +73,28 @@ impl Pages {
         Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
     }
 
-    /// The pages must ascend. Neighbours share a read, and all reads are begun before any is waited for.
+    /// The pages must ascend. Neighbours share a read, and every read is begun before any is waited for.
     fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
-        let runs = || pages.chunk_by(|&a, &b| are_neighbours(a, b));
-        if MODE.contains("soon") {
-            runs().for_each(|run| self.advise(run[0], run.len(), Advice::Soon));
+        let mut runs = pages.chunk_by(|&a, &b| are_neighbours(a, b));
+        for run in runs.clone() {
+            let (region, nth) = self.locate(run[0]);
+            region
+                .pages
+                .advise(Advice::Soon(nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64));
         }
-        runs().try_for_each(|run| {
+        runs.try_for_each(|run| {
             self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
-        })?;
-        if MODE.contains("drop") {
-            runs().for_each(|run| self.advise(run[0], run.len(), Advice::Done));
-        }
-        Ok(())
-    }
-
-    fn advise(&self, first: PageIndex, pages: usize, advice: fn(Range<u64>) -> Advice) {
-        let (region, nth) = self.locate(first);
-        region.pages.advise(advice(nth * PAGE_BYTES as u64..(nth + pages as u64) * PAGE_BYTES as u64));
+        })
     }
 
     /// The pages must ascend. Neighbours share a write.
     pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
         let pages: Vec<_> = pages.into_iter().collect();
+        // A hash is a small part of a block of its file, so to write it the system must first read the rest.
+        for sharing in pages.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
+            let (region, nth) = self.locate(sharing[0].0);
+            region.hashes.advise(Advice::Soon(nth * HASH_BYTES as u64..(nth + 1) * HASH_BYTES as u64));
+        }
         let mut bytes = Vec::new();
         for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
             let (region, nth) = self.locate(run[0].0);
@@ -196,18 +194,15 @@ pub struct StateFile {
     /// The pages hold all effects up to here. Nothing if they are not a state at all.
     redo_from: Option<Position>,
     unsynced_pages: usize,
-    written: Vec<PageIndex>,
 }
 
 impl StateFile {
     pub fn open(disk: &dyn Disk) -> Result<Self> {
         let pages = Pages::open(|name| Ok(disk.open(name)?.map_or_else(|| disk.create(name), Ok)?))?;
-        if MODE.contains("scattered") {
-            pages.0.iter().for_each(|region| region.pages.advise(Advice::Scattered));
-        }
+        pages.0.iter().for_each(|region| region.pages.advise(Advice::Scattered));
         let (redo, redo_from) = Slots::open(disk, REDO_FILE)?;
         let redo_from = redo_from.and_then(|bytes| codec::decode(&bytes).ok()?);
-        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0, written: Vec::new() })
+        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0 })
     }
 
     pub fn redo_from(&self) -> Option<Position> {
@@ -218,17 +213,13 @@ impl StateFile {
     pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
         self.pages.sync()?;
         self.unsynced_pages = 0;
-        self.drop_written();
         self.redo.save(&codec::encode(&position))?;
         self.redo_from = position;
         Ok(())
     }
 
     pub fn write<'a>(&mut self, pages: impl Iterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
-        self.pages.write(pages.inspect(|page| {
-            self.unsynced_pages += 1;
-            self.written.push(page.0)
-        }))
+        self.pages.write(pages.inspect(|_| self.unsynced_pages += 1))
     }
 
     /// Takes words of effects, oldest first. It visits each page once, in the order of the file.
@@ -261,14 +252,60 @@ impl StateFile {
         if self.unsynced_pages >= MAX_UNSYNCED_PAGES {
             self.unsynced_pages = 0;
             self.pages.0.iter().try_for_each(|region| region.pages.sync())?;
-            self.drop_written();
         }
         Ok(())
     }
+}
 
-    fn drop_written(&mut self) {
-        for page in self.written.drain(..).filter(|_| MODE.contains("drop")) {
-            self.pages.advise(page, 1, Advice::Done);
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Notes what is announced and what is read, and refuses an announcement after a read.
+    #[derive(Default)]
+    struct Forewarned {
+        announced: Mutex<Vec<Range<u64>>>,
+        read: Mutex<Vec<Range<u64>>>,
+    }
+
+    impl DiskFile for Forewarned {
+        fn advise(&self, advice: Advice) {
+            assert!(self.read.lock().is_empty(), "a read was waited for before the last had begun");
+            if let Advice::Soon(bytes) = advice {
+                self.announced.lock().push(bytes);
+            }
         }
+        fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+            self.read.lock().push(offset..offset + into.len() as u64);
+            Ok(())
+        }
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+        fn size(&self) -> io::Result<u64> {
+            Ok(0)
+        }
+        fn set_size(&self, _: u64) -> io::Result<()> {
+            Ok(())
+        }
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn every_read_of_a_batch_begins_before_any_is_waited_for() {
+        let file = Arc::new(Forewarned::default());
+        let pages = Pages::open(|_| Ok(file.clone())).unwrap();
+        let wanted = [3, 4, 9, 1 << 30].map(|nth| PageIndex(PageIndex::FIRST_ACCOUNT.0 + nth));
+        pages.read_many(&wanted, &mut [[0; PAGE_BYTES]; 4]).unwrap();
+
+        let runs = [3..5, 9..10, 1 << 30..(1 << 30) + 1].map(|run| run.start * 4096..run.end * 4096);
+        assert_eq!(*file.announced.lock(), runs);
+        assert_eq!(*file.read.lock(), runs);
     }
 }

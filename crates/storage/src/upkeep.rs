@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 
 use crate::backfill::Backfill;
 use crate::catalog::{Segment, Stage};
-use crate::disk::{Advice, WHOLE_FILE};
+use crate::disk::Advice;
 use crate::error::Result;
 use crate::index::OpenIndex;
 use crate::names::{Kind, SegmentName};
@@ -32,7 +32,7 @@ pub fn seal(volume: &Volume) -> Result<()> {
         if let Some(file) = volume.disk.open(&name.to_string())? {
             file.sync()?;
             if let Some(older) = volume.last_sealed.lock().replace(file) {
-                older.advise(Advice::Done(WHOLE_FILE));
+                older.advise(Advice::Done);
             }
         }
         index.read().write(&*volume.disk, &sealed.index_name())?;
