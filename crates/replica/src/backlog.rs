@@ -104,12 +104,14 @@ impl Backlog {
         self.ready_bytes >= PLENTY
     }
 
-    pub fn take_payload(&mut self) -> Payload {
+    pub fn take_payload(&mut self, room: usize) -> Payload {
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
         let size = |request: &Request| 4 + request.bytes().len();
         let mut bytes: usize = taken.iter().map(|request| size(request)).sum();
-        while let Some(request) = self.ready.pop_front_if(|request| bytes + size(request) <= PLENTY) {
+        while let Some(request) =
+            self.ready.pop_front_if(|request| bytes < room && bytes + size(request) <= PLENTY)
+        {
             bytes += size(&request);
             self.ready_bytes -= request.bytes().len();
             taken.push(request);

@@ -187,6 +187,11 @@ impl Replica {
         self.books.as_ref().is_some_and(|books| books.ledger.state_at_tip().0.is_congested())
     }
 
+    /// How many pages our next block may change.
+    pub(crate) fn room_for_block(&self) -> usize {
+        self.books.as_ref().map_or(usize::MAX, |books| books.ledger.state_at_tip().0.room_for_block())
+    }
+
     /// Fills the cache of a ledger that has just been opened or copied, a little at each idle step. Left cold, it
     /// would make the next seconds slow for every client.
     pub(crate) fn warm_cache(&mut self) -> Result<(), Fatal> {

@@ -16,6 +16,8 @@ use crate::{Message, Replica, cadence};
 /// With fewer peers than this, relays save the leader little.
 const MIN_RELAYS: usize = 6;
 const ONE_SITE: Duration = Duration::from_millis(10);
+/// A request for one transfer is over twice this long, and can change two pages of accounts.
+const BYTES_PER_PAGE: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Term {
@@ -145,8 +147,9 @@ impl Replica {
         let first = self.ordering.term.as_ref().is_some_and(|term| term.proposed_at.is_none());
         let light =
             first && cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip()) > 1;
+        let room = self.room_for_block().saturating_mul(BYTES_PER_PAGE);
         let payload =
-            if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload() };
+            if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload(room) };
         let relays = self.choose_relays(payload.bytes().len());
         let stripes = (!relays.is_empty()).then(|| Stripes::cut(payload.bytes(), relays.len()));
         let (now, view) = (self.out.now, self.safety.view());

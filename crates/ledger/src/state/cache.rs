@@ -61,6 +61,10 @@ impl Cache {
         self.slots.len()
     }
 
+    pub fn pinned(&self) -> usize {
+        self.pinned
+    }
+
     /// Looks for a page without making it less likely to be evicted.
     pub fn peek(&self, page: PageIndex) -> Option<Slot> {
         self.by_page.get(&page).copied()

@@ -39,6 +39,8 @@ pub use tree::state_root;
 
 /// Pages that are read from the source in one call.
 const READ_BATCH: usize = 256;
+/// Tentative blocks may pin a quarter more pages than the cache holds, or this many if that is more.
+const MIN_OVERDRAFT: usize = 2048;
 
 pub struct State {
     source: Arc<dyn PageSource>,
@@ -250,6 +252,16 @@ impl State {
     /// blocks until they do not. Flushing alone ends it.
     pub fn is_congested(&self) -> bool {
         self.sweep.dirty() > self.cache.capacity()
+    }
+
+    /// How many more pages a new block may change. They stay in memory until it commits and they are written,
+    /// so a leader that ignored this could fill memory from a backlog. Commits and flushes make room again.
+    pub fn room_for_block(&self) -> usize {
+        let capacity = self.cache.capacity();
+        let most = capacity + (capacity / 4).max(MIN_OVERDRAFT);
+        // Several blocks are in flight at once, and each holds up the votes for as long as it is read.
+        let share = (most - self.cache.len().min(capacity)) / 4;
+        share.min(most.saturating_sub(self.cache.pinned()))
     }
 
     /// Pages in memory, and how many of them the file lacks.

@@ -199,3 +199,28 @@ fn a_disk_that_falls_behind_congests_the_state_until_it_catches_up() {
     assert!(!state.is_congested());
     assert!(state.cached_and_dirty_pages().0 <= 200);
 }
+
+#[test]
+fn blocks_that_keep_to_their_room_cannot_fill_memory_and_get_it_back() {
+    let pages = Arc::new(MemoryPages::new());
+    let mut state = State::open(pages.clone(), [], 1 << 20, Position(0));
+    let (at_first, mut next, mut blocks) = (state.room_for_block(), 0, 0);
+    while state.room_for_block() > 0 {
+        for _ in 0..state.room_for_block() {
+            state.put(FIRST_ACCOUNT + next * RECORDS_PER_PAGE, [1; 32]).unwrap();
+            next += 1;
+        }
+        state.end_block();
+        blocks += 1;
+        assert!(state.cached_and_dirty_pages().0 * PAGE_BYTES < 10 << 20);
+    }
+    assert!(blocks >= 4);
+
+    (1..=blocks).for_each(|at| state.commit(Position(at)));
+    while state.is_congested() {
+        let flush = state.flush(Time(0)).unwrap();
+        pages.write(&flush);
+        state.flushed(flush.done());
+    }
+    assert!(state.room_for_block() > at_first / 2);
+}
