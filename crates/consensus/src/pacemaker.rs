@@ -25,6 +25,8 @@ pub struct Patience {
     pub stall: Duration,
     /// In all, whatever its progress.
     pub term: Duration,
+    /// With the grace after its term, however slow its rounds. It is the leader who makes them so.
+    pub turn: Duration,
 }
 
 #[derive(Debug)]
@@ -84,14 +86,18 @@ impl Pacemaker {
 
     /// How long a leader, or a peer that was pinged, may now be silent.
     pub fn wait(&self, patience: Patience) -> Duration {
-        let measured = (3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall);
-        let back_off = (self.strikes / SKIPS_PER_WAIT).saturating_sub(BAD_LUCK).min(MAX_BACK_OFF);
-        (0..back_off).fold(measured, |wait, _| wait * 3 / 2)
+        self.back_off((3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall))
+    }
+
+    fn back_off(&self, span: Duration) -> Duration {
+        let times = (self.strikes / SKIPS_PER_WAIT).saturating_sub(BAD_LUCK).min(MAX_BACK_OFF);
+        (0..times).fold(span, |span, _| span * 3 / 2)
     }
 
     pub fn deadline(&self, patience: Patience) -> Time {
         let wait = self.wait(patience);
-        (self.progressed + wait).min(self.entered + patience.term + 2 * wait)
+        let turn = (patience.term + 2 * wait).min(self.back_off(patience.turn));
+        (self.progressed + wait).min(self.entered + turn)
     }
 
     /// Whether this timeout would be news, and so is worth verifying.

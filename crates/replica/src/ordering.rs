@@ -15,6 +15,8 @@ use crate::{Message, Milestone, Replica, limits};
 
 /// The longest round that timeouts and terms allow for. A leader that is slow on purpose can stretch them no further.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
+/// All that slow rounds may add to one leader's turn, so that no one liar keeps a client waiting five seconds.
+const MAX_OVERTIME: Duration = Duration::from_millis(2200);
 
 /// One epoch's ordering.
 #[derive(Debug)]
@@ -66,10 +68,9 @@ impl Replica {
 
     pub(crate) fn patience(&self) -> Patience {
         let (round_trip, round) = (self.peers.round_trip(), self.cadence.round().min(MAX_ALLOWANCE));
-        Patience {
-            stall: Duration::from_millis(self.tuning.timeout_ms) + round_trip + 2 * round,
-            term: Duration::from_millis(self.tuning.term_ms) + 4 * round_trip + 2 * round,
-        }
+        let stall = Duration::from_millis(self.tuning.timeout_ms) + round_trip;
+        let term = Duration::from_millis(self.tuning.term_ms) + 4 * round_trip;
+        Patience { stall: stall + 2 * round, term: term + 2 * round, turn: term + 2 * stall + MAX_OVERTIME }
     }
 
     /// How long a peer may be silent before it is given up on.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochal_protocol::{MemberId, View};
+use epochal_replica::Tuning;
 use epochal_sim::{Attack, MachineId, Plan, Verdict, Weather, World, ms, seconds};
 
 const LIARS: [MachineId; 2] = [1, 6];
@@ -139,4 +140,33 @@ fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
     world.run_until("a block has committed", seconds(5), |world| world.coverage.count("Committed") > 0)?;
     LIARS.iter().for_each(|&id| world.attack(id, &[Attack::LateQc]));
     spare_honest_leaders(world)
+}
+
+/// Voters allow for the rounds that they measure, and a leader decides how long its own rounds take.
+#[test]
+fn a_leader_that_grows_ever_slower_is_ousted_in_time() -> Verdict {
+    let (liar, tuning) = (LIARS[0], Tuning::default());
+    let endless = Tuning { term_ms: 60_000, timeout_ms: 60_000, ..tuning.clone() };
+    let mut world = World::new(Plan { tuning, weather: Weather::clear(ms(10)), ..Plan::calm(&[10; 4]) })?;
+    world.retune(liar, endless)?;
+    let leads = |world: &World| world.status(HONEST).is_some_and(|status| status.leader.0 as usize == liar);
+    world.run_for(seconds(2))?;
+    world.run_until("another leads", seconds(30), |world| !leads(world))?;
+    world.run_until("the liar leads", seconds(30), leads)?;
+
+    let (began, view) = (world.elapsed(), world.status(HONEST).map(|status| status.view));
+    world.run_for(ms(100))?;
+    let mut nap = ms(300);
+    while world.status(HONEST).map(|status| status.view) == view {
+        world.pause(liar, nap);
+        let wakes = world.elapsed() + nap + ms(10);
+        while world.elapsed() < wakes && world.status(HONEST).map(|status| status.view) == view {
+            world.run_for(ms(1))?;
+        }
+        nap = (nap + ms(100)).min(ms(900));
+    }
+    let turn = world.elapsed() - began;
+    assert!(turn > seconds(3), "it stretched nobody's patience, and lasted {turn:?}");
+    assert!(turn < ms(4500), "it lasted {turn:?}");
+    Ok(())
 }

@@ -6,7 +6,11 @@ use epochal_protocol::*;
 
 use crate::stage::{Stage, secret};
 
-const PATIENCE: Patience = Patience { stall: Duration::from_millis(100), term: Duration::from_secs(1) };
+const PATIENCE: Patience = Patience {
+    stall: Duration::from_millis(100),
+    term: Duration::from_secs(1),
+    turn: Duration::from_secs(4),
+};
 
 #[test]
 fn a_timeout_that_boasts_of_a_qc_it_does_not_show_spoils_no_tc() {
@@ -36,6 +40,15 @@ fn no_trickle_of_progress_keeps_a_leader_in_office() {
         just_in_time < Time(0) + 2 * PATIENCE.term
     });
     assert!(ousted);
+}
+
+#[test]
+fn even_the_longest_turn_grows_while_views_keep_failing() {
+    let (mut pacemaker, patience) =
+        (Pacemaker::new(View(1), Time(0)), Patience { stall: PATIENCE.turn * 2, ..PATIENCE });
+    assert_eq!(pacemaker.deadline(patience), Time(0) + patience.turn);
+    (0..4).for_each(|_| pacemaker.waited_out());
+    assert!(pacemaker.deadline(patience) > Time(0) + patience.turn);
 }
 
 #[test]
