@@ -136,7 +136,7 @@ impl<'a> Asking<'a> {
     fn answered(&self, by: &Arc<Endpoint>) -> u32 {
         let Some(patience) = self.patience else { return self.retries };
         let now = Instant::now();
-        by.gave_receipt(now);
+        by.gave_receipt(now, self.waiting.last().is_some_and(|(last, _)| Arc::ptr_eq(last, by)));
         for (endpoint, sent) in &self.waiting {
             if Arc::ptr_eq(endpoint, by) {
                 patience.answered(*sent, now);

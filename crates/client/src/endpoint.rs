@@ -22,6 +22,8 @@ struct Health {
     /// back to a paused validator would pay for it with a wait.
     shunned: Option<(Fault, Instant)>,
     last_receipt: Option<Instant>,
+    /// The last that came before its call had turned to another validator.
+    last_unaided: Option<Instant>,
     last_busy: Option<Instant>,
 }
 
@@ -58,17 +60,21 @@ impl Endpoint {
         }
     }
 
-    /// Shuns it if it has given nobody a receipt since then.
+    /// Shuns it if it has got nobody a receipt by itself since then.
     pub fn shun_if_silent_since(&self, then: Instant) {
-        if self.health.lock().last_receipt.is_none_or(|last| last < then) {
+        if self.health.lock().last_unaided.is_none_or(|last| last < then) {
             self.shun(Fault::Silent);
         }
     }
 
-    pub fn gave_receipt(&self, now: Instant) {
+    /// One that sits on a request can still give its receipt, once another has done the work. That redeems nothing.
+    pub fn gave_receipt(&self, now: Instant, unaided: bool) {
         let mut health = self.health.lock();
         health.last_receipt = Some(now);
-        health.shunned.take_if(|(fault, _)| *fault == Fault::Silent);
+        if unaided {
+            health.last_unaided = Some(now);
+            health.shunned.take_if(|(fault, _)| *fault == Fault::Silent);
+        }
     }
 
     pub fn said_busy(&self, now: Instant) {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use epochal_client::{Client, Code, Error, Saved};
+use epochal_client::{Client, Code, Error, Options, Saved};
 use futures_util::future::join_all;
 
 use crate::validator::Conduct;
@@ -44,6 +44,27 @@ async fn a_validator_that_drops_requests_is_hedged_and_then_left() {
     round(&scene, &clients).await;
     round(&scene, &clients).await;
     assert_eq!(scene.submissions()[0], 20);
+}
+
+#[tokio::test]
+async fn receipts_for_what_it_sat_on_do_not_redeem_a_validator() {
+    let scene = Scene::new(3);
+    scene.validators[0].behave(Conduct::Shadows);
+    // So that the first validator wins every race to answer.
+    scene.validators[1].behave(Conduct::Mute);
+    let client = |_| Client::new(scene.network.clone(), scene.endpoints(0)[..2].to_vec(), Options::default());
+    let (clients, served): (Vec<_>, _) = ((0..20).map(client).collect(), [scene.client(2)]);
+    let overtake = async {
+        loop {
+            round(&scene, &served).await;
+        }
+    };
+    tokio::select! { _ = round(&scene, &clients) => {}, () = overtake => {} }
+
+    scene.validators[1].behave(Conduct::Honest);
+    let before = scene.submissions()[0];
+    round(&scene, &[scene.client(0)]).await;
+    assert_eq!(scene.submissions()[0], before);
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ use tonic::transport::server::{Server, TcpIncoming};
 use tonic::{Request as Call, Response, Status, Streaming};
 
 use crate::history::History;
+use crate::until;
 
 /// What a set of validators agrees on.
 pub struct Chain {
@@ -61,6 +62,10 @@ pub enum Conduct {
     Honest,
     /// Takes submissions and never answers them.
     Drops,
+    /// Passes no submission on, but gives the receipt if another validator gets it an entry.
+    Shadows,
+    /// Passes submissions on, and never answers them.
+    Mute,
     Says(Code),
     /// Changes the entry in each receipt.
     Forges,
@@ -158,11 +163,18 @@ impl Service {
         let (request, (commit, committed)) = (Request::parse(request).unwrap(), oneshot::channel());
         self.0.held.fetch_add(1, Relaxed);
         self.with(|chain| {
-            if !chain.positions.contains_key(&request.id()) {
+            if conduct != Conduct::Shadows && !chain.positions.contains_key(&request.id()) {
                 chain.waiting.push((request.clone(), commit));
             }
         });
         let _ = committed.await;
+        match conduct {
+            Conduct::Shadows => {
+                until(|| self.with(|chain| chain.positions.contains_key(&request.id()))).await
+            }
+            Conduct::Mute => std::future::pending().await,
+            _ => {}
+        }
         self.0.held.fetch_sub(1, Relaxed);
         self.receipt(request.id(), tag)
     }
