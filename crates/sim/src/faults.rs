@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochal_replica::{Event, Milestone, Tuning};
+use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
 
 use crate::network::Filter;
@@ -231,6 +232,19 @@ impl World {
     }
 
     /// Flips one bit of its keys or its signing record, which must survive that. Only the first call does anything.
+    /// Flips a bit in the first copy of these bytes in each segment of its log.
+    pub fn corrupt_logged(&mut self, id: MachineId, bytes: &[u8]) {
+        let disk = self.machines[id].data.clone();
+        for name in disk.list().expect("it is up").into_iter().filter(|name| name.starts_with("log-")) {
+            let file = disk.open(&name).expect("it is up").expect("just listed");
+            let mut content = vec![0; file.size().expect("it is up") as usize];
+            file.read_at(0, &mut content).expect("it is up");
+            if let Some(offset) = content.windows(bytes.len()).position(|window| window == bytes) {
+                self.corrupt_at(id, &name, offset as u64);
+            }
+        }
+    }
+
     pub fn corrupt_keys(&mut self, id: MachineId) {
         if !std::mem::replace(&mut self.machines[id].keys_corrupted, true) {
             self.machines[id].keys.corrupt_any();

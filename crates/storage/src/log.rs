@@ -125,7 +125,9 @@ impl Log {
 
     /// Ends a batch.
     pub fn write(&mut self, sync: bool) -> Result<()> {
-        let sync = sync || self.frames.unsynced() > MAX_UNSYNCED_BYTES;
+        // A damaged segment is repaired once it has ended, which takes two syncs. An observer asks for none.
+        let is_ending = self.is_suspect() || self.previous.is_some();
+        let sync = sync || is_ending || self.frames.unsynced() > MAX_UNSYNCED_BYTES;
         if sync && !self.is_synced() {
             self.frames.sync(&*self.segment.file)?;
         } else {
@@ -148,12 +150,15 @@ impl Log {
         }
         self.frames.push(&LogRecord::Witness);
         self.frames.write(&*self.segment.file)?;
-        let leaves = self.index.read().leaves();
-        let suspect = !leaves.is_empty() && self.volume.catalog.lock().suspects.contains(&leaves.start);
-        if suspect || self.frames.end() - self.begun >= self.volume.options.segment_bytes {
+        if self.is_suspect() || self.frames.end() - self.begun >= self.volume.options.segment_bytes {
             self.roll()?;
         }
         Ok(())
+    }
+
+    fn is_suspect(&self) -> bool {
+        let leaves = self.index.read().leaves();
+        !leaves.is_empty() && self.volume.catalog.lock().suspects.contains(&leaves.start)
     }
 
     /// All must have been synced. The new preamble goes out with the next batch.

@@ -1,6 +1,6 @@
 //! Bugs that the simulator or the audit found. Journals 018 and 020 tell each one's story.
 
-use epochal_replica::Message;
+use epochal_replica::{Message, Role};
 use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -57,4 +57,18 @@ fn a_restarted_node_does_not_deny_a_receipt_whose_certificate_died_with_the_lead
     wait(&mut world, "m1 finds the receipt", |world| world.is_finished(errand))?;
     assert_eq!(world.coverage.count("client told NotFound"), 0);
     Ok(())
+}
+
+#[test]
+fn an_observer_repairs_its_log_though_it_never_syncs_for_a_vote() -> Verdict {
+    let mut world = World::new(Plan::calm(&[25; 4]))?;
+    world.lose_keys(0);
+    world.start(0)?;
+    wait_for_role(&mut world, 0, Role::Observing)?;
+    let entry = settle(&mut world, Some(0))?;
+    let (request, _) = entry.request().expect("a transfer");
+    world.run_for(ms(50))?;
+    world.corrupt_logged(0, request.bytes());
+    let errand = world.look_up(request.id(), Some(0));
+    wait(&mut world, "m0 serves the receipt again", |world| world.is_finished(errand))
 }
