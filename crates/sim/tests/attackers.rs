@@ -112,9 +112,9 @@ fn signing_two_checkpoints_is_put_on_the_log_in_the_next_epoch() -> Verdict {
 }
 
 /// The liars may waste their own terms, but not another's.
-fn spare_honest_leaders(mut world: World) -> Verdict {
+fn spare_honest_leaders(mut world: World, liars: &[MachineId]) -> Verdict {
     let is_honest = |world: &World| {
-        world.status(HONEST).is_some_and(|status| !LIARS.contains(&(status.leader.0 as usize)))
+        world.status(HONEST).is_some_and(|status| !liars.contains(&(status.leader.0 as usize)))
     };
     let mut timeouts_under_honest_leaders = 0;
     while world.status(HONEST).is_some_and(|status| status.view < View(24)) {
@@ -124,22 +124,28 @@ fn spare_honest_leaders(mut world: World) -> Verdict {
         timeouts_under_honest_leaders += if honest { world.coverage.count("TimedOut") - before } else { 0 };
     }
     assert_eq!(timeouts_under_honest_leaders, 0);
-    assert!(LIARS.iter().all(|&id| world.lies_told(id) > 0));
+    assert!(liars.iter().all(|&id| world.lies_told(id) > 0));
     Ok(())
 }
 
 #[test]
 fn early_blocks_cost_the_present_leader_nothing() -> Verdict {
-    spare_honest_leaders(attacked(&[Attack::EarlyBlocks])?)
+    spare_honest_leaders(attacked(&[Attack::EarlyBlocks])?, &LIARS)
+}
+
+fn spring_late_qcs(liars: &[MachineId]) -> Verdict {
+    // Far enough apart that several blocks leave before the first is certified.
+    let mut world = attacked_in(Plan { weather: Weather::clear(ms(40)), ..Plan::calm(&[10; 8]) }, &[])?;
+    world.run_until("a block has committed", seconds(5), |world| world.coverage.count("Committed") > 0)?;
+    liars.iter().for_each(|&id| world.attack(id, &[Attack::LateQc]));
+    spare_honest_leaders(world, liars)
 }
 
 #[test]
 fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
-    // Far enough apart that several blocks leave before the first is certified.
-    let mut world = attacked_in(Plan { weather: Weather::clear(ms(40)), ..Plan::calm(&[10; 8]) }, &[])?;
-    world.run_until("a block has committed", seconds(5), |world| world.coverage.count("Committed") > 0)?;
-    LIARS.iter().for_each(|&id| world.attack(id, &[Attack::LateQc]));
-    spare_honest_leaders(world)
+    // The first liar mostly hands over to the second, so it must also be tried alone.
+    spring_late_qcs(&LIARS[..1])?;
+    spring_late_qcs(&LIARS)
 }
 
 /// Voters allow for the rounds that they measure, and a leader decides how long its own rounds take.
