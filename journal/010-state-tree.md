@@ -1,4 +1,4 @@
-# 010. Leaves of 512 bytes, hashed sixteen at a time, and flushed once a minute
+# 010. Leaves of 512 bytes, hashed sixteen at a time, and flushed in slow laps
 
 **Problem.** The state is on every validator's path to a vote. Journal 005 measured 12 to 17 µs a transfer with 4 KiB
 leaves, out of a budget of 20 for everything, and a flush every five seconds that stalled single blocks for seconds.
@@ -42,3 +42,8 @@ about one lap behind. With a mark for each whole lap it would be up to two.
 
 **What it costs.** Zipf traffic saves almost no writes at 2 GB: in a minute its tail touches nearly every page. Once the
 state is larger than the cache, nearly every cold account costs a page read and a page write, whatever the policy.
+
+**A minute was too short.** Twelve validators with 2 GB each, at 10,000 a second, filled the disk that they shared with
+scattered 4 KiB writes: 140 MB/s, and 30% of the processors' time spent waiting. Three newcomers on that disk copied at
+10 MB/s. With a lap of five minutes they copied at 56 MB/s, which was then all that the disk would take (one run each, with
+other work on the machine). The price is five times as many effects to redo after a crash, which has not been timed.

@@ -30,8 +30,8 @@ by two to fourteen times. They show that it works, and say little of its speed o
 | 12 + 3 | 10,000 | 512 MB | 320–440 | 7 MB/s, not finished | `b442a3c` |
 
 The last run failed its check. The network settled 2,800 a second, and when the drain ended six transfers were unresolved,
-two of them never answered. The cause was not found. With four servers the limit is their pace, 48 MiB/s each. Twelve
-validators with 2 GB on a quiet machine, and thirty newcomers on real processes, are still to be measured.
+two of them never answered. The cause was not found. With four servers the limit is their pace, 48 MiB/s each. Later
+figures, for twelve validators with 2 GB and for thirty newcomers, are in [docs/performance.md](../docs/performance.md).
 
 **Wrong guesses.**
 - That any effects from a peer show that the trail is alive. A liar can dole out true ones slowly for ever, while honest

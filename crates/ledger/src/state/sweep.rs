@@ -12,7 +12,7 @@ use epochal_protocol::{Hash, Position, Time};
 
 use super::{Page, PageIndex};
 
-const LAP: Duration = Duration::from_secs(60);
+const LAP: Duration = Duration::from_secs(300);
 /// Moving the start of recovery costs a sync of the state file, so it is not done with every batch.
 const REDO_INTERVAL: Duration = Duration::from_secs(5);
 /// A smaller batch waits for more, or for the end of the lap.

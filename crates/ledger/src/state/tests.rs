@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use super::*;
 
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(250);
 
 fn record(value: u64) -> Record {
     let mut record = [0; 32];
@@ -171,11 +171,11 @@ fn churn(state: &mut State, file: &MemoryPages, pages: u64, mut each: impl FnMut
 }
 
 #[test]
-fn a_hot_page_is_written_once_a_minute_and_redo_is_about_a_minute() {
+fn a_hot_page_is_written_once_a_lap_and_redo_is_about_a_lap() {
     let (mut state, file) = empty_state(4000);
     let (written, longest_redo) = churn(&mut state, &file, 2000, |_| {});
     assert!(written <= 5 * 2000, "{written} pages");
-    assert!(TICK * (longest_redo as u32) < Duration::from_secs(75), "{longest_redo} ticks");
+    assert!(TICK * (longest_redo as u32) < Duration::from_secs(375), "{longest_redo} ticks");
 }
 
 #[test]
