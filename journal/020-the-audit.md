@@ -43,3 +43,21 @@ The SDK hides a bad answer by going elsewhere, so probes also ask each node dire
   one liar can say that the trail is gone, and should not be able to restart a long pass cheaply.
 
 **Wrong guess.** The audit's first three runs failed because it spelt `retry_after_ms` in camel case. They were run again.
+
+## The second check, after the last changes
+
+Someone else read the late changes to pacing, holding, replay and the SDK, and ran the liars and the audit again.
+Each fix has a test that was seen to fail without it.
+
+5. *One leader could keep its turn for 5.5 s* (by reading, then in the simulator). Since 2551168 voters allow for the
+   rounds that they measure, and the leader decides how long those take. The `slow` lie missed it: its delay is a fixed
+   share of `timeout_ms`, so it fell from 600 ms to 320 with bda710f. Slow rounds now add at most 2.2 s to a turn.
+6. *One transfer waited 5.3 s under `answer-and-vanish`* (c26bb01, load average over 100). Clients went back to liars that
+   they had shunned, just after the liars gave receipts for requests that others had settled. Such a receipt now redeems
+   nobody. The run after the fix had 2.8 s, on a machine that was less busy, so it does not show how much the fix helped.
+
+| Change to `attackers.rs` | Verdict |
+|---|---|
+| The newcomer is started | Right. Unstarted, it is never ready, even with no liar |
+| A larger state for `corrupt-chunks` | Right. With the small one the test fails with "nobody lied" |
+| The late QC comes from a distance | Stricter, and the old case was kept. But it passed without its fix, because the first liar handed over to the second. It now tries one liar alone too, and fails without the fix |

@@ -231,7 +231,6 @@ impl World {
         self.machines[id].corrupted |= self.machines[id].data.corrupt(file, offset);
     }
 
-    /// Flips one bit of its keys or its signing record, which must survive that. Only the first call does anything.
     /// Flips a bit in the first copy of these bytes in each segment of its log.
     pub fn corrupt_logged(&mut self, id: MachineId, bytes: &[u8]) {
         let disk = self.machines[id].data.clone();
@@ -245,6 +244,7 @@ impl World {
         }
     }
 
+    /// Flips one bit of its keys or its signing record, which must survive that. Only the first call does anything.
     pub fn corrupt_keys(&mut self, id: MachineId) {
         if !std::mem::replace(&mut self.machines[id].keys_corrupted, true) {
             self.machines[id].keys.corrupt_any();
