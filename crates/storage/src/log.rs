@@ -1,5 +1,6 @@
 //! The end of the log, which is on the voting path: a batch of records is one write and at most one sync.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::Tip;
@@ -126,7 +127,9 @@ impl Log {
     /// Ends a batch.
     pub fn write(&mut self, sync: bool) -> Result<()> {
         // A damaged segment is repaired once it has ended, which takes two syncs. An observer asks for none.
-        let is_ending = self.is_suspect() || self.previous.is_some();
+        let leaves = self.index.read().leaves();
+        let is_ending = self.is_suspect(leaves)
+            || self.previous.as_ref().is_some_and(|previous| self.is_suspect(previous.leaves.clone()));
         let sync = sync || is_ending || self.frames.unsynced() > MAX_UNSYNCED_BYTES;
         if sync && !self.is_synced() {
             self.frames.sync(&*self.segment.file)?;
@@ -150,14 +153,14 @@ impl Log {
         }
         self.frames.push(&LogRecord::Witness);
         self.frames.write(&*self.segment.file)?;
-        if self.is_suspect() || self.frames.end() - self.begun >= self.volume.options.segment_bytes {
+        let leaves = self.index.read().leaves();
+        if self.is_suspect(leaves) || self.frames.end() - self.begun >= self.volume.options.segment_bytes {
             self.roll()?;
         }
         Ok(())
     }
 
-    fn is_suspect(&self) -> bool {
-        let leaves = self.index.read().leaves();
+    fn is_suspect(&self, leaves: Range<u64>) -> bool {
         !leaves.is_empty() && self.volume.catalog.lock().suspects.contains(&leaves.start)
     }
 
