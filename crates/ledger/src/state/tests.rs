@@ -51,7 +51,7 @@ fn step() -> impl Strategy<Value = Step> {
         1 => Just(Step::RollBack),
         3 => Just(Step::Commit),
         2 => address().prop_map(Step::Prove),
-        2 => (0..70u64).prop_map(Step::Flush),
+        2 => (0..350u64).prop_map(Step::Flush),
         2 => Just(Step::Flushed),
     ]
 }
@@ -149,7 +149,7 @@ fn a_page_that_differs_from_its_hash_is_damage() {
     assert!(state.prove(3 * RECORDS_PER_PAGE).is_err());
 }
 
-/// Commits a block each tick for five minutes. Gives the pages written, and the most ticks left to redo.
+/// Commits a block each tick for five laps. Gives the pages written, and the most ticks left to redo.
 fn churn(state: &mut State, file: &MemoryPages, pages: u64, mut each: impl FnMut(&State)) -> (usize, u64) {
     let (mut written, mut redo_from, mut longest_redo) = (0, 0, 0);
     for tick in 1..=6000 {

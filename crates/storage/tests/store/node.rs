@@ -111,7 +111,7 @@ impl Node {
                 }
             })?;
             if sync && self.committed.is_multiple_of(2) {
-                let now = Time(self.committed as u64 * 20_000_000);
+                let now = Time(self.committed as u64 * 100_000_000);
                 let flush = self.ledger.as_mut().unwrap().state().flush(now);
                 self.run(Lane::Background, Vec::from_iter(flush.map(Task::Flush)))?;
             }
