@@ -44,3 +44,7 @@ figures, for twelve validators with 2 GB and for thirty newcomers, are in [docs/
 
 **Open.** Chunks are read on the lane that syncs the state file, so a slow disk delays serving; the overloaded runs may
 show that. A page that fails its check could often be fetched alone, without leaving the committee for a whole pass.
+
+**As finally measured** (5e87339, a quiet 32-core machine, three runs). Three newcomers copied 2 GB from twelve validators at
+10,000 transfers a second in 16.7 to 19.9 s, which is 8 to 10 s for each GB, and were following the head 4 to 8 s later. The
+handover paused receipts for 44 to 114 ms, as it does with 32 MB (98 to 107).
