@@ -53,6 +53,12 @@ impl History {
         Ballot { epoch: self.net.epoch, view: View(3), block: block(5), last: false, commits }
     }
 
+    /// Commits the same block and statement as [`Self::ballot`], by naming that block itself.
+    fn confirmation(&self) -> Ballot {
+        let ballot = self.ballot();
+        Ballot { block: ballot.commits.unwrap().block, ..ballot }
+    }
+
     fn excerpt(&self, leaves: Range<u64>) -> Excerpt {
         let entries = self.log[leaves.start as usize..leaves.end as usize].to_vec();
         let proof =
@@ -138,7 +144,11 @@ fn forged_seals(history: &mut History, genesis: &Checkpoint) -> Vec<Value> {
     reweighed.next[4].stake.0 -= 8;
     let mut identity = BlsSignature::ZERO;
     identity.0[0] = 0xc0;
+    let confirmation = history.confirmation();
+    let first_votes = signed(Ballot { commits: None, ..confirmation }, genesis);
     let forgeries = [
+        ("that passes votes off as confirmations", Qc { ballot: confirmation, ..first_votes }),
+        ("confirmed by just two thirds", certify_by(confirmation, &reweighed, 5..9)),
         ("signed by just two thirds", certify_by(ballot, &reweighed, 5..9)),
         ("signed for another network", signed(ballot, &other_network)),
         ("signed in view 0", signed(Ballot { view: View(0), ..ballot }, genesis)),
@@ -241,6 +251,7 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
         "receipt signed by the least quorum",
         &h.receipt(commit(certify_by(h.ballot(), &genesis, [0, 5, 6, 7, 8]))),
     );
+    answer(h, "under a confirmation", commit(certify(h.confirmation(), &genesis)));
     let nobodys = h.balance(1 << 30, seal.clone());
     h.keep("balance of no account", &nobodys);
     let (seals, proofs) = (forged_seals(h, &genesis), forged_proofs(h, &seal));
@@ -283,6 +294,9 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
             settled("receipt signed by the least quorum"),
             page("page in epoch 1"),
             balance("balance in epoch 1", BALANCE + 1_100),
+            settled("receipt under a confirmation"),
+            page("page under a confirmation"),
+            balance("balance under a confirmation", BALANCE + 1_100),
             with(step("balance of no account", json!({ "account": null })), "account", 1 << 30),
         ]),
         "forged seals": from(&genesis, &seals),
@@ -296,6 +310,7 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
             step("checkpoint 1", "moved"),
             step("checkpoint 1", "known"),
             step("receipt in epoch 1", "retired"),
+            step("receipt under a confirmation", "retired"),
             settled("receipt under checkpoint 1"),
             settled("receipt that commits the close"),
             step("receipt under a false checkpoint 1", "invalid"),
