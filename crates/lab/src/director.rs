@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use epochal_checker::Fault;
 use epochal_client::Client;
-use epochal_protocol::{CertifiedCheckpoint, QuorumSignature};
+use epochal_protocol::{CertifiedCheckpoint, QuorumSignature, Refusal};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ use crate::plan::Plan;
 use crate::probe::Probes;
 use crate::proxy::Proxy;
 use crate::records::Mark;
-use crate::workload::{Action, Whom};
+use crate::workload::Action;
 
 /// How long an event, and so those after it, may wait to learn who leads.
 const LEADER_LIMIT_US: i64 = 5 * SECOND;
@@ -69,17 +69,18 @@ impl Director {
                 continue;
             }
             self.clock.reach(event.at_us).await;
-            let validators = match &event.whom {
-                Whom::Listed(validators) => validators.clone(),
-                Whom::Leader => self.leader(index, action).await.into_iter().collect(),
-            };
+            let mut validators = event.whom.listed.clone();
+            if event.whom.leader {
+                let leader = self.leader(index, action).await;
+                validators.extend(leader.filter(|leader| !event.whom.listed.contains(leader)));
+            }
             let at_ms = self.clock.now() / 1000;
             if self.chair.is_some() {
                 let whom: String = validators.iter().map(|validator| format!(" {validator}")).collect();
                 eprintln!("{:6.1} s  {action}{whom}", at_ms as f64 / 1e3);
             }
             self.dispatch(index, action, &validators, &mut lanes);
-            marks.push(Mark { at_ms, action: action.to_string(), validators });
+            marks.push(Mark { at_ms, action: action.to_string(), validators, stake: action.stake() });
         }
         let steps = lanes.processes.into_values().chain(lanes.requests.into_values()).chain(lanes.close);
         if timeout(self.clock.until(self.plan.deadline_us() + SECOND), join_all(steps)).await.is_err() {
@@ -125,7 +126,7 @@ impl Director {
 
     fn dispatch_to(self: &Arc<Self>, validator: u32, action: Action, lanes: &mut Lanes) {
         let name = format!("{action} {validator}");
-        if matches!(action, Action::Join { .. } | Action::Leave | Action::Stake { .. }) {
+        if action.stake().is_some() {
             let earlier = lanes.requests.remove(&validator).into_iter().chain(lanes.close.clone());
             let step = self.after(earlier, name.clone(), self.clone().request(validator, action));
             lanes.requests.insert(validator, step);
@@ -160,12 +161,20 @@ impl Director {
 
     async fn request(self: Arc<Self>, validator: u32, action: Action) -> Result<()> {
         let Some((desk, governance)) = &self.chair else { return Ok(()) };
-        match action {
-            Action::Join { stake } | Action::Stake { stake } => {
+        let asked = match action.stake() {
+            Some(stake @ 1..) => {
                 desk.post(Fact::Admitted(validator), governance.admit(validator).await?.0.into());
                 governance.set_stake(validator, stake).await
             }
             _ => governance.leave(validator).await,
+        };
+        // A member that has gone may still be told to ask. The summary says what came of it.
+        match asked {
+            Err(error) if matches!(error.downcast_ref(), Some(Refusal::Evicted | Refusal::NotSeated)) => {
+                eprintln!("`{action} {validator}`: {error:#}");
+                Ok(())
+            }
+            asked => asked,
         }
     }
 
@@ -174,6 +183,7 @@ impl Director {
         match action {
             Action::Kill => fleet.kill(validator).await,
             Action::Join { .. } if !fleet.homes.exists(validator) => self.welcome(validator).await,
+            Action::Start if !fleet.homes.exists(validator) => Ok(()),
             Action::Start | Action::Join { .. } => fleet.start(validator),
             Action::Pause | Action::Resume => fleet.set_paused(validator, action == Action::Pause).map(drop),
             Action::Lie(lie) => fleet.homes.lie(validator, lie),

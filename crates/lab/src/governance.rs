@@ -109,7 +109,7 @@ impl Governance {
         let request = Request::sign(self.client.network().id(), &self.plan.key(holder), id, &operation)?;
         let saved = self.client.submit(&request, self.clock.until(self.plan.deadline_us())).await?;
         if let Outcome::Refused(refusal) = saved.outcome() {
-            bail!("the ledger refused {sender}: {refusal}");
+            return Err(*refusal).context(format!("the ledger refused {sender}"));
         }
         Ok(saved.outcome().clone())
     }

@@ -115,9 +115,12 @@ impl Homes {
         }
     }
 
-    /// A newcomer gets a checkpoint to trust, and nothing else.
+    /// A newcomer gets a checkpoint to trust, and any lies that it was told before it joined.
     pub fn welcome(&self, newcomer: u32, trusted: &CertifiedCheckpoint) -> Result<()> {
-        Ok(self.create(newcomer)?.trust(trusted)?)
+        let lies = lying::told(&self.of(newcomer));
+        let home = self.create(newcomer)?;
+        lies.into_iter().try_for_each(|lie| lying::tell(&home, lie))?;
+        Ok(home.trust(trusted)?)
     }
 
     fn create(&self, validator: u32) -> Result<Home> {

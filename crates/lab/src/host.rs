@@ -358,6 +358,7 @@ impl Host {
             conditions: self.plan.conditions().to_string(),
             outside_faults: self.plan.scenario.outside_faults,
             population: self.plan.population().clone(),
+            node_keys: self.plan.layout.validators().map(|validator| self.plan.node_key(validator)).collect(),
             length_us: self.plan.workload.length_us,
             failures: lost
                 .map(|loader| format!("what the clients on {} saw is lost", name(loader)))

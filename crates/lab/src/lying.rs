@@ -3,6 +3,7 @@
 //! Whoever a `lie` event might name runs this from the start, so that it need not restart in order to lie.
 //! It tells the lies that a file in its home lists, and leaves a copy of every keyring beside that file.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
@@ -32,8 +33,14 @@ pub fn run(home: &Home) -> Result<()> {
 
 /// Adds to what the validator tells.
 pub fn tell(home: &Home, lie: Lie) -> Result<()> {
+    fs::create_dir_all(home.path())?;
     let mut file = fs::File::options().create(true).append(true).open(lies_of(home))?;
     Ok(file.write_all(format!("{lie}\n").as_bytes())?)
+}
+
+pub fn told(home: &Home) -> BTreeSet<Lie> {
+    let listed = fs::read_to_string(lies_of(home)).unwrap_or_default();
+    listed.lines().filter_map(|name| name.parse().ok()).collect()
 }
 
 /// Returns whether it had been lying.
@@ -58,8 +65,7 @@ struct Lying {
 
 impl Lying {
     fn look_for_lies(&mut self) {
-        let listed = fs::read_to_string(lies_of(&self.home)).unwrap_or_default();
-        let lies = listed.lines().filter_map(|name| name.parse().ok()).collect();
+        let lies = told(&self.home);
         if lies != *self.liar.lies() {
             eprintln!("has told {} lies, and from now on tells {lies:?}", self.liar.told());
             self.liar.tell(lies);

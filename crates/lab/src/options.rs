@@ -10,22 +10,22 @@ use serde::Serialize;
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct Scenario {
     /// Founding validators
-    #[arg(long, default_value_t = 4, conflicts_with = "workload")]
+    #[arg(long, default_value_t = 4)]
     pub validators: u32,
     /// Transfers offered each second
-    #[arg(long, default_value_t = 1000, conflicts_with = "workload")]
+    #[arg(long, default_value_t = 1000)]
     pub rate: u32,
     /// How long the measured load lasts
-    #[arg(long, default_value_t = 20, conflicts_with = "workload", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     pub seconds: u32,
     /// Accounts, at 32 bytes of state each
-    #[arg(long, default_value_t = 1_000_000, conflicts_with = "workload")]
+    #[arg(long, default_value_t = 1_000_000)]
     pub accounts: u64,
     /// Clients, each with its own key and connection
-    #[arg(long, default_value_t = 2000, conflicts_with = "workload")]
+    #[arg(long, default_value_t = 2000)]
     pub clients: u32,
     /// How the built-in load picks accounts
-    #[arg(long, value_enum, default_value_t = Skew::Zipf, conflicts_with = "workload")]
+    #[arg(long, value_enum, default_value_t = Skew::Zipf)]
     pub skew: Skew,
     /// Offers another rate for a while; may be repeated
     #[arg(long = "burst", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
@@ -45,7 +45,7 @@ pub struct Scenario {
     /// Faults and changes of committee, as in a workload's events.csv
     #[arg(long, value_name = "FILE")]
     pub events: Option<PathBuf>,
-    /// Replaces the built-in load with network.json, trace.csv and events.csv
+    /// Replaces the built-in load, and the flags that shape it, with network.json, trace.csv and events.csv
     #[arg(long, value_name = "DIR")]
     pub workload: Option<PathBuf>,
     /// Closes an epoch this often [default: only on an event]

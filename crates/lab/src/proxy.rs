@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::layout::Layout;
-use crate::workload::{Action, Event, Whom};
+use crate::workload::{Action, Event};
 
 /// One direction of a link holds at most this many reads of this size; then the sender has to wait.
 const CHUNKS_IN_FLIGHT: usize = 256;
@@ -41,10 +41,8 @@ pub struct Proxy {
 impl Proxy {
     pub fn new(layout: Arc<Layout>, host: usize, round_trip: Duration, events: &[Event]) -> Self {
         let cuts = events.iter().filter(|event| event.action == Action::Isolate);
-        let cuttable = cuts.flat_map(|cut| match &cut.whom {
-            Whom::Listed(validators) => validators.clone(),
-            Whom::Leader => layout.validators().collect(),
-        });
+        let cuttable =
+            cuts.flat_map(|cut| layout.validators().filter(|&validator| cut.whom.may_name(validator)));
         let (cuttable, sides) = (cuttable.collect(), watch::Sender::new(vec![0; layout.places.len()]));
         Self { layout, host, one_way: round_trip / 2, cuttable, sides }
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_checker::{Export, Fault, Log, Offer, Read, Reading, Resend};
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, Time};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Position, PublicKey, Time};
 use serde::Serialize;
 
 use crate::workload::Population;
@@ -22,6 +22,8 @@ pub struct Records {
     pub conditions: String,
     pub outside_faults: bool,
     pub population: Population,
+    /// By validator.
+    pub node_keys: Vec<PublicKey>,
     pub zero: Time,
     pub length_us: i64,
     pub marks: Vec<Mark>,
@@ -116,6 +118,9 @@ pub struct Mark {
     pub at_ms: i64,
     pub action: String,
     pub validators: Vec<u32>,
+    /// What a `join`, `leave` or `stake` asks for. To leave is to ask for none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stake: Option<u64>,
 }
 
 impl Records {

@@ -74,6 +74,43 @@ fn a_workload_is_replayed_through_faults_and_a_close_and_leaves_its_records() {
 }
 
 #[test]
+fn sums_at_the_edge_of_64_bits_and_unknown_accounts_are_judged_as_the_ledger_judges_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, most) = (folder.path(), u64::MAX);
+    let network =
+        json!({"validators": 2, "stakes": [most, most], "clients": 1, "accounts": 2, "balance": most});
+    fs::write(folder.join("network.json"), network.to_string()).unwrap();
+    let trace =
+        "at_us,client,op,from,to,amount\n0,0,transfer,0,1,7\n0,0,transfer,0,99,1\n0,0,transfer,0,0,9\n";
+    fs::write(folder.join("trace.csv"), trace).unwrap();
+
+    summary_of(lab(folder, "run --out out --workload .").output().unwrap());
+    assert_eq!(column(&folder.join("out/transfers.csv"), 9), ["overflow", "unknown_account", "settled"]);
+}
+
+#[test]
+fn a_change_that_never_took_effect_is_reported_and_the_others_are_not() {
+    let folder = tempfile::tempdir().unwrap();
+    // Validator 5 is dead at the roll call, and the last two rows come after the only close.
+    let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,join,5,1\n0,kill,5,\n0,leave,3,\n\
+                0,stake,2,900\n10000,close-epoch,,\n16000,leave,3,\n16000,stake,1,5\n";
+    write_events(folder.path(), rows);
+    let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
+    let output = lab(folder.path(), &flags).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    let summary = summary_of(output);
+
+    let unmet = summary["unmet_changes"].as_array().unwrap().iter();
+    let unmet: Vec<_> = unmet.map(|change| json!([change["action"], change["validator"]])).collect();
+    assert_eq!(unmet, [json!(["join", 5]), json!(["stake", 1])], "{said}");
+    assert!(said.contains("Verdict: no promise broken, but 2 of the changes"), "{said}");
+    assert_eq!(
+        (&summary["handovers"][0]["joined"], &summary["handovers"][0]["left"]),
+        (&json!(1), &json!(1))
+    );
+}
+
+#[test]
 fn a_split_run_is_gathered_on_one_host_and_merged_there() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

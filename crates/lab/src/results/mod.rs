@@ -1,5 +1,6 @@
 //! Turns a run's records into a verdict, figures, tables and a report.
 
+mod changes;
 mod report;
 mod summary;
 mod tables;
@@ -36,6 +37,7 @@ pub fn judge(mut records: Records, out: &Path, brief: bool) -> Result<bool> {
     let line = serde_json::to_string(&summary)?;
     fs::write(out.join("summary.json"), format!("{line}\n"))?;
     summary.remarks().iter().for_each(|remark| eprintln!("{remark}"));
+    eprintln!("Verdict: {}.", summary.verdict());
     println!("{line}");
     Ok(summary.passed)
 }

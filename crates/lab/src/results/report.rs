@@ -29,9 +29,9 @@ pub fn render(summary: &Summary, waits: &Waits) -> String {
         [("offered", "c", |at| at.offered_per_s), ("settled", "a", |at| at.settled_per_s)];
     let spans: [Series; 3] =
         [("max", "c", |at| at.waits.max), ("p99", "b", |at| at.waits.p99), ("p50", "a", |at| at.waits.p50)];
-    let (class, verdict) = if summary.passed { ("good", "every promise kept") } else { ("bad", "failed") };
+    let class = if summary.passed && summary.unmet_changes.is_empty() { "good" } else { "bad" };
     let parts = [
-        format!("<h1>Epochal lab: <span class={class}>{verdict}</span></h1>"),
+        format!("<h1>Epochal lab: <span class={class}>{}</span></h1>", summary.verdict()),
         format!("<p class=note>{}</p>", escape(&scope(summary))),
         summary.remarks().iter().map(|remark| format!("<p class=bad>{}</p>", escape(remark))).collect(),
         figures(summary),

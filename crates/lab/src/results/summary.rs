@@ -8,6 +8,7 @@ use epochal_protocol::{Checkpoint, Content, Epoch};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::changes::{self, Unmet};
 use super::waits::{Percentiles, Waits};
 use crate::clock::SECOND;
 use crate::records::{Join, LoadRecord, Mark, Records, Traffic, Usage};
@@ -30,6 +31,7 @@ pub struct Summary {
     pub unresolved: usize,
     pub violations: Vec<Violation>,
     pub failures: Vec<String>,
+    pub unmet_changes: Vec<Unmet>,
     pub handovers: Vec<Handover>,
     pub joins: Vec<Join>,
     pub cpu_us_per_transfer_per_validator: f64,
@@ -116,6 +118,7 @@ impl Summary {
             unresolved: waits.unresolved(),
             violations,
             failures: failures.into_iter().cloned().collect(),
+            unmet_changes: changes::unmet(&records.marks, &records.node_keys, history),
             handovers: handovers(history, waits),
             joins,
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),
@@ -139,6 +142,16 @@ impl Summary {
         })
     }
 
+    pub fn verdict(&self) -> String {
+        match (self.passed, self.unmet_changes.len()) {
+            (false, _) => "failed".into(),
+            (true, 0) => "every promise kept".into(),
+            (true, unmet) => {
+                format!("no promise broken, but {unmet} of the changes asked for never took effect")
+            }
+        }
+    }
+
     /// What a reader should not miss.
     pub fn remarks(&self) -> Vec<String> {
         let broken = self.violations.iter().map(|Violation { kind, promise, count, examples }| {
@@ -158,7 +171,8 @@ impl Summary {
             ),
         ];
         let notes = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note));
-        broken.chain(self.failures.iter().cloned()).chain(notes).collect()
+        let unmet = self.unmet_changes.iter().map(Unmet::to_string);
+        broken.chain(self.failures.iter().cloned()).chain(unmet).chain(notes).collect()
     }
 }
 

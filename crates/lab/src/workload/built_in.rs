@@ -1,6 +1,6 @@
 //! The load that a run gets unless it is given files.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{AccountId, ClientId, Entropy};
 use rand::{RngExt, SeedableRng};
@@ -23,7 +23,6 @@ pub fn population(scenario: &Scenario) -> Result<Population> {
     if let Some((field, flaw)) = population.flaw() {
         bail!("{field} {flaw}");
     }
-    ensure!(accounts >= clients.into(), "every client needs an account; raise --accounts or lower --clients");
     Ok(population)
 }
 
@@ -83,7 +82,8 @@ struct Accounts {
 
 impl Accounts {
     fn new(skew: Skew, population: &Population, entropy: &mut Entropy) -> Self {
-        let (count, clients) = (population.accounts, u64::from(population.clients));
+        // Clients beyond the number of accounts own none, and stay idle.
+        let (count, clients) = (population.accounts, population.accounts.min(population.clients.into()));
         let zipf = |count: u64, exponent| Zipf::new(count as f64, exponent).expect("there is at least one");
         let (popularity, client_sizes) = (zipf(count, 0.99), zipf(clients, 0.5));
         let (scatter, shift) = (Scatter::new(count), entropy.random_range(0..count));

@@ -37,87 +37,94 @@ pub enum Action {
     Lie(Lie),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Whom {
-    Listed(Vec<u32>),
-    /// Whoever leads just then.
-    Leader,
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Whom {
+    pub listed: Vec<u32>,
+    /// Also whoever leads just then.
+    pub leader: bool,
 }
 
 impl Event {
     /// Whether it could have this validator lie.
     pub fn may_corrupt(&self, validator: u32) -> bool {
-        matches!(self.action, Action::Lie(_))
-            && (self.whom == Whom::Leader || self.whom.listed().contains(&validator))
+        matches!(self.action, Action::Lie(_)) && self.whom.may_name(validator)
     }
 }
 
 impl Whom {
-    pub fn listed(&self) -> &[u32] {
-        match self {
-            Self::Listed(validators) => validators,
-            Self::Leader => &[],
-        }
+    fn parse(cell: &str) -> Result<Self> {
+        ensure!(!cell.is_empty(), "this action needs validators: numbers with spaces between, or `leader`");
+        let (leader, listed): (Vec<_>, Vec<_>) = cell.split_whitespace().partition(|&word| word == "leader");
+        let listed: Vec<u32> = listed.into_iter().map(|n| number("validators", n)).collect::<Result<_>>()?;
+        ensure!(listed.iter().all(|&n| n < MAX_VALIDATORS), "validators are numbered below {MAX_VALIDATORS}");
+        Ok(Self { listed, leader: !leader.is_empty() })
+    }
+
+    pub fn may_name(&self, validator: u32) -> bool {
+        self.leader || self.listed.contains(&validator)
     }
 }
 
+const HEADER: [&str; 4] = ["at_ms", "action", "validators", "value"];
+
 pub fn parse(text: &str, founders: u32) -> Result<Vec<Event>> {
     let mut events = Vec::<Event>::new();
-    let mut cast = Cast { known: (0..founders).collect(), ..Cast::default() };
-    rows(text, ["at_ms", "action", "validators", "value"], |[at_ms, action, validators, value]| {
+    rows(text, HEADER, |[at_ms, action, validators, value]| {
         let at_us = 1000 * i64::from(number::<u32>("at_ms", at_ms)?);
         ensure!(events.last().is_none_or(|last| last.at_us <= at_us), "the rows must be in time order");
         let action = Action::parse(action, value)?;
-        let whom = match validators {
-            _ if matches!(action, Action::Heal | Action::CloseEpoch) => Whom::Listed(Vec::new()),
-            "" => bail!("`{action}` needs validators: numbers with spaces between, or `leader`"),
-            "leader" => Whom::Leader,
-            _ => Whom::Listed(
-                validators.split_whitespace().map(|n| number("validators", n)).collect::<Result<_>>()?,
-            ),
+        let whom = match action {
+            Action::Heal | Action::CloseEpoch => Whom::default(),
+            _ => Whom::parse(validators)?,
         };
-        let event = Event { at_us, action, whom };
-        cast.follow(&event)?;
-        events.push(event);
+        events.push(Event { at_us, action, whom });
         Ok(())
     })?;
+    // A row may name a newcomer that joins further down, so it takes a second pass to judge it.
+    let (mut cast, mut in_turn) = (Cast::new(founders, &events), events.iter());
+    rows(text, HEADER, |_| in_turn.next().map_or(Ok(()), |event| cast.follow(event)))?;
     Ok(events)
 }
 
 /// What can be told of the validators from the file alone.
-#[derive(Default)]
 struct Cast {
-    known: BTreeSet<u32>,
+    everyone: BTreeSet<u32>,
+    members: BTreeSet<u32>,
     maybe_dead: BTreeSet<u32>,
     maybe_backed_up: BTreeSet<u32>,
 }
 
 impl Cast {
-    fn follow(&mut self, event: &Event) -> Result<()> {
-        let action = event.action;
-        let Whom::Listed(listed) = &event.whom else {
-            match action {
-                Action::Kill => self.maybe_dead.clone_from(&self.known),
-                Action::Backup => self.maybe_backed_up.clone_from(&self.known),
-                Action::Wipe { .. } | Action::Restore { .. } => {
-                    bail!("`{action}` is for a killed validator, by number")
-                }
-                _ => {}
+    fn new(founders: u32, events: &[Event]) -> Self {
+        let joins = events.iter().filter(|event| matches!(event.action, Action::Join { .. }));
+        let members: BTreeSet<_> = (0..founders).collect();
+        let everyone: BTreeSet<_> =
+            joins.flat_map(|join| &join.whom.listed).chain(&members).copied().collect();
+        Self { maybe_dead: &everyone - &members, everyone, members, maybe_backed_up: BTreeSet::new() }
+    }
+
+    fn follow(&mut self, &Event { action, ref whom, .. }: &Event) -> Result<()> {
+        match action {
+            Action::Kill if whom.leader => self.maybe_dead.clone_from(&self.everyone),
+            Action::Backup if whom.leader => self.maybe_backed_up.clone_from(&self.everyone),
+            Action::Wipe { .. } | Action::Restore { .. } if whom.leader => {
+                bail!("`{action}` is for a killed validator, by number")
             }
-            return Ok(());
-        };
-        for &validator in listed {
-            ensure!(validator < MAX_VALIDATORS, "validators are numbered below {MAX_VALIDATORS}");
-            if matches!(action, Action::Join { .. }) {
-                self.known.insert(validator);
-            }
-            ensure!(
-                self.known.contains(&validator),
-                "validator {validator} is no founder, and has not joined"
-            );
+            _ => {}
+        }
+        for &validator in &whom.listed {
+            let known = match action {
+                Action::Leave | Action::Stake { .. } => &self.members,
+                _ => &self.everyone,
+            };
+            ensure!(known.contains(&validator), "validator {validator} is no founder, and has not joined");
             match action {
                 Action::Kill => drop(self.maybe_dead.insert(validator)),
-                Action::Start | Action::Join { .. } => drop(self.maybe_dead.remove(&validator)),
+                Action::Start => drop(self.maybe_dead.remove(&validator)),
+                Action::Join { .. } => {
+                    self.members.insert(validator);
+                    self.maybe_dead.remove(&validator);
+                }
                 Action::Backup => drop(self.maybe_backed_up.insert(validator)),
                 Action::Wipe { .. } | Action::Restore { .. } if !self.maybe_dead.contains(&validator) => {
                     bail!("kill validator {validator} before `{action}`")
@@ -133,6 +140,15 @@ impl Cast {
 }
 
 impl Action {
+    /// The stake that it asks the ledger for. To leave is to ask for none.
+    pub fn stake(self) -> Option<u64> {
+        match self {
+            Self::Join { stake } | Self::Stake { stake } => Some(stake),
+            Self::Leave => Some(0),
+            _ => None,
+        }
+    }
+
     fn parse(name: &str, value: &str) -> Result<Self> {
         let keys = || match value {
             "keys" => Ok(true),
@@ -156,6 +172,7 @@ impl Action {
             "heal" => Self::Heal,
             "join" => Self::Join { stake: stake()? },
             "leave" => Self::Leave,
+            "stake" if value == "0" => Self::Leave,
             "stake" => Self::Stake { stake: stake()? },
             "close-epoch" => Self::CloseEpoch,
             "lie" => Self::Lie(value.parse().map_err(Error::msg)?),
@@ -195,12 +212,13 @@ mod tests {
 
     #[test]
     fn events_at_one_time_keep_the_order_of_the_file() {
-        let events = parsed("5,join,4 5,900\n5,kill,leader,\n5,wipe,2,keys\n5,close-epoch,,").unwrap();
+        let events = parsed("5,join,4 5,900\n5,kill,leader 5,\n5,wipe,2,keys\n5,close-epoch,,").unwrap();
+        let whom = |listed: &[u32], leader| Whom { listed: listed.into(), leader };
         let expected = [
-            (Action::Join { stake: 900 }, Whom::Listed(vec![4, 5])),
-            (Action::Kill, Whom::Leader),
-            (Action::Wipe { keys: true }, Whom::Listed(vec![2])),
-            (Action::CloseEpoch, Whom::Listed(vec![])),
+            (Action::Join { stake: 900 }, whom(&[4, 5], false)),
+            (Action::Kill, whom(&[5], true)),
+            (Action::Wipe { keys: true }, whom(&[2], false)),
+            (Action::CloseEpoch, whom(&[], false)),
         ];
         assert_eq!(events, expected.map(|(action, whom)| Event { at_us: 5000, action, whom }));
     }
@@ -210,6 +228,7 @@ mod tests {
         for (row, complaint) in [
             ("4,heal,,", "time order"),
             ("6,kill,4,", "has not joined"),
+            ("6,leave,4,\n7,join,4,1", "has not joined"),
             ("6,kill,,", "needs validators"),
             ("6,wipe,1,", "kill validator 1 before"),
             ("6,restore,0,", "no backup"),

@@ -7,12 +7,12 @@ mod trace;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_SEATS;
 use serde::{Deserialize, Serialize};
 
-pub use events::{Action, Event, Whom};
+pub use events::{Action, Event};
 pub use trace::{Call, Step};
 
 use crate::clock::SECOND;
@@ -67,7 +67,7 @@ impl Workload {
 
     /// Founders and newcomers.
     pub fn everyone(&self) -> u32 {
-        let named = self.events.iter().flat_map(|event| event.whom.listed());
+        let named = self.events.iter().flat_map(|event| &event.whom.listed);
         named.map(|validator| validator + 1).fold(self.population.validators, u32::max)
     }
 
@@ -83,8 +83,7 @@ impl Workload {
 }
 
 impl Population {
-    /// Leaves room in 64 bits for the accounts that stake is deposited from.
-    const MAX_MONEY: u64 = u64::MAX / 2;
+    /// The most that an event may ask for, since the lab must fund it.
     pub const MAX_STAKE: u64 = 1 << 44;
 
     fn parse(text: &str) -> Result<Self> {
@@ -97,29 +96,17 @@ impl Population {
     }
 
     fn flaw(&self) -> Option<(&'static str, &'static str)> {
-        let money = self.accounts.checked_mul(self.balance);
         let rules = [
             ((1..=MAX_SEATS).contains(&(self.validators as usize)), "validators", "must be from 1 to 1024"),
             (self.stakes.len() == self.validators as usize, "stakes", "must have one for each validator"),
-            (
-                self.stakes.iter().all(|stake| (1..=Self::MAX_STAKE).contains(stake)),
-                "stakes",
-                "must be from 1 to 2^44",
-            ),
+            (!self.stakes.contains(&0), "stakes", "must be at least 1"),
             (self.clients > 0, "clients", "must be at least 1"),
             (self.accounts > 0, "accounts", "must be at least 1"),
-            (
-                money.is_some_and(|sum| sum <= Self::MAX_MONEY),
-                "balance",
-                "times `accounts` must fit in 63 bits",
-            ),
         ];
         rules.into_iter().find(|rule| !rule.0).map(|(_, field, flaw)| (field, flaw))
     }
 }
 
 fn read(path: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(!text.trim().is_empty(), "{}: line 1: the file is empty", path.display());
-    Ok(text)
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,8 +1,9 @@
-//! Reads comma-separated files in which nothing is quoted.
+//! Reads the workload's comma-separated files.
 
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use csv::{ReaderBuilder, StringRecord};
 
 /// Hands each row under `header` to `row`, and puts the line's number on any error.
 /// Blank lines and those that begin with `#` are skipped, and missing last columns are empty.
@@ -11,18 +12,25 @@ pub fn rows<const N: usize>(
     header: [&str; N],
     mut row: impl FnMut([&str; N]) -> Result<()>,
 ) -> Result<()> {
-    let lines = text.lines().map(str::trim).zip(1..);
-    for (nth, (line, number)) in
-        lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).enumerate()
-    {
-        let mut cells = line.split(',').map(str::trim);
-        let fields: [&str; N] = std::array::from_fn(|_| cells.next().unwrap_or_default());
+    let mut reader = ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .comment(Some(b'#'))
+        .from_reader(text.as_bytes());
+    let (mut record, mut is_header) = (StringRecord::new(), true);
+    while reader.read_record(&mut record)? {
+        let cells: [&str; N] = std::array::from_fn(|nth| record.get(nth).unwrap_or_default().trim());
+        if cells == [""; N] {
+            continue;
+        }
         let mut read = || {
-            ensure!(cells.next().is_none(), "there are more than {N} columns");
-            ensure!(nth > 0 || fields == header, "the header must be `{}`", header.join(","));
-            if nth > 0 { row(fields) } else { Ok(()) }
+            ensure!(record.len() <= N, "there are more than {N} columns");
+            ensure!(!is_header || cells == header, "the header must be `{}`", header.join(","));
+            if std::mem::take(&mut is_header) { Ok(()) } else { row(cells) }
         };
-        read().with_context(|| format!("line {number}"))?;
+        // A record's own position is that of the blank lines before it.
+        let line = || text[..reader.position().byte() as usize].trim_end().lines().count();
+        read().with_context(|| format!("line {}", line()))?;
     }
     Ok(())
 }

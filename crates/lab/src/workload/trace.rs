@@ -31,12 +31,8 @@ pub enum Call {
 }
 
 pub fn parse(text: &str, population: &Population) -> Result<Vec<Step>> {
-    let Population { clients, accounts, .. } = *population;
-    let account = |column, cell: &str| {
-        let account = number(column, cell)?;
-        ensure!(account < accounts, "there is no account {account}; network.json has {accounts}");
-        Ok(AccountId(account))
-    };
+    let clients = population.clients;
+    let account = |column, cell: &str| number(column, cell).map(AccountId);
     let (mut steps, mut have_sent) = (Vec::<Step>::new(), HashSet::new());
     rows(
         text,
@@ -57,7 +53,7 @@ pub fn parse(text: &str, population: &Population) -> Result<Vec<Step>> {
                 }
                 "read" => Call::Read(account("from", from)?),
                 "resend" if have_sent.contains(&client) => Call::Resend,
-                "resend" => bail!("client {client} has sent no transfer yet, so it has none to resend"),
+                "resend" => return Ok(()),
                 _ => bail!("`{op}` is not an op; use transfer, read or resend"),
             };
             steps.push(Step { at_us, client: ClientId(client), call });
@@ -85,13 +81,17 @@ mod tests {
     }
 
     #[test]
+    fn cells_may_be_quoted_and_a_resend_of_nothing_is_passed_over() {
+        let steps = parsed("0,0,resend\n# a remark\n  \n\"5\",0,\"read\",10\n").unwrap();
+        assert_eq!(steps, [Step { at_us: 5, client: ClientId(0), call: Call::Read(AccountId(10)) }]);
+    }
+
+    #[test]
     fn a_bad_row_is_refused_with_its_line_number() {
         for (row, complaint) in [
             ("4,0,read,1,,", "time order"),
             ("6,2,read,1,,", "no client 2"),
-            ("6,0,transfer,0,10,1", "no account 10"),
             ("6,0,transfer,0,1,-1", "`amount`"),
-            ("6,0,resend,,,", "none to resend"),
             ("6,0,mint,0,1,1", "not an op"),
             ("6,0,read,0,1,1,1", "more than 6 columns"),
         ] {
