@@ -143,7 +143,9 @@ impl<'a> Books<'a> {
         }
         self.account(transfer.to)?;
         self.change(transfer.from, -i128::from(transfer.amount))?;
+        // A payee that can hold no more leaves the payer as it was.
         self.change(transfer.to, transfer.amount.into())
+            .or_else(|refusal| self.change(transfer.from, transfer.amount.into()).and(Err(refusal)))
     }
 
     fn change(&mut self, id: AccountId, by: i128) -> Result<(), Refusal> {
