@@ -1,8 +1,10 @@
 //! Times execution on one core: `cargo run --release -p epochal-ledger --example transfer_cost`.
 #![expect(clippy::disallowed_types, reason = "this measures the ledger from outside")]
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use epochal_ledger::{BadGenesis, Genesis, Ledger, MemoryPages, PageIndex, Tip};
 use epochal_protocol::*;
 use rand::{RngExt, SeedableRng};
 
@@ -15,9 +17,13 @@ const REQUESTS: u64 = 2_000;
 
 fn main() {
     println!("accounts  clients  order      µs/request  effect bytes/request");
-    for (accounts, clients, reversed) in
-        [(16, 4, false), (16, 4, true), (1_000_000, 2_000, false), (1_000_000, 1_000_000, false)]
-    {
+    for (accounts, clients, reversed) in [
+        (16, 4, false),
+        (16, 4, true),
+        (1_000_000, 2_000, false),
+        (1_000_000, 1_000_000, false),
+        (64_000_000, 2_000, false),
+    ] {
         let (spent, bytes) = measure(accounts, clients, reversed);
         let (requests, order) = ((BLOCKS * REQUESTS) as f64, if reversed { "reversed" } else { "in order" });
         let (micros, bytes) = (1e6 * spent.as_secs_f64() / requests, bytes as f64 / requests);
@@ -32,7 +38,7 @@ fn measure(accounts: u64, clients: u64, reversed: bool) -> (Duration, usize) {
     genesis.clients = vec![genesis.clients[0]; clients as usize];
     genesis.accounts.truncate(1);
     (genesis.accounts[0].count, genesis.accounts[0].owners) = (accounts, clients as u32);
-    let mut ledger = genesis.in_memory().expect("a valid genesis").1;
+    let mut ledger = all_in_cache(&genesis);
 
     let (rng, mut sequences) = (&mut Entropy::seed_from_u64(1), vec![0; clients as usize]);
     let mut request = || {
@@ -56,4 +62,19 @@ fn measure(accounts: u64, clients: u64, reversed: bool) -> (Duration, usize) {
         assert!(execution.skipped.is_empty());
     }
     (spent, bytes)
+}
+
+fn all_in_cache(genesis: &Genesis) -> Ledger {
+    let pages = Arc::new(MemoryPages::new());
+    let checkpoint = genesis.build(std::iter::empty(), |index, page, _| {
+        pages.insert(index, page);
+        Ok::<_, BadGenesis>(())
+    });
+    let tip = Tip { statement: checkpoint.expect("a valid genesis").statement, frontier: Default::default() };
+    let mut ledger = Ledger::open(pages.clone(), pages.hashes(), tip, 4 << 30).expect("no damage");
+    let mut cold = Some(PageIndex(0));
+    while let Some(page) = cold {
+        cold = ledger.state().warm(page).expect("no damage");
+    }
+    ledger
 }

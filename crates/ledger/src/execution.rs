@@ -18,6 +18,10 @@ use crate::state::{Damage, Effects};
 use crate::window::Window;
 use crate::{accounts, clients, evidence, history, motions, nodes, roll_call, stake};
 
+/// Requests whose records are fetched together: enough to keep a disk busy, and few enough that the records are
+/// still in the processor's caches when they are used.
+const STRIDE: usize = 256;
+
 /// What came of a block.
 #[derive(Clone, Debug)]
 pub struct Execution {
@@ -48,13 +52,20 @@ impl<'a> Run<'a> {
     }
 
     pub fn execute(&mut self, requests: &[Request]) -> Result<(), Damage> {
-        let operations: Vec<_> = requests.iter().map(Request::operation).collect();
-        self.prefetch(requests, &operations)?;
         self.entries.reserve(requests.len());
         if self.is_open() {
             self.move_roll_call()?;
         }
-        for ((index, request), operation) in (0..).zip(requests).zip(operations) {
+        (0..)
+            .step_by(STRIDE)
+            .zip(requests.chunks(STRIDE))
+            .try_for_each(|(first, stride)| self.stride(first, stride))
+    }
+
+    fn stride(&mut self, first: u32, requests: &[Request]) -> Result<(), Damage> {
+        let operations: Vec<_> = requests.iter().map(Request::operation).collect();
+        self.prefetch(requests, &operations)?;
+        for ((index, request), operation) in (first..).zip(requests).zip(operations) {
             let standing = match self.is_open() {
                 true => standing::judge(&self.books.registry, self.books.state, request, self.books.time)?,
                 false => Err(Skip::EpochClosed),
@@ -86,7 +97,7 @@ impl<'a> Run<'a> {
         self.epoch == self.books.registry.header.epoch
     }
 
-    /// Asks for the block's windows and accounts together, so that the waits for them overlap.
+    /// Asks for these requests' windows and accounts together, so that the waits for them overlap.
     fn prefetch(&mut self, requests: &[Request], operations: &[Operation]) -> Result<(), Damage> {
         let registry = &self.books.registry;
         let windows = requests.iter().filter_map(|request| registry.window_of(request.id().sender));

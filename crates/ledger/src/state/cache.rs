@@ -3,11 +3,14 @@
 use std::ops::{Index, IndexMut};
 
 use epochal_protocol::Position;
-use epochal_protocol::state_tree::Record;
+use epochal_protocol::state_tree::{LEAF_BYTES, Record};
+use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
 use super::hashing::Node;
 use super::page::{LEAVES_PER_PAGE, Page, PageIndex, RECORDS_PER_PAGE};
+
+const CACHE_LINE: usize = 64;
 
 /// A place in the cache. It holds the same page for as long as it is pinned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +25,17 @@ pub(super) struct Frame {
 impl Frame {
     pub fn record(&self, address: u64) -> &Record {
         &self.bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize]
+    }
+
+    /// Starts to bring in all that rehashing one leaf will read.
+    pub fn prefetch_leaf(&self, leaf: usize) {
+        let leaf = &self.bytes.as_chunks::<LEAF_BYTES>().0[leaf];
+        for bytes in [&leaf[..], self.leaves.as_flattened()] {
+            (0..bytes.len())
+                .step_by(CACHE_LINE)
+                .chain([bytes.len() - 1])
+                .for_each(|at| prefetch_index(bytes, at));
+        }
     }
 
     pub fn record_mut(&mut self, address: u64) -> &mut Record {

@@ -16,24 +16,34 @@ const WORDS_PER_PAGE: u64 = PAGE_BYTES as u64 / 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Effects(Bytes);
 
-impl Effects {
-    /// From each record's address, old value and new value, by ascending address.
-    pub(super) fn between<'a>(records: impl Iterator<Item = (u64, &'a Record, &'a Record)>) -> Self {
-        let mut bytes = Vec::with_capacity(records.size_hint().0 * 10);
-        let mut next = 0;
-        for (address, old, new) in records {
-            let words = old.as_chunks::<8>().0.iter().zip(new.as_chunks::<8>().0);
-            for (word, (old, new)) in (address * WORDS_PER_RECORD..).zip(words) {
-                if old != new {
-                    write_varint(&mut bytes, word - next);
-                    write_varint(&mut bytes, u64::from_le_bytes(*new));
-                    next = word + 1;
-                }
-            }
-        }
-        Self(bytes.into())
+pub(super) struct EffectsWriter {
+    bytes: Vec<u8>,
+    next_word: u64,
+}
+
+impl EffectsWriter {
+    pub fn with_room_for(records: usize) -> Self {
+        Self { bytes: Vec::with_capacity(10 * records), next_word: 0 }
     }
 
+    /// Addresses must ascend.
+    pub fn note(&mut self, address: u64, old: &Record, new: &Record) {
+        let words = old.as_chunks::<8>().0.iter().zip(new.as_chunks::<8>().0);
+        for (word, (old, new)) in (address * WORDS_PER_RECORD..).zip(words) {
+            if old != new {
+                write_varint(&mut self.bytes, word - self.next_word);
+                write_varint(&mut self.bytes, u64::from_le_bytes(*new));
+                self.next_word = word + 1;
+            }
+        }
+    }
+
+    pub fn finish(self) -> Effects {
+        Effects(self.bytes.into())
+    }
+}
+
+impl Effects {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -117,7 +127,10 @@ mod tests {
     fn only_changed_words_are_kept_and_they_survive_encoding() {
         let mut new = [0; 32];
         new[8..16].fill(0xff);
-        let effects = Effects::between([(129, &[0; 32], &new), (130, &new, &new)].into_iter());
+        let mut writer = EffectsWriter::with_room_for(2);
+        writer.note(129, &[0; 32], &new);
+        writer.note(130, &new, &new);
+        let effects = writer.finish();
         let decoded: Effects = decode(&encode(&effects)).unwrap();
         assert_eq!(decoded.words().collect::<Vec<_>>(), [(PageIndex(1), 40, [0xff; 8])]);
     }

@@ -20,12 +20,14 @@ use std::sync::Arc;
 
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, RECORDS_PER_LEAF, Record};
 use epochal_protocol::{Hash, Position, Time};
+use prefetch_index::prefetch_index;
 
 use cache::{Cache, Frame, Slot};
 pub use chunk::{
     CHUNK_BYTES, CHUNK_DEPTH, Chunk, ChunkIndex, DraftChunk, Held, PAGES_PER_CHUNK, ProvedChunk,
 };
 pub use effects::Effects;
+use effects::EffectsWriter;
 use hashing::{Node, hash_leaves, join_pairs};
 pub use page::{
     Damage, MemoryPages, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash,
@@ -39,6 +41,8 @@ pub use tree::state_root;
 
 /// Pages that are read from the source in one call.
 const READ_BATCH: usize = 256;
+/// Records that are hashed together. So few stay in the processor's caches from one pass over them to the next.
+const STRIDE: usize = 128;
 /// Tentative blocks may pin a quarter more pages than the cache holds, or this many if that is more.
 const MIN_OVERDRAFT: usize = 2048;
 
@@ -102,8 +106,9 @@ impl State {
     pub fn prefetch(&mut self, addresses: impl IntoIterator<Item = u64>) -> Result<(), Damage> {
         let addresses = addresses.into_iter().filter(|&address| address < 2 * FIRST_ACCOUNT);
         let found: Vec<_> = addresses.map(|at| (at, self.cache.peek(PageIndex::of(at)))).collect();
-        let cached = found.iter().filter_map(|&(at, slot)| Some(self.cache[slot?].frame.record(at)[0]));
-        std::hint::black_box(cached.fold(0, |sum, byte| sum ^ byte));
+        for &(at, slot) in &found {
+            slot.inspect(|&slot| prefetch_index(self.cache[slot].frame.record(at), 0));
+        }
 
         let missing = found.iter().filter(|(_, slot)| slot.is_none());
         let mut missing: Vec<_> = missing.map(|&(address, _)| PageIndex::of(address)).collect();
@@ -128,26 +133,31 @@ impl State {
         let mut layer = std::mem::take(&mut self.open);
         // The sort is stable, so the first of each address has the value from before the block.
         layer.sort_by_key(|replaced| replaced.address);
-        let mut previous = None;
-        layer.retain(|Replaced { address, slot, old }| {
-            let first = previous.replace(*address) != Some(*address);
-            let keep = first && old != self.cache[*slot].frame.record(*address);
-            if !keep {
-                self.cache.unpin(*slot);
-            }
-            keep
+        layer.dedup_by(|later, first| {
+            let repeats = later.address == first.address;
+            repeats.then(|| self.cache.unpin(later.slot)).is_some()
         });
 
-        let changes = layer.iter().map(|r| (r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
-        let effects = Effects::between(changes);
-        self.rehash_leaves(&layer);
-        let mut leaves = Vec::with_capacity(layer.len() * LEAVES_PER_PAGE);
-        let mut pages = Vec::with_capacity(layer.len());
-        for page in layer.chunk_by(|a, b| a.slot == b.slot) {
-            leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves);
-            pages.push(PageIndex::of(page[0].address).0);
+        let mut effects = EffectsWriter::with_room_for(layer.len());
+        let (mut pages, mut hashes) = (Vec::with_capacity(layer.len()), Vec::with_capacity(layer.len()));
+        let mut rest = &layer[..];
+        while let Some(last) = rest.get(STRIDE).or(rest.last()) {
+            let stride =
+                rest.split_off(..rest.partition_point(|r| page_of(r) <= page_of(last))).expect("within");
+            stride.iter().for_each(|r| self.cache[r.slot].frame.prefetch_leaf(leaf_in_page(r.address)));
+            self.rehash_leaves(stride);
+            stride
+                .iter()
+                .for_each(|r| effects.note(r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
+            let mut leaves = Vec::with_capacity(stride.len() * LEAVES_PER_PAGE);
+            for page in stride.chunk_by(|a, b| a.slot == b.slot) {
+                leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves);
+                pages.push(page_of(&page[0]).0);
+            }
+            hashes.extend(join_pages(&leaves));
         }
-        self.tree.update(pages, join_pages(&leaves));
+        self.tree.update(pages, hashes);
+        let effects = effects.finish();
         self.layers.push_back(layer);
         (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
     }
@@ -326,6 +336,10 @@ impl State {
             records[(replaced.address - first) as usize] = replaced.old;
         }
     }
+}
+
+fn page_of(replaced: &Replaced) -> PageIndex {
+    PageIndex::of(replaced.address)
 }
 
 fn within<'a>(layer: &'a [Replaced], range: &Range<u64>) -> &'a [Replaced] {

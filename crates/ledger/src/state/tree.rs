@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use epochal_protocol::Hash;
+use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
 use super::hashing::{Node, empty, join_pairs};
@@ -20,8 +21,12 @@ pub(super) struct Tree {
     undo: VecDeque<Undo>,
 }
 
+/// Aligned, so that a node and its sibling share a cache line.
+#[repr(align(64))]
+struct Run([Node; RUN as usize]);
+
 struct Level {
-    runs: FxHashMap<u64, Box<[Node; RUN as usize]>>,
+    runs: FxHashMap<u64, Box<Run>>,
     empty: Node,
 }
 
@@ -65,7 +70,7 @@ impl Tree {
     /// The node as of the newest update.
     pub fn latest(&self, level: usize, index: u64) -> Node {
         let level = &self.levels[level];
-        level.runs.get(&(index / RUN)).map_or(level.empty, |run| run[(index % RUN) as usize])
+        level.runs.get(&(index / RUN)).map_or(level.empty, |run| run.0[(index % RUN) as usize])
     }
 
     /// The node as it was before every tentative update.
@@ -90,6 +95,7 @@ impl Tree {
         for level in &mut self.levels {
             let mut replaced = Vec::with_capacity(indexes.len());
             let mut new = nodes.iter();
+            level.prefetch(&indexes);
             pairs.clear();
             for family in indexes.chunk_by(|a, b| a / 2 == b / 2) {
                 let pair = level.pair_mut(family[0]);
@@ -123,10 +129,17 @@ impl Tree {
 }
 
 impl Level {
+    fn prefetch(&self, indexes: &[u64]) {
+        for family in indexes.chunk_by(|a, b| a / RUN == b / RUN) {
+            let Some(run) = self.runs.get(&(family[0] / RUN)) else { continue };
+            family.iter().for_each(|index| prefetch_index(run.0.as_slice(), (index % RUN) as usize));
+        }
+    }
+
     /// The node and its sibling.
     fn pair_mut(&mut self, index: u64) -> &mut [Node; 2] {
-        let run = self.runs.entry(index / RUN).or_insert_with(|| Box::new([self.empty; RUN as usize]));
-        &mut run.as_chunks_mut().0[(index % RUN / 2) as usize]
+        let run = self.runs.entry(index / RUN).or_insert_with(|| Box::new(Run([self.empty; RUN as usize])));
+        &mut run.0.as_chunks_mut().0[(index % RUN / 2) as usize]
     }
 }
 
