@@ -1,6 +1,6 @@
 //! BLS12-381 with signatures in G1, under the proof-of-possession scheme.
 
-use blst::{BLST_ERROR, min_sig};
+use blst::{BLST_ERROR, MultiPoint, min_sig};
 
 use crate::{NetworkId, Purpose};
 
@@ -78,14 +78,14 @@ impl Share {
 
 /// The sum of some keys; nothing if there are none.
 pub(crate) fn sum_keys<'a>(keys: impl Iterator<Item = &'a min_sig::PublicKey>) -> Option<min_sig::PublicKey> {
-    let keys: Vec<_> = keys.collect();
-    min_sig::AggregatePublicKey::aggregate(&keys, false).ok().map(|sum| sum.to_public_key())
+    let keys: Vec<_> = keys.copied().collect();
+    (!keys.is_empty()).then(|| keys.add().to_public_key())
 }
 
 /// The sum of some signatures; nothing if there are none.
 pub(crate) fn sum_shares<'a>(
     shares: impl Iterator<Item = &'a min_sig::Signature>,
 ) -> Option<min_sig::Signature> {
-    let shares: Vec<_> = shares.collect();
-    min_sig::AggregateSignature::aggregate(&shares, false).ok().map(|sum| sum.to_signature())
+    let shares: Vec<_> = shares.copied().collect();
+    (!shares.is_empty()).then(|| shares.add().to_signature())
 }

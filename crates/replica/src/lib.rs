@@ -32,6 +32,7 @@ mod errand;
 mod event;
 mod fetching;
 mod handover;
+mod few_stripes;
 mod history;
 mod holding;
 mod job;

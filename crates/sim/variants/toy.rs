@@ -11,6 +11,10 @@ pub enum BLST_ERROR {
     BLST_VERIFY_FAIL,
 }
 
+pub trait MultiPoint<Sum> {
+    fn add(&self) -> Sum;
+}
+
 /// A key is an odd number, and a signature is that number times the message's hash.
 pub mod min_sig {
     use super::BLST_ERROR;
@@ -38,8 +42,18 @@ pub mod min_sig {
     pub struct PublicKey(u128);
     #[derive(Clone, Copy, Debug)]
     pub struct Signature(u128);
-    pub type AggregatePublicKey = PublicKey;
-    pub type AggregateSignature = Signature;
+
+    impl super::MultiPoint<PublicKey> for [PublicKey] {
+        fn add(&self) -> PublicKey {
+            PublicKey(self.iter().map(|key| key.0).fold(0, u128::wrapping_add))
+        }
+    }
+
+    impl super::MultiPoint<Signature> for [Signature] {
+        fn add(&self) -> Signature {
+            Signature(self.iter().map(|share| share.0).fold(0, u128::wrapping_add))
+        }
+    }
 
     impl SecretKey {
         pub fn key_gen(seed: &[u8], info: &[u8]) -> Result<Self, BLST_ERROR> {
@@ -68,11 +82,6 @@ pub mod min_sig {
             Ok(())
         }
 
-        pub fn aggregate(keys: &[&Self], _: bool) -> Result<Self, BLST_ERROR> {
-            let sum = keys.iter().map(|key| key.0).reduce(u128::wrapping_add);
-            sum.map(Self).ok_or(BLST_ERROR::BLST_BAD_ENCODING)
-        }
-
         pub fn to_public_key(&self) -> Self {
             *self
         }
@@ -93,11 +102,6 @@ pub mod min_sig {
 
         pub fn deserialize(bytes: &[u8]) -> Result<Self, BLST_ERROR> {
             read(bytes).map(Self)
-        }
-
-        pub fn aggregate(shares: &[&Self], _: bool) -> Result<Self, BLST_ERROR> {
-            let sum = shares.iter().map(|share| share.0).reduce(u128::wrapping_add);
-            sum.map(Self).ok_or(BLST_ERROR::BLST_BAD_ENCODING)
         }
 
         pub fn to_signature(&self) -> Self {
