@@ -7,6 +7,9 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Rank, Statement, Time};
 /// Committed blocks are remembered this far back, for slower peers and for late votes.
 const RECENT_BLOCKS: usize = 48;
 const RECENT_BYTES: usize = 8 << 20;
+/// Confirmations can commit a whole window past the justify of a block that still needs votes. Those votes sign
+/// the justified block's statement, so this many are remembered whatever their size.
+const WINDOW: usize = 16;
 
 #[derive(Debug)]
 pub struct Link {
@@ -109,11 +112,11 @@ impl Chain {
     pub fn commit(&mut self, root: BlockRef, statement: Statement) {
         assert!(root.height >= self.root.height, "the root never moves back");
         let mut bytes = 0;
-        let recent = self.ancestry(root).take(RECENT_BLOCKS).take_while(|link| {
+        let recent = self.ancestry(root).take(RECENT_BLOCKS).enumerate().take_while(|(back, link)| {
             bytes += link.header().payload_len as usize;
-            bytes <= RECENT_BYTES
+            *back < WINDOW || bytes <= RECENT_BYTES
         });
-        let mut kept: BTreeSet<_> = recent.map(|link| link.at).chain([root]).collect();
+        let mut kept: BTreeSet<_> = recent.map(|(_, link)| link.at).chain([root]).collect();
         self.head = None;
         for link in self.links.values().filter(|link| link.at.height > root.height) {
             if kept.contains(&link.parent()) {

@@ -12,6 +12,8 @@
 //!    view before. Vote only for such a block and its descendants.
 //! 3. **Commit.** When a block's justify is of the block's own view, the vote also signs the justified
 //!    block and the ledger after it. A QC of such votes is that block's commit certificate.
+//!    Sooner than that, **confirm** a block: vote for it again and sign the ledger after it, if you hold its
+//!    QC and have timed out neither in its view nor in a later one. A QC of confirmations commits it too.
 //! 4. **Time out** only in your own view, reporting the rank of your highest QC. Enter a view only on a
 //!    TC or a `last` QC of the view before, or on a QC of that view.
 //! 5. **Record first.** No signature leaves before the record of it is on disk.

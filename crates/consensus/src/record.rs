@@ -78,6 +78,16 @@ pub struct Pledge {
 }
 
 impl Pledge {
+    /// Whether the block log must be synced as well. A proposal and a confirmation vouch for nothing in it.
+    pub fn vouches_for_log(&self) -> bool {
+        self.keyring.is_some()
+            || match &self.signed {
+                Signed::Proposal(_) => false,
+                Signed::Vote(vote) => !vote.ballot.is_confirmation(),
+                _ => true,
+            }
+    }
+
     /// Gives up one [`Signed`] for each pledge, once `save` has made the last record durable, and before
     /// it the last keyring if that changed. The pledges must be in the order that they were made.
     pub fn redeem<E>(

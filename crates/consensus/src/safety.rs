@@ -48,6 +48,8 @@ pub struct Safety {
     /// The lowest justify that some TC of the view before allows this view's first block.
     floor: Option<Rank>,
     said: Said,
+    /// No QC up to this rank may be confirmed: one was, or may have been before a restart.
+    confirmed: Rank,
 }
 
 impl Safety {
@@ -73,6 +75,7 @@ impl Safety {
             for certificate in record.certificates {
                 safety.observe_recorded(certificate);
             }
+            safety.confirmed = safety.high_qc.rank();
         }
         safety
     }
@@ -103,6 +106,7 @@ impl Safety {
             seal: None,
             floor: None,
             said,
+            confirmed: Rank::default(),
         }
     }
 
@@ -165,6 +169,19 @@ impl Safety {
             Ballot { epoch: header.epoch, view: header.view, block: link.at, last: header.last, commits };
         let share = self.key()?.1.share(&ballot.message(&self.committee));
         self.said.vote = Some(ballot);
+        Ok(self.pledge(Signed::Vote(Vote { ballot, share })))
+    }
+
+    /// Rule 3. Every timeout that follows, in the block's view or a later one, will report this QC or a higher.
+    pub fn confirm(&mut self, chain: &Chain) -> Result<Pledge, Abstain> {
+        let Ballot { view, block, .. } = self.high_qc.ballot;
+        unless(self.high_qc.rank() > self.confirmed, Abstain::AlreadySigned)?;
+        unless(self.said.timeout.is_none_or(|timeout| timeout.view < view), Abstain::TimedOut)?;
+        let statement = chain.statement(block).ok_or(Abstain::NotExecuted)?;
+
+        let ballot = Ballot { commits: Some(Commit { block, statement }), ..self.high_qc.ballot };
+        let share = self.key()?.1.share(&ballot.message(&self.committee));
+        self.confirmed = ballot.rank();
         Ok(self.pledge(Signed::Vote(Vote { ballot, share })))
     }
 

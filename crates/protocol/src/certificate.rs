@@ -49,7 +49,8 @@ pub struct Ballot {
     pub block: BlockRef,
     /// Whether the block ends its leader's term.
     pub last: bool,
-    /// The block that this one's justify certifies, if that is of the same view.
+    /// The block that this one's justify certifies, if that is of the same view. In a confirmation, the
+    /// block itself.
     pub commits: Option<Commit>,
 }
 
@@ -63,6 +64,11 @@ pub struct Rank {
 impl Ballot {
     pub fn rank(&self) -> Rank {
         Rank { view: self.view, height: self.block.height }
+    }
+
+    /// Whether this is the second vote on a block, which is cast once the block is certified.
+    pub fn is_confirmation(&self) -> bool {
+        self.commits.is_some_and(|commit| commit.block == self.block)
     }
 }
 

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::verified::require;
-use crate::{BlsMessage, Epoch, Hash, Invalid, NetworkId, Proposal, Purpose, Share, Vote, VotingKey, codec};
+use crate::{
+    Ballot, BlsMessage, Epoch, Hash, Invalid, NetworkId, Proposal, Purpose, Share, Vote, VotingKey, codec,
+};
 
 /// Anyone can check this with nothing but the network's id. The ledger knows whose key it is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,7 +16,7 @@ pub struct Evidence {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Offence {
-    /// Different ballots at one height of one view.
+    /// Different ballots at one height of one view, of which both or neither are confirmations.
     TwoVotes(Box<[Vote; 2]>),
     /// Different headers at one height of one view.
     TwoBlocks(Box<[Proposal; 2]>),
@@ -36,7 +38,8 @@ impl Evidence {
         let signed = match &self.offence {
             Offence::TwoVotes(votes) => {
                 let [a, b] = [&votes[0].ballot, &votes[1].ballot];
-                require(a != b && (a.epoch, a.rank()) == (b.epoch, b.rank()), INNOCENT)?;
+                let place = |ballot: &Ballot| (ballot.epoch, ballot.rank(), ballot.is_confirmation());
+                require(a != b && place(a) == place(b), INNOCENT)?;
                 votes.iter().all(|vote| {
                     BlsMessage::new(network, Purpose::Vote, &vote.ballot)
                         .is_shared_by(&vote.share, &self.key.bls)

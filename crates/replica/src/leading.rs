@@ -185,6 +185,7 @@ impl Replica {
         match self.safety.propose(header) {
             Ok(pledge) => {
                 term.votes.open(term.tip);
+                self.ordering.confirmations.open(view, term.tip);
                 term.unsigned.push_back(Draft { payload, stripes, relays });
                 self.out.pledge(pledge);
             }
@@ -252,8 +253,8 @@ impl Replica {
             Counted::Nothing => {}
             Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
             Counted::Certified(qc) => {
-                // The next block will carry it too, but receipts and the next leader should not wait for that.
-                if self.ordering.term.is_some() && (qc.ballot.last || self.seals_entries(&qc)) {
+                // The next block will carry it too, but receipts, confirmations and the next leader should not wait for that.
+                if self.ordering.term.is_some() && (qc.ballot.last || self.is_urgent(&qc)) {
                     self.out.send_all(self.peers.connected(), Message::certificate(&qc));
                 }
                 stage("certified", qc.ballot.block.height);

@@ -7,6 +7,7 @@ use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Safety, Votes};
 use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote};
 
 use crate::books::Books;
+use crate::confirming::Confirmations;
 use crate::leading::Term;
 use crate::outbox::stage;
 use crate::peers::Absence;
@@ -27,6 +28,7 @@ pub(crate) struct Ordering {
     pub term: Option<Term>,
     /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
     pub baton: Votes,
+    pub confirmations: Confirmations,
     /// Seats that have sent a false share.
     pub forgers: BTreeSet<SeatIndex>,
     /// Commit certificates that have not been acted on, in order of height.
@@ -53,6 +55,7 @@ impl Ordering {
             pacemaker: Pacemaker::new(safety.view(), now),
             term: None,
             baton: Votes::default(),
+            confirmations: Confirmations::default(),
             forgers: BTreeSet::new(),
             seals: safety.seal().cloned().into_iter().collect(),
             known_qcs: VecDeque::new(),
@@ -109,15 +112,17 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the QC commits entries that were not known to be committed. Its leader sends such a one at once.
-    pub(crate) fn seals_entries(&self, qc: &Qc) -> bool {
+    /// Whether the QC commits entries that were not known to be committed, or is to be confirmed. Its leader
+    /// sends such a one at once.
+    pub(crate) fn is_urgent(&self, qc: &Qc) -> bool {
         let position = |qc: &Qc| qc.ballot.commits.map(|commit| commit.statement.position);
         let sealed = self.safety.seal().and_then(|seal| position(seal));
         position(qc) > sealed.or(Some(self.trust.latest().statement.position))
+            || (qc.rank() > self.safety.high_qc().rank() && self.wants_confirming(qc.ballot.block))
     }
 
     pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
-        if self.seals_entries(&qc) {
+        if !qc.ballot.is_confirmation() && self.is_urgent(&qc) {
             self.cadence.certified(qc.ballot.block, self.out.now);
         }
         let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;
@@ -188,9 +193,10 @@ impl Replica {
     }
 
     pub(crate) fn send_vote(&mut self, vote: Vote) {
-        stage("voted", vote.ballot.block.height);
+        let confirms = vote.ballot.is_confirmation();
+        stage(if confirms { "confirmed" } else { "voted" }, vote.ballot.block.height);
         let (leader, next) = (self.leader_of(vote.ballot.view), self.leader_of(vote.ballot.view.next()));
-        if vote.ballot.last && next != leader {
+        if vote.ballot.last && !confirms && next != leader {
             self.deliver(next, Message::Vote(vote.clone()));
         }
         self.deliver(leader, Message::Vote(vote));

@@ -198,6 +198,7 @@ impl Replica {
         self.keep_pace();
         self.lead();
         self.vote()?;
+        self.confirm()?;
         self.fetch_blocks();
         self.serve_blocks();
         self.attend_roll_call()?;
@@ -263,6 +264,7 @@ impl Replica {
             Message::Forward(payload) => self.backlog.push(from, payload.requests(), self.out.now),
             Message::Block(block) => self.on_block(block)?,
             Message::Stripe(stripe) => self.on_stripe(from, stripe)?,
+            Message::Vote(vote) if vote.ballot.is_confirmation() => self.on_confirmation(from, vote),
             Message::Vote(vote) => self.on_vote(from, vote),
             Message::Certificate(certificate) => self.on_certificate(certificate)?,
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,

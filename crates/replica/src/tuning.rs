@@ -24,6 +24,8 @@ pub struct Tuning {
     /// A striped block gets enough relays that each sends about this many bytes, or four times as many
     /// within one site.
     pub relay_bytes: usize,
+    /// Whether striped blocks are confirmed. It shortens waits, and costs each block a second pairing.
+    pub confirm: bool,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// A node this many blocks behind replays entries rather than fetch blocks.
@@ -45,6 +47,7 @@ impl Default for Tuning {
             window: None,
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
+            confirm: true,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_consensus::{Safety, Signed};
-use epochal_protocol::{Ballot, Checkpoint, Epoch, Hash, Operation, Seal, View};
+use epochal_protocol::{Ballot, Checkpoint, Epoch, Hash, Operation, Seal, View, Vote};
 use epochal_replica::{Recovered, RecoveredState};
 use epochal_storage::{FaultyDisk, Store};
 
@@ -38,6 +38,9 @@ impl World {
         let is_past = |epoch: Epoch, view: View| reached > (epoch, view);
         for signed in all {
             let remembered = match signed {
+                Signed::Vote(Vote { ballot, .. }) if ballot.is_confirmation() => {
+                    (epoch, safety.high_qc().rank()) >= (ballot.epoch, ballot.rank())
+                }
                 Signed::Vote(vote) => {
                     let ballot = &vote.ballot;
                     let kept = state.as_ref().is_some_and(|state| holds_block(state, ballot));

@@ -83,6 +83,12 @@ impl Witness {
         history: &History,
     ) -> Verdict {
         match signed {
+            Signed::Vote(Vote { ballot, .. }) if ballot.is_confirmation() => {
+                let place = (ballot.epoch, ballot.view);
+                let timed_out = memory.timeout.is_some_and(|timeout| (timeout.epoch, timeout.view) >= place);
+                ensure!(!timed_out, Signing, "{ballot:?} confirms after {:?}", memory.timeout);
+                memory.lock = memory.lock.max((ballot.epoch, ballot.rank()));
+            }
             Signed::Vote(Vote { ballot, .. }) => {
                 self.hear_vote(ballot, memory, history)?;
                 let seats = (0..).zip(history.seats(ballot.epoch));

@@ -182,7 +182,7 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             }
         }
-        log.write(sync || !pledges.is_empty())?;
+        log.write(sync || pledges.iter().any(Pledge::vouches_for_log))?;
         let (written, synced) = self.logged();
         if sync || (written, synced) != before {
             report(Stored::Logged { written, synced });
