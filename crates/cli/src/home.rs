@@ -85,7 +85,9 @@ impl CredentialArgs {
         let credential = Credential::generate();
         files::write_secret(&self.out, credential.token().as_bytes())?;
         let (name, digest) = (self.name, Credential::digest(credential.token()));
-        output.remark("Add this to the node's config.toml, and restart it:");
+        output.remark(
+            "Add this to the node's config.toml, or its second line if that table is there, and restart it:",
+        );
         output.show(
             json!({ "name": name, "digest": digest }),
             format!("[credentials]\n{name:?} = \"{digest}\""),

@@ -1,6 +1,7 @@
 //! What an outsider can check.
 
 use std::fs;
+use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_node::Home;
@@ -109,38 +110,40 @@ fn a_true_receipt_of_an_old_epoch_verifies_and_a_forged_one_does_not() {
     cluster.succeeds("receipt verify renewed.json --offline");
 }
 
+/// Has one key sign the first checkpoint at each of these positions, and writes `offence` and `conflict`.
+pub fn write_evidence(folder: &Path, genesis: &Checkpoint, positions: [u64; 2]) {
+    let (secret, mut parent) = (VotingSecret::from_seed(&[2; 64]), genesis.clone());
+    parent.next[0].voting_key = secret.public();
+    let committee = parent.next_committee().unwrap();
+    let signed = positions.map(|position| {
+        let statement = Statement { epoch: Epoch(1), position: Position(position), ..parent.statement };
+        Checkpoint { statement, previous: parent.digest(), ..parent.clone() }
+    });
+    let share = |checkpoint: &Checkpoint| secret.share(&checkpoint.message(&committee));
+    let offence =
+        Offence::TwoCheckpoints(Epoch(1), signed.each_ref().map(|one| (one.digest(), share(one))).into());
+    fs::write(folder.join("offence"), Evidence { key: secret.public(), offence }.to_string()).unwrap();
+    let [ours, rival] = signed.map(|one| {
+        let certified =
+            Tally::new(one.clone()).add(&committee, SeatIndex(0), &share(&one), &mut Default::default());
+        certified.unwrap().into_inner()
+    });
+    fs::write(folder.join("conflict"), hex::encode(codec::encode(&Conflict { parent, ours, rival })))
+        .unwrap();
+}
+
 #[test]
 fn evidence_holds_only_if_one_key_signed_two_different_things() {
     let cluster = Cluster::found(&[1000], "");
-    let mut genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
-    let secret = VotingSecret::from_seed(&[2; 64]);
-    genesis.next[0].voting_key = secret.public();
-    let committee = genesis.next_committee().unwrap();
-    let [one, other] = [1, 2].map(|position| {
-        let statement = Statement { epoch: Epoch(1), position: Position(position), ..genesis.statement };
-        Checkpoint { statement, previous: genesis.digest(), ..genesis.clone() }
-    });
-    let share = |checkpoint: &Checkpoint| secret.share(&checkpoint.message(&committee));
-    let write = |signed: [&Checkpoint; 2]| {
-        let offence = Offence::TwoCheckpoints(Epoch(1), signed.map(|one| (one.digest(), share(one))).into());
-        fs::write(cluster.path().join("offence"), Evidence { key: secret.public(), offence }.to_string())
-            .unwrap();
-        let [ours, rival] = signed.map(|one| {
-            let certified =
-                Tally::new(one.clone()).add(&committee, SeatIndex(0), &share(one), &mut Default::default());
-            certified.unwrap().into_inner()
-        });
-        let conflict = Conflict { parent: genesis.clone(), ours, rival };
-        fs::write(cluster.path().join("conflict"), hex::encode(codec::encode(&conflict))).unwrap();
-    };
+    let genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
     for (file, verdict) in
         [("offence", "in epoch 1, two checkpoints"), ("conflict", "members [0] signed both")]
     {
         let verify = |network: NetworkId| format!("evidence verify {file} --network {network}");
-        write([&one, &other]);
+        write_evidence(cluster.path(), &genesis, [1, 2]);
         assert!(cluster.succeeds(&verify(genesis.network)).contains(verdict));
         cluster.fails(&verify(NetworkId::ZERO), 1, "does NOT hold");
-        write([&one, &one]);
+        write_evidence(cluster.path(), &genesis, [1, 1]);
         cluster.fails(&verify(genesis.network), 1, "does NOT hold");
     }
 }

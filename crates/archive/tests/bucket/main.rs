@@ -1,44 +1,17 @@
-//! The archive in a folder, and in a real S3 server that checks signatures.
+//! The archive in a folder, and in S3.
+
+mod s3;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::Path;
 
 use epochal_archive::Bucket;
 use epochal_storage::{Archive, Disk, FaultyDisk};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
-use s3s::auth::SimpleAuth;
-use s3s::service::S3ServiceBuilder;
-use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
-
-/// Serves one bucket, `history`, until the runtime is dropped.
-fn serve_s3(root: &Path) -> (Runtime, SocketAddr) {
-    std::fs::create_dir(root.join("history")).unwrap();
-    let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root).unwrap());
-    builder.set_auth(SimpleAuth::from_single("bank", "secret"));
-    let (service, runtime) = (builder.build(), Runtime::new().unwrap());
-    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let address = listener.local_addr().unwrap();
-    runtime.spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let http = auto::Builder::new(TokioExecutor::new());
-            tokio::spawn(http.serve_connection(TokioIo::new(socket), service.clone()).into_owned());
-        }
-    });
-    (runtime, address)
-}
 
 fn s3(address: SocketAddr, location: &str, secret: &str) -> Bucket {
-    let endpoint = format!("http://{address}");
-    let settings = [
-        ("endpoint", &*endpoint),
-        ("allow_http", "true"),
-        ("access_key_id", "bank"),
-        ("secret_access_key", secret),
-    ];
-    Bucket::open(location, &settings.map(|(key, value)| (key.into(), value.into())).into()).unwrap()
+    let mut settings = s3::settings(address);
+    settings.insert("secret_access_key".into(), secret.into());
+    Bucket::open(location, &settings).unwrap()
 }
 
 fn assert_round_trip(bucket: &Bucket) {
@@ -69,7 +42,7 @@ fn a_folder_gives_back_what_was_put() {
 #[test]
 fn s3_gives_back_what_was_put_under_its_own_prefix_and_to_the_right_key() {
     let root = tempfile::tempdir().unwrap();
-    let (_server, address) = serve_s3(root.path());
+    let (_server, address) = s3::serve(root.path());
     assert_round_trip(&s3(address, "s3://history/bank/one", "secret"));
     assert_eq!(s3(address, "s3://history/bank", "secret").objects().unwrap(), []);
     assert!(s3(address, "s3://history/bank/one", "wrong").get("small", 0..1).is_err());

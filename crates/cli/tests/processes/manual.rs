@@ -1,0 +1,83 @@
+//! The commands that the documents show with blanks to fill in, and which of them a test has taken.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The `sh` blocks of these are run whole, beside a localnet.
+const GUIDES: [&str; 3] = ["api.md", "auditing.md", "paying.md"];
+/// In these, `epochal …` is the label of a hash or a file.
+const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
+
+pub type Blanks<'a> = [(&'a str, &'a str)];
+
+pub fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// Every document but the journal, which tells of the past.
+pub fn documents() -> Vec<PathBuf> {
+    let folders =
+        ["", "docs", "sdk/python", "spec", "fuzz"].map(|folder| fs::read_dir(root().join(folder)).unwrap());
+    let files = folders.into_iter().flatten().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|extension| extension == "md")).collect()
+}
+
+/// A document's blocks in that language, one after another.
+pub fn blocks(document: &str, language: &str) -> String {
+    let text = fs::read_to_string(root().join(document)).unwrap();
+    let fence = format!("```{language}\n");
+    text.split(&fence).skip(1).map(|block| block.split_once("```").unwrap().0).collect()
+}
+
+/// Fills each blank in turn.
+pub fn fill(text: &str, blanks: &Blanks) -> String {
+    blanks.iter().fold(text.into(), |text: String, (blank, value)| {
+        assert!(text.contains(blank), "`{text}` has no {blank}");
+        text.replacen(blank, value, 1)
+    })
+}
+
+pub struct Manual {
+    shown: BTreeSet<String>,
+    taken: RefCell<Vec<String>>,
+}
+
+impl Manual {
+    pub fn read() -> Self {
+        let is_among = |path: &Path, names: &[&str]| names.iter().any(|name| path.ends_with(name));
+        let mut shown = BTreeSet::new();
+        for path in documents().into_iter().filter(|path| !is_among(path, &WITH_LABELS)) {
+            let text = fs::read_to_string(&path).unwrap().replace("\\\n", " ");
+            let code = text.split("```").enumerate().flat_map(|(nth, part)| match nth % 2 {
+                0 => part.split('`').skip(1).step_by(2).collect(),
+                _ if part.starts_with("sh\n") && is_among(&path, &GUIDES) => Vec::new(),
+                _ => part.lines().collect(),
+            });
+            let words = code.map(|code| Vec::from_iter(code.split(" #").next().unwrap().split_whitespace()));
+            let commands = words.filter(|words| matches!(words[..], ["epochal" | "openssl", _, ..]));
+            shown.extend(commands.map(|words| words.join(" ")));
+        }
+        // The guides begin with it.
+        shown.remove("epochal localnet");
+        Self { shown, taken: RefCell::default() }
+    }
+
+    /// The shortest command that begins so, with its blanks filled.
+    pub fn take(&self, beginning: &str, blanks: &Blanks) -> String {
+        let begins = |shown: &&String| shown.trim_start_matches("epochal ").starts_with(beginning);
+        let shown = self.shown.iter().filter(begins).min_by_key(|shown| shown.len()).expect(beginning);
+        self.taken.borrow_mut().push(format!("{shown} "));
+        fill(shown, blanks)
+    }
+
+    /// Prose that names a command by its first words counts as taken with the command.
+    pub fn untaken(&self) -> Vec<&String> {
+        let is_taken = |shown: &str| {
+            let words = format!("{} ", shown.trim_end_matches(" …"));
+            self.taken.borrow().iter().any(|taken| taken.starts_with(&words))
+        };
+        self.shown.iter().filter(|shown| !is_taken(shown)).collect()
+    }
+}

@@ -1,0 +1,333 @@
+//! One network's life, by the documents: every command that they show is run, over TLS and with S3.
+//!
+//! Bank A founds it and is a quorum alone. Bank E joins with little stake, and suffers each mishap.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::{Command, Stdio};
+
+use epochal_node::Home;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::command::{Child, eventually, own_address, until};
+use crate::manual::{Blanks, Manual, blocks, fill};
+use crate::{auditing, s3, shell};
+
+const A: u16 = 0;
+const E: u16 = 1;
+const OBSERVER: u16 = 2;
+const HOME: &str = "/var/lib/epochal";
+const ETC: (&str, &str) = ("/etc/epochal/", "");
+const BUCKET: (&str, &str) = ("s3://bucket/", "s3://history/");
+const AS_E: (&str, &str) = ("…", "--as 1 --key operator-e.key");
+
+#[test]
+fn every_command_that_the_documents_show_works() {
+    let (folder, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (_server, s3) = s3::serve(bucket.path());
+    let (manual, host) = (Manual::read(), own_address());
+    let mut banks = Banks { nodes: BTreeMap::new(), manual, folder, host, s3, closes: Cell::new(0) };
+    banks.found();
+    banks.join();
+    banks.add_an_observer();
+    banks.replace_a_disk();
+    banks.replace_each_key();
+    banks.lose_the_quorum();
+    banks.be_removed_and_return();
+    banks.leave();
+    banks.audit();
+    assert_eq!(banks.manual.untaken(), [""; 0], "the documents show these, and nothing runs them");
+}
+
+/// The runbooks, in the order in which they are followed.
+impl Banks {
+    fn found(&mut self) {
+        let ip = format!("IP:{}", self.host);
+        self.step("openssl req", &[ETC, ETC, ("DNS:a.example", &ip)]);
+        self.run("cp api.pem banks.pem");
+        self.step("completions", &[("/etc/bash_completion.d/epochal", "completions")]);
+        let complete = "COMP_WORDS=(epochal validator le) COMP_CWORD=2; _epochal epochal le validator";
+        assert_eq!(self.run(&format!(". completions; {complete}; echo $COMPREPLY")), "leave");
+
+        let [operator, client] = ["keygen operator", "keygen payments"].map(|it| self.step(it, &[]));
+        let [g0, g1, g2] = ["g0", "g1", "g2"].map(|name| self.keygen(name));
+        let (address, admin) = (self.address(A), self.listeners(A));
+        let place = [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin), ETC, ETC];
+        self.step("genesis founder", &[&place[..], &[("PUBLIC_KEY", &operator)]].concat());
+        let rules = ("--name", "--absences-to-remove 1 --name");
+        self.step(
+            "genesis assemble",
+            &[("PUBLIC_KEY", &client), ("KEY", &g0), ("KEY", &g1), ("KEY", &g2), rules],
+        );
+        let digest = self.field(&self.manual.take("genesis digest", &[]), "digest");
+        self.step("genesis install", &[(HOME, "node-0"), ("DIGEST", &digest)]);
+
+        let credential = self.step("credential NAME", &[("NAME", "all"), ("FILE", "api.token")]);
+        let payroll = self.step("credential payroll", &[]);
+        self.write("credentials", &format!("{credential}\n{}\n", payroll.lines().last().unwrap()));
+        let history = fill(&blocks("docs/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
+        self.write("settings", &(blocks("docs/operating.md", "toml") + &history));
+        self.run("cat credentials settings >> node-0/config.toml && cp genesis.json node-0/");
+        self.start(A, &self.manual.take("node --home /var", &[(HOME, "node-0")]));
+
+        let (a, e) = (self.api(A), self.api(E));
+        let endpoints =
+            [("a.example:7200", &*a), ("b.example:7200", &e), (", \"https://c.example:7200\"", "")];
+        let profile = fill(&blocks("docs/paying.md", "toml"), &endpoints);
+        let own = [("client = 7", "client = 0"), ("…64 hexadecimal digits…", &digest)];
+        self.write("epochal.toml", &fill(&profile, &own));
+        self.awaits(A, "voting, ready");
+        self.step("status --endpoint https", &[("node.bank.example:7200", &a), ("bank-ca.pem", "api.pem")]);
+    }
+
+    fn join(&mut self) {
+        let [operator, node, treasury] = ["operator-e", "node-1", "treasury"].map(|name| self.keygen(name));
+        self.governors(
+            "governor admit",
+            &[("KEY", &operator), ("KEY", &node), ("e.example:7100", &self.address(E))],
+        );
+        self.start_empty(E);
+        self.step("member register-client", &[("PUBLIC_KEY", &treasury), AS_E]);
+        self.step("account open", &[("…", "--as 1 --key treasury.key")]);
+        self.run("epochal transfer --from 0 --to 10 --amount 5000");
+        self.awaits(E, "observing, ready");
+        self.take_a_seat();
+    }
+
+    fn add_an_observer(&mut self) {
+        self.step("validator add-observer", &[("PUBLIC_KEY", &self.keygen("node-2")), AS_E]);
+        self.start_empty(OBSERVER);
+        self.awaits(OBSERVER, "observing, ready");
+        self.stop(OBSERVER);
+    }
+
+    fn replace_a_disk(&mut self) {
+        let home = ("DIR", "node-1");
+        self.step("backup --home", &[home, ("BACKUP", "backup")]);
+        self.restart_after("voting", |this| {
+            this.step("verify --home", &[home]);
+            this.run("rm -r node-1/data");
+            this.step("restore --home", &[home, ("BACKUP", "backup")]);
+        });
+        self.restart_after("voting", |this| {
+            this.run("rm -r node-1/data");
+            this.step("trust renew DIGEST --home", &[home, ("DIGEST", &this.trusted("digest"))]);
+        });
+
+        self.stop(E);
+        self.run("rm -r node-1");
+        self.start_empty(E);
+        self.votes_after_a_close();
+    }
+
+    fn replace_each_key(&mut self) {
+        let pay = |key| format!("epochal transfer --from 10 --to 0 --amount 1 --as 1 --key {key}.key");
+        self.step("member revoke-client", &[("N", "1"), AS_E]);
+        self.run(&format!("! {}", pay("treasury")));
+        self.step("member rotate-client", &[("N", "1"), ("PUBLIC_KEY", &self.keygen("client")), AS_E]);
+        self.run(&pay("client"));
+
+        self.restart_after("observing", |this| _ = this.run("rm -r node-1/keys"));
+        self.votes_after_a_close();
+
+        self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
+        self.close();
+        self.restart_after("voting", |this| _ = this.run("mv next.key node-1/node.key"));
+        self.close();
+
+        self.step("member rotate-operator-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
+        self.run("mv next.key operator-e.key");
+        assert!(self.step("log", &[]).contains("changes its operator key"));
+    }
+
+    fn lose_the_quorum(&mut self) {
+        self.stop(A);
+        let status =
+            self.manual.take("status --endpoint URL", &[("URL", &format!("https://{}", self.api(E)))]);
+        until("the quorum is missed", || self.run(&status).contains("1000 of 1001000 within reach"));
+        self.run("! epochal transfer --from 0 --to 1 --amount 1 --sequence 1 --timeout 1s");
+        self.start(A, "epochal node --home node-0");
+        self.run("epochal submit unsettled-*.json");
+    }
+
+    fn be_removed_and_return(&mut self) {
+        self.restart_after("observing", |this| {
+            this.close();
+            this.governors("governor remove", &[("MEMBER", "1")]);
+            this.close();
+        });
+        self.take_a_seat();
+    }
+
+    fn leave(&mut self) {
+        let signer = ("--as 2 --key operator.key", AS_E.1);
+        self.step(
+            "validator leave --as",
+            &[signer, ("ID", &self.trusted("network")), ("sequence 4", "sequence 40")],
+        );
+        self.step("submit leave", &[]);
+        self.close();
+        self.awaits(E, "safe to switch off");
+        self.stop(E);
+        // Unbonding takes three weeks here; `membership` sees it through.
+        let withdraw = self.manual.take("validator withdraw", &[("ACCOUNT", "10"), AS_E]);
+        assert!(self.run(&format!("! {withdraw}")).contains("no stake has finished unbonding"));
+    }
+
+    fn audit(&self) {
+        let digest = self.trusted("digest");
+        self.step("trust renew DIGEST", &[("DIGEST", &digest)]);
+        self.write("filler.csv", &format!("from,to,amount\n{}", "0,0,1\n".repeat(1000)));
+        let audit = self.manual.take("audit genesis.json --archive", &[BUCKET]);
+        until("the last close is in a sealed segment, in S3", || {
+            self.run("epochal transfer --batch filler.csv");
+            self.field(&audit, "digest") == digest
+        });
+        self.step("verify --archive", &[BUCKET, ("DIGEST", &digest)]);
+
+        self.run("epochal receipt get client:0 0 --out receipt.json");
+        self.step("receipt verify FILE", &[("FILE", "receipt.json")]);
+        assert!(self.step("statement ACCOUNT", &[("ACCOUNT", "10")]).contains("5000"));
+        self.step("log --json", &[]);
+        let genesis = Home::at(self.folder.path().join("node-0")).trusted().unwrap().checkpoint;
+        auditing::write_evidence(self.folder.path(), &genesis, [1, 2]);
+        self.step("evidence verify", &[("FILE", "conflict"), ("ID", &self.trusted("network"))]);
+    }
+}
+
+struct Banks {
+    nodes: BTreeMap<u16, Child>,
+    manual: Manual,
+    folder: TempDir,
+    host: Ipv4Addr,
+    s3: SocketAddr,
+    closes: Cell<u64>,
+}
+
+/// What several runbooks do.
+impl Banks {
+    fn shell(&self, script: &str) -> Command {
+        let mut shell = shell::shell(self.folder.path(), script);
+        shell.envs(
+            s3::settings(self.s3).iter().map(|(name, value)| (format!("AWS_{}", name.to_uppercase()), value)),
+        );
+        shell
+    }
+
+    fn run(&self, script: &str) -> String {
+        shell::succeeds(self.shell(script)).trim().into()
+    }
+
+    fn step(&self, beginning: &str, blanks: &Blanks) -> String {
+        self.run(&self.manual.take(beginning, blanks))
+    }
+
+    fn field(&self, command: &str, name: &str) -> String {
+        let printed: Value = serde_json::from_str(&self.run(&format!("{command} --json"))).unwrap();
+        printed[name].as_str().unwrap().into()
+    }
+
+    fn trusted(&self, name: &str) -> String {
+        self.field(&self.manual.take("trust show", &[]), name)
+    }
+
+    fn write(&self, file: &str, text: &str) {
+        fs::write(self.folder.path().join(file), text).unwrap();
+    }
+
+    fn keygen(&self, name: &str) -> String {
+        self.run(&format!("epochal keygen {name}.key"))
+    }
+
+    fn governors(&self, beginning: &str, blanks: &Blanks) {
+        for n in 0..2 {
+            self.step(beginning, &[blanks, &[("…", &format!("--as {n} --key g{n}.key"))]].concat());
+        }
+    }
+
+    fn close(&self) {
+        let before = self.trusted("digest");
+        self.closes.update(|closes| closes + 1);
+        self.governors("governor close", &[("NUMBER", &self.closes.get().to_string())]);
+        until("the epoch closes", || self.trusted("digest") != before);
+    }
+
+    fn take_a_seat(&self) {
+        self.step("validator stake", &[("1000000", "1000"), ("ACCOUNT", "10"), AS_E]);
+        self.votes_after_a_close();
+    }
+
+    fn votes_after_a_close(&self) {
+        self.awaits(E, "observing, ready");
+        self.close();
+        self.awaits(E, "voting, ready");
+    }
+
+    fn address(&self, node: u16) -> String {
+        format!("{}:{}", self.host, 17100 + node)
+    }
+
+    fn api(&self, node: u16) -> String {
+        format!("{}:{}", self.host, 17200 + node)
+    }
+
+    /// Takes the place of the admin port's address, since the nodes share a machine.
+    fn listeners(&self, node: u16) -> String {
+        format!(
+            "{}:{} --peer-listen {} --api-listen {}",
+            self.host,
+            17300 + node,
+            self.address(node),
+            self.api(node)
+        )
+    }
+
+    fn awaits(&self, node: u16, words: &str) {
+        let status = format!("epochal status --endpoint https://{} || true", self.api(node));
+        until(&format!("node {node} says `{words}`"), || self.run(&status).contains(words));
+    }
+
+    fn start(&mut self, node: u16, command: &str) {
+        let script = format!("exec {command} --stop-with-stdin &>> node-{node}.log");
+        self.nodes.insert(node, Child(self.shell(&script).stdin(Stdio::piped()).spawn().unwrap()));
+    }
+
+    fn stop(&mut self, node: u16) {
+        let mut child = self.nodes.remove(&node).unwrap();
+        kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
+        assert!(eventually("it stops", || child.0.try_wait().unwrap()).success());
+    }
+
+    /// Joins, lets callers in, and resumes with the same command.
+    fn start_empty(&mut self, node: u16) {
+        let (home, key) = (format!("node-{node}"), format!("node-{node}.key"));
+        let (peer, admin, digest) = (self.api(A), self.listeners(node), self.trusted("digest"));
+        let place = [(HOME, &*home), ("node.key", &key), ("127.0.0.1:7300", &admin), ETC, ETC];
+        let blanks = [&place[..], &[("a.example:7200", &peer), ("DIGEST", &digest)]].concat();
+        let join = self.manual.take("join --home", &blanks);
+        self.start(node, &join);
+        until("it has a home", || self.folder.path().join(&home).join("trusted.checkpoint").exists());
+        self.nodes.remove(&node);
+        self.run(&format!("cat credentials >> {home}/config.toml"));
+        self.start(node, &join);
+    }
+
+    fn restart_after(&mut self, role: &str, work: impl FnOnce(&Self)) {
+        self.stop(E);
+        work(self);
+        self.start(E, &self.manual.take("node --home DIR", &[("DIR", "node-1")]));
+        self.awaits(E, &format!("{role}, ready"));
+    }
+}
+
+impl Drop for Banks {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            _ = self.shell("tail -n 15 node-*.log >&2").status();
+        }
+    }
+}

@@ -1,0 +1,1 @@
+../../../archive/tests/bucket/s3.rs
