@@ -4,6 +4,7 @@
 //! and `members.rs`. Each module makes its own pass over the log.
 
 mod committees;
+mod forks;
 mod history;
 mod log;
 mod members;
@@ -23,7 +24,7 @@ use violation::Findings;
 /// One violation for each kind that occurred, with a count and the first few cases.
 pub fn check(history: &History) -> Vec<Violation> {
     let checks =
-        [receipts::check, replay::check, log::check, committees::check, reads::check, progress::check];
+        [receipts::check, replay::check, forks::check, committees::check, reads::check, progress::check];
     std::thread::scope(|scope| {
         let running = checks.map(|check| {
             scope.spawn(move || {

@@ -1,17 +1,11 @@
-//! Promise 2: one entry at each position, and the same one everywhere.
+//! The validators' logs, as the checker gets them.
 //!
 //! One log is copied in full. Of every other, only digests travel, each over a stretch of the entries
 //! that the validator served.
 
-use std::collections::HashMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::{self, Malformed};
-use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Entry, Epoch, Hash, Position};
-
-use crate::History;
-use crate::violation::{Findings, found};
 
 /// Consecutive entries, kept in their encoding, since there are millions.
 #[derive(Clone, Default)]
@@ -66,7 +60,7 @@ impl Log {
         Stretch { first, last, digest: Hash(blake3::hash(&self.bytes).into()) }
     }
 
-    fn digest(&self, first: Position, last: Position) -> Option<Hash> {
+    pub(crate) fn digest(&self, first: Position, last: Position) -> Option<Hash> {
         let end_of = |position: u64| match position {
             0 => Some(0),
             _ => self.ends.get(position as usize - 1).copied(),
@@ -96,35 +90,5 @@ pub struct Export {
 impl Export {
     pub fn entries(&self) -> u64 {
         self.stretches.iter().map(|stretch| stretch.last.0 + 1 - stretch.first.0).sum()
-    }
-}
-
-pub(crate) fn check(history: &History, findings: &mut Findings) {
-    let mut statements = history.chain().skip(1).map(|checkpoint| checkpoint.statement).peekable();
-    let (mut tree, mut previous) = (Frontier::default(), Position(0));
-    for entry in history.log.entries() {
-        if entry.position != previous.next() {
-            found!(findings, BrokenLog, "position {} follows position {previous}", entry.position);
-        }
-        previous = entry.position;
-        if statements.peek().is_some() {
-            tree.push(entry.hash(), |_, _| ());
-        }
-        if let Some(closed) = statements.next_if(|statement| statement.position.0 == tree.leaves())
-            && closed.log_root != tree.root()
-        {
-            found!(findings, Fork, "the checkpoint of epoch {} certifies another log", closed.epoch);
-        }
-    }
-
-    let mut digests = HashMap::new();
-    for export in &history.exports {
-        let differs = export.stretches.iter().find(|&&Stretch { first, last, digest }| {
-            *digests.entry((first, last)).or_insert_with(|| history.log.digest(first, last)) != Some(digest)
-        });
-        if let Some(Stretch { first, last, .. }) = differs {
-            let validator = export.validator;
-            found!(findings, Fork, "validator {validator} has other entries between {first} and {last}");
-        }
     }
 }

@@ -24,6 +24,7 @@
 mod chain;
 mod keyring;
 mod pacemaker;
+mod pledge;
 mod record;
 mod safety;
 mod votes;
@@ -31,6 +32,7 @@ mod votes;
 pub use chain::{Chain, Link};
 pub use keyring::Keyring;
 pub use pacemaker::{Pacemaker, Patience};
-pub use record::{Opening, Pledge, Record, Signed};
+pub use pledge::{Pledge, Signed};
+pub use record::{Opening, Record};
 pub use safety::{Abstain, Safety};
 pub use votes::{Counted, Votes};

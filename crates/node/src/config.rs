@@ -8,7 +8,7 @@ use epochal_protocol::{Hash, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Statements, limits};
+use crate::limits;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,6 +54,33 @@ pub struct Config {
 pub struct Seed {
     pub key: PublicKey,
     pub address: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    pub segment_kib: usize,
+    /// `s3://bucket/prefix`, or a folder. A relative path starts from the home.
+    pub archive: Option<String>,
+    /// Prunes archived segments beyond this many.
+    pub keep_segments: Option<usize>,
+    /// Settings such as `endpoint` and `region`, over those in the environment.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub s3: BTreeMap<String, String>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { segment_kib: 64 << 10, archive: None, keep_segments: None, s3: BTreeMap::new() }
+    }
+}
+
+/// The files that the network was founded from. Relative paths start from the home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Statements {
+    pub genesis: PathBuf,
+    pub accounts_csv: Option<PathBuf>,
 }
 
 /// PEM files. Relative paths start from the home.

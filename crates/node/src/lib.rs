@@ -17,10 +17,10 @@ mod codes;
 mod config;
 mod conflict;
 mod credential;
+mod data;
 mod desk;
 mod driver;
 mod error;
-mod history;
 mod home;
 mod http;
 mod import;
@@ -38,16 +38,14 @@ mod statements;
 mod threads;
 mod vitals;
 
-pub use config::{ApiTls, Config, LogFormat, Seed};
+pub use config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use credential::Credential;
 pub use driver::Machine;
 pub use error::{Error, Result};
-pub use history::History;
 pub use home::Home;
 pub use import::Import;
 pub use key_file::{read_key, write_key};
 pub use run::{run, run_with};
-pub use statements::Statements;
 
 /// Randomness from the operating system.
 fn entropy() -> epochal_protocol::Entropy {

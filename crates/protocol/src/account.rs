@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientId;
-use crate::state_tree::Record;
 
 /// Three or four capital letters or digits, such as `EUR`, padded with a zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
@@ -50,7 +49,7 @@ pub struct Account {
 
 impl Account {
     /// Balance, owner and currency, little-endian, then 16 zeros.
-    pub fn to_record(self) -> Record {
+    pub fn to_record(self) -> [u8; 32] {
         let mut record = [0; 32];
         record[..8].copy_from_slice(&self.balance.to_le_bytes());
         record[8..12].copy_from_slice(&self.owner.0.to_le_bytes());
@@ -59,7 +58,7 @@ impl Account {
     }
 
     /// Nothing if no account has been opened there.
-    pub fn from_record(record: &Record) -> Option<Self> {
+    pub fn from_record(record: &[u8; 32]) -> Option<Self> {
         Some(Self {
             balance: u64::from_le_bytes(*record.first_chunk()?),
             owner: ClientId(u32::from_le_bytes(*record[8..].first_chunk()?)),

@@ -9,7 +9,7 @@ use epochal_protocol::{
 use rand::SeedableRng;
 
 use crate::copy::{CopyJob, CopyWorked};
-use crate::{Action, Replica, stripes};
+use crate::stripes;
 
 #[derive(Debug)]
 pub struct Job {
@@ -55,6 +55,10 @@ pub(crate) enum Verdict {
 }
 
 impl Job {
+    pub(crate) fn new(network: NetworkId, entropy: &mut Entropy, work: Work) -> Self {
+        Self { network, entropy: Box::new(Entropy::from_rng(entropy)), work }
+    }
+
     pub fn run(mut self) -> Worked {
         let mut judge = |payload: Payload| match payload.is_valid(self.network, &mut self.entropy) {
             true => Verdict::Valid(payload),
@@ -74,12 +78,5 @@ impl Job {
             }
             Work::Copy(job) => Finding::Copy(job.run()),
         })
-    }
-}
-
-impl Replica {
-    pub(crate) fn work(&mut self, work: Work) {
-        let entropy = Box::new(Entropy::from_rng(&mut self.entropy));
-        self.out.push(Action::Work(Job { network: self.committee.network(), entropy, work }));
     }
 }

@@ -61,7 +61,6 @@ pub use copy::{Answer as CopyAnswer, CopyMessage, CopyProgress, CopyStored, Copy
 pub use event::*;
 pub use job::{Job, Worked};
 pub use message::*;
-pub use recall::Recall;
 pub use replica::{Replica, Setup};
 pub use status::*;
 pub use stripes::Stripe;

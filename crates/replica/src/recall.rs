@@ -5,16 +5,9 @@
 
 use std::sync::Arc;
 
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Hash, Trust};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Trust};
 
-use crate::{Asker, Replica, Task};
-
-#[derive(Clone, Debug)]
-pub struct Recall {
-    /// The digest that the first must have, if it was given out of band.
-    given: Option<Hash>,
-    started_at: Arc<CertifiedCheckpoint>,
-}
+use crate::{Asker, Recall, Replica, Task};
 
 impl Replica {
     pub(crate) fn recall(&mut self, given: &Checkpoint, started_at: Arc<CertifiedCheckpoint>) {

@@ -18,7 +18,7 @@ use crate::copying::Copying;
 use crate::fetching::Counter;
 use crate::handover::Handover;
 use crate::history::History;
-use crate::job::{Checker, Finding};
+use crate::job::{Checker, Finding, Job, Work};
 use crate::ordering::Ordering;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -220,6 +220,10 @@ impl Replica {
             Err(Fatal::Damage(damage)) => self.repair(&damage),
             Err(fatal) => self.halt(fatal.to_string()),
         }
+    }
+
+    pub(crate) fn work(&mut self, work: Work) {
+        self.out.push(Action::Work(Job::new(self.committee.network(), &mut self.entropy, work)));
     }
 
     pub(crate) fn halt(&mut self, reason: String) {

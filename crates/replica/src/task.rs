@@ -6,10 +6,10 @@ use std::sync::Arc;
 use epochal_consensus::{Keyring, Pledge, Record, Signed};
 use epochal_ledger::{Execution, Flush, Flushed, Ledger};
 use epochal_protocol::{
-    Block, BlockId, CertifiedCheckpoint, Epoch, Excerpt, Position, PublicKey, Receipt, RequestId, Seal,
+    Block, BlockId, CertifiedCheckpoint, Epoch, Excerpt, Hash, Position, PublicKey, Receipt, RequestId, Seal,
 };
 
-use crate::{CopyStored, CopyTask, Recall, Ticket};
+use crate::{CopyStored, CopyTask, Ticket};
 
 /// Tasks of one lane run in order. Lanes run side by side, so that nothing delays a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +94,14 @@ pub enum Asker {
     Peer(PublicKey),
     /// The replica itself, as it starts.
     Recall(Recall),
+}
+
+/// What a restart needs to know when its earlier checkpoints have been read back.
+#[derive(Clone, Debug)]
+pub struct Recall {
+    /// The digest that the first must have, if it was given out of band.
+    pub(crate) given: Option<Hash>,
+    pub(crate) started_at: Arc<CertifiedCheckpoint>,
 }
 
 #[derive(Debug)]

@@ -47,10 +47,12 @@ pub use handovers::run_handovers;
 pub use healing::PATIENCE;
 pub use history::History;
 pub use liar::Lie;
-pub use machine::MachineId;
 pub use network::{Filter, Weather};
 pub use plan::Plan;
 pub use storm::{Storm, run_seed};
 pub use trace::Trace;
 pub use violation::{Promise, Verdict, Violation};
 pub use world::World;
+
+/// A machine's place among those of its [`World`].
+pub type MachineId = usize;

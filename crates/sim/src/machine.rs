@@ -8,6 +8,7 @@ use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
 use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task, Tuning};
 use epochal_storage::{FaultyDisk, Store};
 
+use crate::MachineId;
 use crate::agenda::Slot;
 use crate::liar::Liar;
 use crate::witness::Memory;
@@ -15,8 +16,6 @@ use crate::world::Happening;
 use crate::{Attack, Crash, Verdict, World, attackers, ms};
 
 /// Founders come first, in order of member.
-pub type MachineId = usize;
-
 /// The longest that an event waits for the replica's thread. Those that come meanwhile make one batch.
 const REACTION: Duration = Duration::from_micros(100);
 const UPKEEP_PERIOD: Duration = ms(300);

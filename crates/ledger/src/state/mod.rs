@@ -8,6 +8,7 @@ mod cache;
 mod chunk;
 mod effects;
 mod hashing;
+mod memory;
 mod page;
 mod sweep;
 #[cfg(test)]
@@ -29,9 +30,10 @@ pub use chunk::{
 pub use effects::Effects;
 use effects::EffectsWriter;
 use hashing::{Node, hash_leaves, join_pairs};
+pub use memory::MemoryPages;
 pub use page::{
-    Damage, MemoryPages, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash,
-    page_hashes, zero_page_hash,
+    Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash, page_hashes,
+    zero_page_hash,
 };
 use page::{LEAVES_PER_PAGE, LEVELS_IN_PAGE, join_pages};
 use sweep::Sweep;

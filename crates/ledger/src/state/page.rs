@@ -1,13 +1,9 @@
 //! Pages: the unit in which the state is stored, cached and copied.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::Hash;
 use epochal_protocol::state_tree::{DEPTH, FIRST_ACCOUNT, LEAF_BYTES};
 
-use super::Flush;
 use super::hashing::{Node, empty, hash_leaves, join_pairs};
 
 pub const PAGE_BYTES: usize = 4096;
@@ -77,39 +73,4 @@ pub fn zero_page_hash() -> Hash {
 /// One hash for each page's worth of leaf hashes.
 pub(super) fn join_pages(leaves: &[Node]) -> Vec<Node> {
     (1..LEVELS_IN_PAGE).fold(join_pairs(leaves), |nodes, _| join_pairs(&nodes))
-}
-
-/// A state that has no file.
-#[derive(Default)]
-pub struct MemoryPages(Mutex<BTreeMap<PageIndex, Arc<Page>>>);
-
-impl MemoryPages {
-    pub fn new() -> Self {
-        Self::default()
-    }
-
-    pub fn insert(&self, index: PageIndex, page: &Page) {
-        self.pages().insert(index, Arc::new(*page));
-    }
-
-    pub fn write(&self, flush: &Flush) {
-        self.pages().extend(flush.pages.iter().map(|(index, page, _)| (*index, page.clone())));
-    }
-
-    /// The hash of each page held, ascending.
-    pub fn hashes(&self) -> Vec<(PageIndex, Hash)> {
-        let pages = self.pages();
-        pages.keys().copied().zip(page_hashes(pages.values().map(|page| &**page))).collect()
-    }
-
-    fn pages(&self) -> MutexGuard<'_, BTreeMap<PageIndex, Arc<Page>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl PageSource for MemoryPages {
-    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
-        *into = self.pages().get(&page).map_or([0; PAGE_BYTES], |page| **page);
-        Ok(())
-    }
 }

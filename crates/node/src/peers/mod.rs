@@ -3,6 +3,7 @@
 //! A pair keeps one consensus link open, whichever of them can dial the other. A bulk link is opened by
 //! the first to need it, so that a vote never queues behind a chunk of state.
 
+mod channel;
 mod handshake;
 mod link;
 mod raw_keys;
@@ -16,7 +17,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, PublicKey, SecretKey};
 use epochal_replica::Peer;
@@ -28,18 +28,13 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::channel::Channel;
 use self::handshake::{Connection, Greeter, OVERTAKEN, Stamp};
 pub use self::link::{Credit, Frame};
 use self::link::{Outbox, Unsent};
 pub use self::traffic::Traffic;
 use crate::lobby::Lobby;
 use crate::{Config, Seed, limits, listen};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Channel {
-    Consensus,
-    Bulk,
-}
 
 /// For each peer, `Connected` and `Disconnected` alternate, and tell of its consensus link.
 pub enum Arrival<'a> {

@@ -1,34 +1,13 @@
-//! The `[history]` settings, and what an operator does with a home's data: verify, back up and restore.
+//! What an operator does with a home's data: archive, verify, back up and restore.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use epochal_archive::Bucket;
 use epochal_protocol::Statement;
 use epochal_storage::{Archive, Folder, StoreError, Trusted, Verdict, copy_data, verify_data};
-use serde::{Deserialize, Serialize};
 
-use crate::{Error, Home, Result};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct History {
-    pub segment_kib: usize,
-    /// `s3://bucket/prefix`, or a folder. A relative path starts from the home.
-    pub archive: Option<String>,
-    /// Prunes archived segments beyond this many.
-    pub keep_segments: Option<usize>,
-    /// Settings such as `endpoint` and `region`, over those in the environment.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub s3: BTreeMap<String, String>,
-}
-
-impl Default for History {
-    fn default() -> Self {
-        Self { segment_kib: 64 << 10, archive: None, keep_segments: None, s3: BTreeMap::new() }
-    }
-}
+use crate::{Error, History, Home, Result};
 
 impl Home {
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {

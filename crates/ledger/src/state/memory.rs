@@ -1,0 +1,43 @@
+//! Pages that are kept in memory alone.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use epochal_protocol::Hash;
+
+use super::{Damage, Flush, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes};
+
+/// A state that has no file.
+#[derive(Default)]
+pub struct MemoryPages(Mutex<BTreeMap<PageIndex, Arc<Page>>>);
+
+impl MemoryPages {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn insert(&self, index: PageIndex, page: &Page) {
+        self.pages().insert(index, Arc::new(*page));
+    }
+
+    pub fn write(&self, flush: &Flush) {
+        self.pages().extend(flush.pages.iter().map(|(index, page, _)| (*index, page.clone())));
+    }
+
+    /// The hash of each page held, ascending.
+    pub fn hashes(&self) -> Vec<(PageIndex, Hash)> {
+        let pages = self.pages();
+        pages.keys().copied().zip(page_hashes(pages.values().map(|page| &**page))).collect()
+    }
+
+    fn pages(&self) -> MutexGuard<'_, BTreeMap<PageIndex, Arc<Page>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl PageSource for MemoryPages {
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
+        *into = self.pages().get(&page).map_or([0; PAGE_BYTES], |page| **page);
+        Ok(())
+    }
+}

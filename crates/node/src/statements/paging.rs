@@ -1,0 +1,78 @@
+//! Answers a query with a page of proved postings.
+
+use epochal_protocol::{AccountId, Position, Posting, Receipt, Reference};
+use epochal_replica::{Answer, Call, Problem};
+use futures_util::{StreamExt, stream};
+use tokio::task::spawn_blocking;
+
+use super::index::Index;
+use super::shelves::Row;
+use crate::desk::Caller;
+use crate::limits;
+
+pub struct Query {
+    pub account: AccountId,
+    pub reference: Option<Reference>,
+    pub from: Position,
+    pub limit: usize,
+    pub min_position: Position,
+}
+
+pub struct Page {
+    pub postings: Vec<Posting>,
+    /// How far the index had read the log.
+    pub through: Position,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<Position>,
+}
+
+impl Index {
+    /// Nothing if the index has failed.
+    pub async fn page(&self, caller: &Caller, query: Query) -> Option<Result<Page, Problem>> {
+        let mut reached = self.reached.subscribe();
+        let caught_up = reached.wait_for(|reached| reached.is_none_or(|at| at >= query.min_position));
+        _ = tokio::time::timeout(limits::STATEMENT_PATIENCE, caught_up).await;
+        let through = self.position()?;
+        let Some(shelves) = self.shelves.get().filter(|_| through >= query.min_position).cloned() else {
+            return Some(Err(Problem::NotYet));
+        };
+        let Ok(Ok(turn)) =
+            tokio::time::timeout(limits::STATEMENT_PATIENCE, self.readers.clone().acquire_owned()).await
+        else {
+            return Some(Err(Problem::Busy));
+        };
+        let Query { account, reference, from, limit, .. } = query;
+        let read = move || {
+            let _turn = turn;
+            shelves.rows(account, reference, [from, through], limit + 1)
+        };
+        let rows = spawn_blocking(read).await.ok()?;
+        let rows =
+            rows.inspect_err(|trouble| tracing::warn!(%trouble, "cannot read account statements")).ok()?;
+        Some(prove(caller, &rows[..rows.len().min(limit)]).await.map(|postings| {
+            let next = rows.get(postings.len()).map(|row| row.position);
+            Page { postings, through, next }
+        }))
+    }
+}
+
+/// Fetches each row's entry with its proof, until the page is full.
+async fn prove(caller: &Caller, rows: &[Row]) -> Result<Vec<Posting>, Problem> {
+    let fetch = |Row { position, before, after }| async move {
+        let Answer::Log(mut page) = caller.ask(Call::Log { from: position, limit: 1 }).await.answer? else {
+            unreachable!("an answer is of its call's kind")
+        };
+        let entry = page.excerpt.entries.pop().ok_or(Problem::HistoryMissing)?;
+        let receipt = Receipt { entry, proof: page.excerpt.proof, seal: page.seal };
+        Ok::<_, Problem>(Posting { receipt, before, after })
+    };
+    let mut fetched = stream::iter(rows.to_vec()).map(fetch).buffered(limits::STATEMENT_FETCHES);
+    let (mut postings, mut bytes) = (Vec::new(), 0);
+    while bytes < limits::PAGE_BYTES
+        && let Some(posting) = fetched.next().await.transpose()?
+    {
+        bytes += posting.receipt.entry.request().map_or(0, |(request, _)| request.bytes().len());
+        postings.push(posting);
+    }
+    Ok(postings)
+}

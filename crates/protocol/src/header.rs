@@ -1,0 +1,91 @@
+//! A block's header, and its leader's signature on it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::verified::require;
+use crate::{
+    BlockId, BlockRef, Claim, Committee, Domain, Epoch, Hash, Height, Invalid, NetworkId, PublicKey, Purpose,
+    Qc, Rank, Signature, Time, Verified, View, VotingSecret, codec, limits,
+};
+
+/// How a large payload was cut into stripes, of which any `needed` rebuild it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Striping {
+    pub needed: u16,
+    pub total: u16,
+    /// The root of a log tree over the stripes' hashes.
+    pub root: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub epoch: Epoch,
+    pub view: View,
+    pub height: Height,
+    pub parent: BlockId,
+    /// The leader's clock, always later than the parent's.
+    pub time: Time,
+    /// Whether this block ends the leader's term.
+    pub last: bool,
+    /// The highest QC that the leader held.
+    pub justify: Qc,
+    pub payload_hash: Hash,
+    pub payload_len: u32,
+    pub striping: Option<Striping>,
+}
+
+impl Header {
+    pub fn id(&self) -> BlockId {
+        BlockId(Domain::BLOCK.digest(self).0)
+    }
+
+    pub fn reference(&self) -> BlockRef {
+        BlockRef { height: self.height, id: self.id() }
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank { view: self.view, height: self.height }
+    }
+}
+
+/// A header with its leader's signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub header: Header,
+    pub signature: Signature,
+}
+
+impl Proposal {
+    pub fn sign(network: NetworkId, header: Header, key: &VotingSecret) -> Self {
+        let signature = key.ed25519().sign(network, Purpose::Proposal, &codec::encode(&header));
+        Self { header, signature }
+    }
+
+    /// Checks the leader's signature and the header's shape, but not the justify.
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
+        let header = &self.header;
+        require(header.epoch == committee.epoch(), Invalid::Epoch)?;
+        let justified = header.justify.rank();
+        let ordered =
+            header.view > View(0) && justified.view <= header.view && justified.height < header.height;
+        require(ordered, Invalid::Shape("a justify must come before its block"))?;
+        require(!header.last || justified.view == header.view, Invalid::Shape("a last block must commit"))?;
+        require(
+            header.payload_len as usize <= limits::MAX_PAYLOAD_BYTES,
+            Invalid::Shape("too large a block"),
+        )?;
+        // A decoder makes room for every stripe, so all of them together must stay near the payload's size.
+        let sane = |s: &Striping| {
+            (s.total.div_ceil(2)..s.total).contains(&s.needed) && usize::from(s.total) <= limits::MAX_STRIPES
+        };
+        require(header.striping.as_ref().is_none_or(sane), Invalid::Shape("impossible stripes"))?;
+        let leader = committee[committee.leader(header.view)].voting_key.ed25519;
+        require(self.is_signed_by(committee.network(), leader), Invalid::Signature)?;
+        Ok(Verified(self))
+    }
+
+    pub(crate) fn is_signed_by(&self, network: NetworkId, key: PublicKey) -> bool {
+        let message = &codec::encode(&self.header);
+        Claim { key, message, signature: self.signature }.holds(network, Purpose::Proposal)
+    }
+}
