@@ -1,0 +1,6 @@
+//! Tests of the repository itself.
+
+mod circles;
+mod crates;
+mod licences;
+mod workspace;
