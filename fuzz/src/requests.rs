@@ -63,6 +63,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             }),
             Approve(Motion::Remove { member: MemberId(1) }),
             Approve(Motion::EarlyClose { call: 1 }),
+            Approve(Motion::ReplaceGovernor { governor: GovernorId(0), key }),
         ],
     );
     let (secret, epoch) = (VotingSecret::from_seed(&[9; 64]), Epoch(1));

@@ -156,6 +156,13 @@ pub enum GovernorCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Give a governor a new key, and void its open approvals. This needs a majority as well as the threshold
+    Replace {
+        governor: GovernorId,
+        public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
 }
 
 impl GovernorCommand {
@@ -166,6 +173,9 @@ impl GovernorCommand {
             }
             Self::Remove { member, signing } => (Motion::Remove { member }, signing),
             Self::Close { call, signing } => (Motion::EarlyClose { call }, signing),
+            Self::Replace { governor, public_key: key, signing } => {
+                (Motion::ReplaceGovernor { governor, key }, signing)
+            }
         };
         signing.send(|id| Sender::Governor(GovernorId(id)), Operation::Approve(motion), output).await
     }

@@ -101,6 +101,9 @@ fn operation(operation: &Operation) -> String {
         }
         Approve(Motion::Remove { member }) => format!("approves removing member {member}"),
         Approve(Motion::EarlyClose { call }) => format!("approves early close {call}"),
+        Approve(Motion::ReplaceGovernor { governor, key }) => {
+            format!("approves giving governor {governor} the key {key}")
+        }
         Answer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
         HoldHistory { through, .. } => format!("holds the history through position {through}"),

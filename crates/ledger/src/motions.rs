@@ -18,7 +18,7 @@ pub fn approve(books: &mut Books, by: GovernorId, motion: Motion) -> Verdict {
     check(registry, &motion)?;
 
     let approvals = 1 + registry.governors.iter().filter(|governor| approves(governor)).count() as u32;
-    if approvals >= registry.header.governor_threshold {
+    if approvals >= approvals_needed(registry, &motion) {
         return Ok(enact(books.edit(), digest, motion));
     }
     let open = registry.governors[by].approvals.iter().filter(|approval| is_live(approval)).count();
@@ -29,12 +29,25 @@ pub fn approve(books: &mut Books, by: GovernorId, motion: Motion) -> Verdict {
     Ok(Outcome::Approvals(approvals))
 }
 
+/// A threshold may be a minority, and a minority must not be able to lock the other governors out.
+fn approvals_needed(registry: &Registry, motion: &Motion) -> u32 {
+    let threshold = registry.header.governor_threshold;
+    match motion {
+        Motion::ReplaceGovernor { .. } => threshold.max(registry.governors.len() as u32 / 2 + 1),
+        _ => threshold,
+    }
+}
+
 /// Names a motion, which is carried out at most once. A removal is for one spell of absence, so its name
-/// includes the epoch in which that began.
+/// includes the epoch in which that began. A replacement is of one key, so its name includes that.
 fn digest(registry: &Registry, motion: &Motion) -> Hash {
     let absent_since = match motion {
         Motion::Remove { member } => {
             registry.member(*member).map(|member| registry.header.epoch.0 - u64::from(member.absences))
+        }
+        Motion::ReplaceGovernor { governor, .. } => {
+            let replaced = registry.governors.get(governor.0 as usize).map(|governor| governor.key);
+            return Domain::MOTION.digest(&(motion, replaced));
         }
         _ => None,
     };
@@ -56,6 +69,10 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             require(is_absent, Refusal::NotAbsent)
         }
         Motion::EarlyClose { .. } => Ok(()),
+        Motion::ReplaceGovernor { governor, key } => {
+            require((governor.0 as usize) < registry.governors.len(), Refusal::UnknownGovernor)?;
+            require(registry.governors.iter().all(|governor| governor.key != *key), Refusal::KeyInUse)
+        }
     }
 }
 
@@ -75,6 +92,9 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
         Motion::EarlyClose { .. } => match &mut registry.header.roll_call {
             Phase::Pending { called } | Phase::Open { next_called: called } => *called = true,
         },
+        Motion::ReplaceGovernor { governor, key } => {
+            registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
+        }
     }
     Outcome::Done
 }

@@ -110,4 +110,6 @@ pub enum Refusal {
     AlreadyApproved,
     #[error("a limit on how many there may be has been reached")]
     TooMany,
+    #[error("there is no such governor")]
+    UnknownGovernor,
 }

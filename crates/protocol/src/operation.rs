@@ -101,7 +101,7 @@ pub enum Operation {
     },
 
     // From a governor.
-    /// The motion is carried out by the approval that brings it to the governors' threshold.
+    /// The motion is carried out by the approval that brings it to the number that it needs.
     Approve(Motion),
 
     // From a node.
@@ -142,6 +142,11 @@ pub enum Motion {
     /// motion from another.
     EarlyClose {
         call: u64,
+    },
+    /// Gives a governor a new key, and voids the approvals that it has open.
+    ReplaceGovernor {
+        governor: GovernorId,
+        key: PublicKey,
     },
 }
 

@@ -142,6 +142,9 @@ impl Banks {
         self.step("member rotate-operator-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
         self.run("mv next.key operator-e.key");
         assert!(self.step("log", &[]).contains("changes its operator key"));
+
+        self.governors("governor replace", &[("GOVERNOR", "1"), ("PUBLIC_KEY", &self.keygen("next"))]);
+        self.run("! epochal governor close 0 --as 1 --key g1.key && mv next.key g1.key");
     }
 
     fn lose_the_quorum(&mut self) {

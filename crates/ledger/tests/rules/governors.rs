@@ -1,4 +1,5 @@
 use epochal_ledger::limits::{APPROVAL_LIFETIME, MAX_OPEN_APPROVALS};
+use epochal_ledger::{Genesis, Skip};
 use epochal_protocol::Operation::Approve;
 use epochal_protocol::Refusal::*;
 use epochal_protocol::*;
@@ -80,5 +81,50 @@ fn an_answer_cancels_a_removal_and_a_later_absence_needs_new_approvals() {
         assert_eq!(net.enact(REMOVE), Outcome::Done);
         net.hand_over_without(&[]);
         assert!(!net.member(3).being_removed && net.seats().len() == 4);
+    }
+}
+
+fn replacement(id: u32, name: &str) -> Motion {
+    Motion::ReplaceGovernor { governor: GovernorId(id), key: key(name).public() }
+}
+
+#[test]
+fn a_replaced_governors_old_key_is_worth_nothing_and_neither_is_what_it_approved() {
+    let mut net = Net::new(&[10; 4]);
+    assert_eq!(net.send(governor(2), Approve(admission(4))), Outcome::Approvals(1));
+    assert_eq!(net.enact(replacement(2, "new")), Outcome::Done);
+    assert_eq!(net.try_send(governor(2), early_close(1)), Err(Skip::WrongKey));
+    assert_eq!(net.send(governor(0), Approve(admission(4))), Outcome::Approvals(1));
+    assert_eq!(net.send_with(&key("new"), governor(2), Approve(admission(4))), Ok(Outcome::Created(4)));
+}
+
+#[test]
+fn a_replacement_needs_a_governor_and_a_key_that_no_governor_has() {
+    let mut net = Net::new(&[10; 4]);
+    net.refuses(governor(0), Approve(replacement(3, "new")), UnknownGovernor);
+    net.refuses(governor(0), Approve(replacement(2, "governor:0")), KeyInUse);
+    net.send(governor(0), Approve(replacement(1, "new")));
+    net.enact(replacement(2, "new"));
+    net.refuses(governor(1), Approve(replacement(1, "new")), KeyInUse);
+}
+
+#[test]
+fn an_approval_to_replace_one_key_does_not_count_against_its_successor() {
+    let mut net = Net::new(&[10; 4]);
+    net.send(governor(0), Approve(replacement(2, "abandoned")));
+    net.enact(replacement(2, "new"));
+    assert_eq!(net.send(governor(1), Approve(replacement(2, "abandoned"))), Outcome::Approvals(1));
+}
+
+#[test]
+fn a_replacement_needs_both_a_majority_and_the_threshold() {
+    for (governor_threshold, needed) in [(1, 3), (2, 3), (4, 4)] {
+        let governors = (0..4).map(|id| key(governor(id)).public()).collect();
+        let mut net = Net::new(&[10; 4]);
+        net.ledger = Genesis { governors, governor_threshold, ..genesis(&[10; 4]) }.in_memory().unwrap().1;
+        for id in 1..needed {
+            assert_eq!(net.send(governor(id), Approve(replacement(0, "new"))), Outcome::Approvals(id));
+        }
+        net.does(governor(0), Approve(replacement(0, "new")));
     }
 }

@@ -46,6 +46,7 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(admit)),
         (governor(3), Approve(Motion::Remove { member: MemberId(2) })),
         (governor(3), Approve(Motion::EarlyClose { call: 11 })),
+        (governor(3), Approve(Motion::ReplaceGovernor { governor: GovernorId(1), key: public })),
         (node(4), Answer { epoch, key: voting, possession, newest_version: 1 }),
         (node(4), Close { epoch }),
         (node(4), HoldHistory { epoch, through: Position(12) }),

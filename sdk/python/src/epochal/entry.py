@@ -29,6 +29,7 @@ class Refusal(enum.StrEnum):
     NOT_ABSENT = enum.auto()
     ALREADY_APPROVED = enum.auto()
     TOO_MANY = enum.auto()
+    UNKNOWN_GOVERNOR = enum.auto()
 
 
 @dataclass(frozen=True)

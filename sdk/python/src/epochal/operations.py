@@ -153,8 +153,14 @@ class EarlyClose:
 
 
 @dataclass(frozen=True)
+class ReplaceGovernor:
+    governor: U32
+    key: Key
+
+
+@dataclass(frozen=True)
 class Approve:
-    motion: Admit | Remove | EarlyClose
+    motion: Admit | Remove | EarlyClose | ReplaceGovernor
 
 
 @dataclass(frozen=True)
