@@ -28,6 +28,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
 use crate::sending::Unsettled;
+use crate::session::block_on;
 
 /// A settlement log kept by a changing committee of validators, some of which may crash or lie.
 #[derive(Parser)]
@@ -159,11 +160,6 @@ fn run(command: Command, output: Output) -> Result<()> {
             output::print(String::from_utf8(script)?)
         }
     }
-}
-
-/// A node has runtimes of its own, so none is started until a command needs it.
-fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
 #[test]

@@ -88,6 +88,11 @@ impl Session {
     }
 }
 
+/// A node has runtimes of its own, so none is started until a command needs it.
+pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
 pub const NO_TRUST: &str = "nothing is trusted yet; get the digest of a recent checkpoint from a source that you \
                             trust, and give it as --digest or to `epochal trust renew`";
 const EXPIRED: &str = "trust has expired; renew it with `epochal trust renew DIGEST`";

@@ -14,6 +14,7 @@ use epochal_storage::ArchivedLog;
 use crate::founding::GenesisFiles;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
+use crate::session::block_on;
 use base::Base;
 use replay::Replay;
 pub use transcript::export;
@@ -57,7 +58,7 @@ impl Args {
                 let archive = ArchivedLog::open(archive).context("cannot list the archive")?;
                 transcript::read_archive(&archive, after, take)?;
             }
-            (None, None) => crate::block_on(
+            (None, None) => block_on(
                 self.network.session(async |session| transcript::fetch(session, after, &mut take).await),
             )?,
         }

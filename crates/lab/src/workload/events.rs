@@ -224,6 +224,15 @@ mod tests {
     }
 
     #[test]
+    fn each_standard_scenario_fits_the_validators_that_it_names() {
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/events")).unwrap() {
+            let text = std::fs::read_to_string(file.unwrap().path()).unwrap();
+            let founders = text.split("--validators ").nth(1).unwrap().split(' ').next().unwrap();
+            assert!(!parse(&text, founders.parse().unwrap()).unwrap().is_empty());
+        }
+    }
+
+    #[test]
     fn a_bad_row_is_refused_with_its_line_number() {
         for (row, complaint) in [
             ("4,heal,,", "time order"),

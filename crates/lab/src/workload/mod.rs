@@ -2,31 +2,20 @@
 
 mod built_in;
 mod events;
+mod population;
 mod table;
 mod trace;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
-use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::limits::MAX_SEATS;
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result};
 
 pub use events::{Action, Event};
+pub use population::Population;
 pub use trace::{Call, Step};
 
 use crate::clock::SECOND;
 use crate::options::Scenario;
-
-/// `network.json`.
-#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct Population {
-    pub validators: u32,
-    pub stakes: Vec<u64>,
-    pub clients: u32,
-    pub accounts: u64,
-    pub balance: u64,
-}
 
 pub struct Workload {
     pub population: Population,
@@ -79,31 +68,6 @@ impl Workload {
     /// When the load and the events have both ended.
     pub fn end_us(&self) -> i64 {
         self.events.last().map_or(0, |event| event.at_us).max(self.length_us)
-    }
-}
-
-impl Population {
-    /// The most that an event may ask for, since the lab must fund it.
-    pub const MAX_STAKE: u64 = 1 << 44;
-
-    fn parse(text: &str) -> Result<Self> {
-        let population: Self = serde_json::from_str(text)?;
-        if let Some((field, flaw)) = population.flaw() {
-            let line = text.lines().position(|line| line.contains(&format!("\"{field}\""))).unwrap_or(0) + 1;
-            bail!("line {line}: `{field}` {flaw}");
-        }
-        Ok(population)
-    }
-
-    fn flaw(&self) -> Option<(&'static str, &'static str)> {
-        let rules = [
-            ((1..=MAX_SEATS).contains(&(self.validators as usize)), "validators", "must be from 1 to 1024"),
-            (self.stakes.len() == self.validators as usize, "stakes", "must have one for each validator"),
-            (!self.stakes.contains(&0), "stakes", "must be at least 1"),
-            (self.clients > 0, "clients", "must be at least 1"),
-            (self.accounts > 0, "accounts", "must be at least 1"),
-        ];
-        rules.into_iter().find(|rule| !rule.0).map(|(_, field, flaw)| (field, flaw))
     }
 }
 

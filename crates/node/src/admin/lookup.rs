@@ -8,10 +8,11 @@ use epochal_protocol::{AccountId, Checkpoint, Epoch, Position, RequestId, Sequen
 use epochal_replica::{Answer, Call, Problem};
 use serde_json::{Value, json};
 
-use super::Failure;
 use crate::api::account_in;
 use crate::desk::Caller;
 
+/// Says why, to a person.
+pub type Failure = (StatusCode, String);
 type Found = Result<Json<Value>, Failure>;
 
 pub fn routes() -> Router<Caller> {

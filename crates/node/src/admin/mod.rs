@@ -19,12 +19,10 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tower::ServiceExt;
 
+use self::lookup::Failure;
 use crate::desk::{Caller, Desk, Detail};
 use crate::pulse::Beat;
 use crate::{http, limits, listen};
-
-/// Says why, to a person.
-type Failure = (StatusCode, String);
 
 pub async fn serve(listener: TcpListener, desk: Arc<Desk>) {
     let routes = Router::new()
