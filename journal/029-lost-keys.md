@@ -20,6 +20,10 @@ Replacing a key voids its open approvals, since a thief may have made them. The 
 replaces, so that an approval left over from one replacement cannot count towards unseating the successor. No two
 governors may share a key, as in genesis.
 
+A reviewer who had not written it attacked the rule, and found no way for a minority or a thief to lock the others out. Two
+lesser findings went into the runbook: if a governor goes back to an old key, approvals left over against that key count
+again; and nobody proves possession of the new key, so a typo that all approve can end a threshold of n of n for good.
+
 It adds a motion and a refusal, and changes nothing in the state's layout. The protocol version stays 1, because no
 network has been founded with it. Later, such a change must wait for a version that the roll call has agreed on.
 
