@@ -53,9 +53,28 @@ impl Liar {
         }
     }
 
+    /// One peer commits, and the next view must begin from what the others' timeouts report.
+    pub(crate) fn hide_commit(&mut self, to: &[PublicKey], truth: &Message) -> Option<Vec<Sending>> {
+        match truth {
+            Message::Block(_) | Message::Stripe(_) | Message::Certificate(_) | Message::Timeout { .. }
+                if self.hides_commit =>
+            {
+                Some(Vec::new())
+            }
+            Message::Certificate(Opening::Qc(qc))
+                if qc.ballot.is_confirmation() && self.leads(qc.ballot.view) =>
+            {
+                self.hides_commit = qc.ballot.view == self.view;
+                let confidant = to.get(self.told as usize % to.len().max(1))?;
+                Some(vec![(vec![*confidant], truth.clone())])
+            }
+            _ => None,
+        }
+    }
+
     /// The next leader is just now choosing what to build on, so a QC that is sent now comes too late for that.
     pub(crate) fn enter(&mut self, view: View) {
-        self.view = view;
+        (self.view, self.hides_commit) = (view, false);
         if let Some(qc) = self.hidden_qc.take() {
             self.announce(Message::Certificate(Opening::Qc(Arc::new(qc))));
         }

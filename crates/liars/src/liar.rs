@@ -27,6 +27,7 @@ pub struct Liar {
     /// Counts up, to vary a lie.
     pub(crate) told: u64,
     pub(crate) hidden_qc: Option<Qc>,
+    pub(crate) hides_commit: bool,
     has_answered: bool,
     next_outburst: Time,
     /// Calls that the replica gets only when the lying ends.
@@ -50,6 +51,7 @@ impl Liar {
             timeout: Duration::from_millis(tuning.timeout_ms),
             told: 0,
             hidden_qc: None,
+            hides_commit: false,
             has_answered: false,
             next_outburst: Time(0),
             swallowed: Vec::new(),
@@ -152,6 +154,7 @@ impl Liar {
             let mut rewrite = |(to, message): Sending| {
                 let rewritten = match lie {
                     Lie::AnswerAndVanish => self.vanish(&message),
+                    Lie::HideCommits => self.hide_commit(&to, &message),
                     _ => None
                         .or_else(|| self.as_leader(lie, &to, &message))
                         .or_else(|| self.as_voter(lie, &to, &message))
@@ -184,7 +187,7 @@ impl Liar {
         self.checkpoints.insert(checkpoint.epoch(), checkpoint.clone());
         if checkpoint.epoch() >= self.committee.epoch() {
             self.committee = checkpoint.next_committee().expect("a true checkpoint seats a committee");
-            (self.view, self.hidden_qc) = (View(1), None);
+            (self.view, self.hidden_qc, self.hides_commit) = (View(1), None, false);
         }
     }
 

@@ -41,16 +41,20 @@ pub enum Lie {
     EarlyBlocks,
     /// Hides the QCs of its term, and springs the highest on the next leader.
     LateQc,
+    /// Votes truly, and then confirms with a share that spoils the sum, or with a false statement.
+    FalseConfirmations,
+    /// Shows one peer alone that its block is confirmed, and is silent for the rest of its term.
+    HideCommits,
 }
 
 impl Lie {
     #[rustfmt::skip]
-    pub const ALL: [Self; 19] = {
+    pub const ALL: [Self; 21] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
-            EarlyBlocks, LateQc,
+            EarlyBlocks, LateQc, FalseConfirmations, HideCommits,
         ]
     };
 }

@@ -37,9 +37,13 @@ impl Liar {
                 let qc = Qc { ballot: misstate(qc.ballot)?, quorum: qc.quorum.clone() };
                 vec![Message::Certificate(Opening::Qc(Arc::new(qc)))]
             }
-            (Lie::SpoilVotes, Message::Vote(Vote { ballot, .. })) => {
-                let share = self.key()?.share(&self.latest().message(&self.committee));
-                vec![Message::Vote(Vote { ballot, share })]
+            (Lie::SpoilVotes, Message::Vote(Vote { ballot, .. })) => vec![self.spoil(ballot)?],
+            (Lie::FalseConfirmations, Message::Vote(Vote { ballot, .. })) if ballot.is_confirmation() => {
+                // A leader stops listening to whoever spoils its sum, so each view gets one kind of lie.
+                match ballot.view.0 % 3 {
+                    0 => vec![self.spoil(ballot)?],
+                    _ => vec![self.vote(misstate(ballot)?)?],
+                }
             }
             (Lie::SpoilVotes, Message::CheckpointShare { digest, seal, .. }) => {
                 let share = self.key()?.share(&seal.ballot.message(&self.committee));
@@ -56,6 +60,11 @@ impl Liar {
 
     fn vote(&self, ballot: Ballot) -> Option<Message> {
         Some(Message::Vote(Vote { ballot, share: self.key()?.share(&ballot.message(&self.committee)) }))
+    }
+
+    fn spoil(&self, ballot: Ballot) -> Option<Message> {
+        let share = self.key()?.share(&self.latest().message(&self.committee));
+        Some(Message::Vote(Vote { ballot, share }))
     }
 
     fn rogue_answer(&self, truth: &Request) -> Option<Request> {
@@ -115,9 +124,13 @@ impl Liar {
     }
 }
 
+/// A confirmation stays one, so that it is counted among the true ones.
 fn misstate(mut ballot: Ballot) -> Option<Ballot> {
+    let confirms = ballot.is_confirmation();
     let commit = ballot.commits.as_mut()?;
     commit.statement.state_root.0[0] ^= 1;
-    commit.block.height = commit.block.height.next();
+    if !confirms {
+        commit.block.height = commit.block.height.next();
+    }
     Some(ballot)
 }

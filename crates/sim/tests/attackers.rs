@@ -85,6 +85,8 @@ outlasts! {
     floods: Flood,
     dropped_requests: DropRequests,
     late_qcs: LateQc,
+    false_confirmations: FalseConfirmations,
+    hidden_commits: HideCommits,
 }
 
 #[test]
