@@ -22,7 +22,7 @@ const EXPECTED: &[&str] = &[
     "asked to join", "asked to leave", "asked to change its stake", "early close called",
     "receipt verified", "resend got the first receipt", "read verified", "log page verified",
     "client fetched checkpoints", "client refused a retired seal", "client told NoQuorum", "client told NotYet",
-    "client told CatchingUp", "signatures audited",
+    "client told CatchingUp", "signatures audited", "confirmed",
 ];
 
 /// How often each thing happened.

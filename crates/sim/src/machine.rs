@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_consensus::Signed;
 use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
 use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task, Tuning};
 use epochal_storage::{FaultyDisk, Store};
@@ -298,6 +299,9 @@ impl World {
         });
         for (stored, survivors) in reports {
             if let Stored::Signed(all) = &stored {
+                if all.iter().any(|it| matches!(it, Signed::Vote(vote) if vote.ballot.is_confirmation())) {
+                    self.coverage.note("confirmed");
+                }
                 let Machine { memory, node_key, .. } = &mut self.machines[id];
                 let heard = all
                     .iter()

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_consensus::Signed;
 use epochal_protocol::{
-    Ballot, BlockId, BlockRef, Epoch, Hash, Header, Operation, PublicKey, Rank, Timeout, View, Vote,
-    VotingKey,
+    Ballot, BlockId, BlockRef, Commit, Epoch, Hash, Header, Operation, PublicKey, Rank, Statement, Timeout,
+    View, Vote, VotingKey,
 };
 
 use crate::{History, Verdict};
@@ -21,6 +21,10 @@ pub struct Witness {
     places: BTreeMap<(Epoch, Rank), u32>,
     /// The headers, in the order that they were signed.
     order: Vec<BlockId>,
+    /// The seats that voted for each block. Confirmations do not count.
+    voters: BTreeMap<BlockId, BTreeSet<u16>>,
+    /// The first statement that anyone signed for each block.
+    statements: BTreeMap<BlockId, Statement>,
     /// For each view, the seats that voted for a `last` block.
     farewells: BTreeMap<(Epoch, View), BTreeSet<u16>>,
     /// For each view, the lowest rank that each seat has reported in a timeout.
@@ -35,7 +39,8 @@ pub struct Memory {
     /// The latest view in which anything was signed.
     view: (Epoch, View),
     vote: Option<Ballot>,
-    /// The highest justify of a block that was voted for.
+    confirmed: (Epoch, Rank),
+    /// The highest QC that was confirmed, or that justified a block that was voted for.
     lock: (Epoch, Rank),
     proposal: (Epoch, Rank),
     timeout: Option<Timeout>,
@@ -83,18 +88,17 @@ impl Witness {
         history: &History,
     ) -> Verdict {
         match signed {
-            Signed::Vote(Vote { ballot, .. }) if ballot.is_confirmation() => {
-                let place = (ballot.epoch, ballot.view);
-                let timed_out = memory.timeout.is_some_and(|timeout| (timeout.epoch, timeout.view) >= place);
-                ensure!(!timed_out, Signing, "{ballot:?} confirms after {:?}", memory.timeout);
-                memory.lock = memory.lock.max((ballot.epoch, ballot.rank()));
-            }
             Signed::Vote(Vote { ballot, .. }) => {
-                self.hear_vote(ballot, memory, history)?;
-                let seats = (0..).zip(history.seats(ballot.epoch));
-                let voter =
-                    seats.filter(|(_, seat)| ballot.last && seat.node_key == node).map(|(index, _)| index);
-                self.farewells.entry((ballot.epoch, ballot.view)).or_default().extend(voter);
+                if ballot.commits.is_some_and(|commit| commit.block == ballot.block) {
+                    self.hear_confirmation(ballot, memory, history)?;
+                } else {
+                    self.hear_vote(ballot, memory, history)?;
+                    self.count_vote(ballot, node, history);
+                }
+                if let Some(Commit { block, statement }) = ballot.commits {
+                    let first = *self.statements.entry(block.id).or_insert(statement);
+                    ensure!(statement == first, Signing, "{ballot:?} contradicts {first:?}");
+                }
             }
             Signed::Proposal(proposal) => {
                 let header = &proposal.header;
@@ -206,6 +210,34 @@ impl Witness {
 
         memory.vote = Some(*ballot);
         memory.lock = memory.lock.max((epoch, justify.rank()));
+        Ok(())
+    }
+
+    fn count_vote(&mut self, ballot: &Ballot, node: PublicKey, history: &History) {
+        let mut seats = (0..).zip(history.seats(ballot.epoch));
+        let voter = seats.find(|(_, seat)| seat.node_key == node).map(|(index, _)| index);
+        self.voters.entry(ballot.block.id).or_default().extend(voter);
+        self.farewells.entry((ballot.epoch, ballot.view)).or_default().extend(voter.filter(|_| ballot.last));
+    }
+
+    /// Rule 3. A confirmation alone may be of a view that its signer has left.
+    fn hear_confirmation(&self, ballot: &Ballot, memory: &mut Memory, history: &History) -> Verdict {
+        let object = |holds: bool, why: &str| match holds {
+            true => Ok(()),
+            false => Err(broken!(Signing, "a confirmation of {:?} {why}", (ballot.epoch, ballot.rank()))),
+        };
+        let place = (ballot.epoch, ballot.rank());
+        let voters = self.voters.get(&ballot.block.id).into_iter().flatten().copied();
+        object(history.weigh(ballot.epoch, voters).is_ok(), "comes before the block's QC")?;
+        let header = self.header(ballot.block.id).expect("it has voters");
+        let stated = (header.epoch, header.rank()) == place && header.last == ballot.last;
+        object(stated, "misstates its block")?;
+        let timed_out = memory.timeout.map(|timeout| (timeout.epoch, timeout.view));
+        object(timed_out < Some((ballot.epoch, ballot.view)), "follows a timeout")?;
+        object(place > memory.confirmed, "follows one that was no lower")?;
+
+        memory.confirmed = place;
+        memory.lock = memory.lock.max(place);
         Ok(())
     }
 

@@ -48,10 +48,10 @@ def lay_out(name, files):
     return tree
 
 
-def cargo(tree, verb, *arguments, **options):
-    """Runs cargo on the copy's simulator: optimised, with assertions on, and with panics that can be caught."""
+def cargo(tree, verb, *arguments, package="sim", **options):
+    """Runs cargo on one crate of the copy: optimised, with assertions on, and with panics that can be caught."""
     profile = {"OPT_LEVEL": "2", "INCREMENTAL": "true"}
     env = os.environ | {f"CARGO_PROFILE_DEV_{key}": value for key, value in profile.items()}
     env["CARGO_TARGET_DIR"] = str(tree / "target")
-    command = ["cargo", verb, "--quiet", "--package", "epochal-sim", *arguments]
+    command = ["cargo", verb, "--quiet", "--package", f"epochal-{package}", *arguments]
     return subprocess.run(command, cwd=tree, env=env, **options)

@@ -98,6 +98,11 @@ impl Stage {
 
     pub fn block(&mut self, view: u64, parent: BlockRef, justify: &Qc) -> BlockRef {
         let header = self.header(view, parent, justify);
+        self.execute(header)
+    }
+
+    /// Links a block, and gives it a statement whose position is its height.
+    pub fn execute(&mut self, header: Header) -> BlockRef {
         let at = self.link(header);
         self.chain
             .executed(at, Statement { position: Position(at.height.0), ..self.genesis.checkpoint.statement });
@@ -116,7 +121,10 @@ impl Stage {
 
     /// A QC of the other three seats, which the validator has not seen.
     pub fn qc(&self, block: BlockRef) -> Verified<Qc> {
-        let ballot = self.ballot(block);
+        self.certify(self.ballot(block))
+    }
+
+    pub fn certify(&self, ballot: Ballot) -> Verified<Qc> {
         let (mut tally, message) = (Tally::new(ballot), ballot.message(&self.committee));
         let add = |seat| {
             tally.add(&self.committee, SeatIndex(seat), &secret(seat).share(&message), &mut BTreeSet::new())
@@ -151,6 +159,12 @@ impl Stage {
 
     pub fn vote(&mut self, block: BlockRef) -> Result<Ballot, Abstain> {
         let pledge = self.safety.vote(&self.chain, self.chain.get(block).unwrap())?;
+        let Signed::Vote(vote) = self.redeem(pledge) else { panic!("not a vote") };
+        Ok(vote.ballot)
+    }
+
+    pub fn confirm(&mut self) -> Result<Ballot, Abstain> {
+        let pledge = self.safety.confirm(&self.chain)?;
         let Signed::Vote(vote) = self.redeem(pledge) else { panic!("not a vote") };
         Ok(vote.ballot)
     }

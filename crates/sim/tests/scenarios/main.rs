@@ -2,6 +2,7 @@
 //! `EPOCHAL_TRACE=steps` or `=messages` prints what happens.
 
 mod coming_back;
+mod confirming;
 mod copying;
 mod handover;
 mod liars;

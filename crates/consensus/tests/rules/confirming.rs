@@ -1,0 +1,139 @@
+use epochal_consensus::Abstain;
+use epochal_protocol::*;
+
+use crate::stage::{Stage, secret};
+
+/// A certified `last` block of view 1, which takes the validator into view 2.
+fn end_first_term(stage: &mut Stage) -> (BlockRef, Verified<Qc>) {
+    let first = stage.first_block(1);
+    let qc = stage.seen_qc(first);
+    let header = Header { last: true, ..stage.header(1, first, &qc) };
+    let last = stage.execute(header);
+    (last, stage.seen_qc(last))
+}
+
+fn convict(stage: &Stage, ballots: [Ballot; 2]) -> bool {
+    let votes =
+        ballots.map(|ballot| Vote { ballot, share: secret(0).share(&ballot.message(&stage.committee)) });
+    let evidence = Evidence { key: secret(0).public(), offence: Offence::TwoVotes(Box::new(votes)) };
+    evidence.verify(stage.committee.network()).is_ok()
+}
+
+#[test]
+fn only_a_certified_and_executed_block_is_confirmed() {
+    let mut stage = Stage::new();
+    let header = stage.header(1, stage.chain.root(), &stage.root());
+    let block = stage.link(header);
+    stage.vote(block).unwrap();
+    assert!(stage.confirm().is_err(), "the checkpoint's is the only QC");
+    let qc = stage.seen_qc(block);
+    assert_eq!(stage.confirm(), Err(Abstain::NotExecuted));
+    let statement = Statement { position: Position(77), ..stage.genesis.checkpoint.statement };
+    stage.chain.executed(block, statement);
+    stage.block(1, block, &qc);
+    assert_eq!(stage.confirm(), Ok(Ballot { commits: Some(Commit { block, statement }), ..qc.ballot }));
+}
+
+#[test]
+fn no_confirmation_after_a_timeout_in_the_blocks_view_even_across_a_restart() {
+    let mut stage = Stage::new();
+    stage.time_out();
+    stage.restart();
+    let block = stage.first_block(1);
+    let qc = stage.seen_qc(block);
+    assert_eq!(stage.confirm(), Err(Abstain::TimedOut));
+    stage.see_tc(1, Rank::default(), &qc);
+    assert_eq!(stage.confirm(), Err(Abstain::TimedOut), "a new view does not lift it");
+    let later = stage.block(2, block, &qc);
+    stage.seen_qc(later);
+    assert!(stage.confirm().is_ok());
+}
+
+/// The record keeps only the last timeout, so the one in view 1 is forgotten.
+#[test]
+fn no_confirmation_after_a_timeout_in_a_later_view() {
+    let mut stage = Stage::new();
+    stage.time_out();
+    stage.see_tc(1, Rank::default(), &stage.root());
+    stage.time_out();
+    let block = stage.first_block(1);
+    stage.seen_qc(block);
+    assert_eq!(stage.confirm(), Err(Abstain::TimedOut));
+}
+
+#[test]
+fn a_last_block_is_confirmed_from_the_next_view_and_the_vote_there_still_binds() {
+    let mut stage = Stage::new();
+    let (last, qc) = end_first_term(&mut stage);
+    let [next, rival] = [(); 2].map(|()| stage.block(2, last, &qc));
+    stage.vote(next).unwrap();
+    let confirmation = stage.confirm().unwrap();
+    assert_eq!((confirmation.view, confirmation.block, confirmation.last), (View(1), last, true));
+    stage.restart();
+    assert_eq!(stage.vote(rival), Err(Abstain::ForsakesLastVote));
+}
+
+#[test]
+fn a_timeout_reports_the_confirmed_qc_even_across_a_restart() {
+    let mut stage = Stage::new();
+    let block = stage.first_block(1);
+    let qc = stage.seen_qc(block);
+    stage.confirm().unwrap();
+    stage.restart();
+    assert_eq!(stage.time_out().high, qc.rank());
+}
+
+/// It takes a third of the stake to certify two rivals, but not even they may frame an honest validator.
+#[test]
+fn one_confirmation_for_a_rank_even_across_a_restart() {
+    let mut stage = Stage::new();
+    let (block, rival) = (stage.first_block(1), stage.first_block(1));
+    stage.seen_qc(block);
+    stage.confirm().unwrap();
+    stage.seen_qc(rival);
+    assert_eq!(stage.confirm(), Err(Abstain::AlreadySigned));
+    stage.restart();
+    assert_eq!(stage.confirm(), Err(Abstain::AlreadySigned));
+}
+
+#[test]
+fn confirming_the_rival_of_a_vote_is_no_offence_but_confirming_both_is() {
+    let mut stage = Stage::new();
+    let (block, rival) = (stage.first_block(1), stage.first_block(1));
+    let vote = stage.vote(block).unwrap();
+    stage.seen_qc(rival);
+    let confirmation = stage.confirm().unwrap();
+    assert!(!convict(&stage, [vote, confirmation]) && !convict(&stage, [confirmation, vote]));
+    let commits = confirmation.commits.map(|commit| Commit { block, ..commit });
+    assert!(convict(&stage, [confirmation, Ballot { commits, ..vote }]));
+}
+
+#[test]
+fn a_quorum_of_confirmations_seals_its_block_and_stands_for_its_qc() {
+    let (mut confirmer, mut stage) = (Stage::new(), Stage::new());
+    let (last, _) = end_first_term(&mut confirmer);
+    let ballot = confirmer.confirm().unwrap();
+    let seal = confirmer.certify(ballot);
+    confirmer.safety.observe_qc(&seal);
+    assert_eq!(confirmer.safety.sealed_height(), last.height, "though it outranks nothing");
+
+    let next = confirmer.block(2, last, &seal);
+    stage.chain = confirmer.chain;
+    stage.safety.observe_qc(&seal);
+    assert!(stage.vote(next).is_ok());
+}
+
+#[test]
+fn a_block_in_flight_gets_its_vote_after_a_window_of_full_blocks_has_committed() {
+    let mut stage = Stage::new();
+    let justified = stage.first_block(1);
+    let qc = stage.seen_qc(justified);
+    let mut blocks = vec![justified];
+    for parent in 0..16 {
+        let payload_len = limits::MAX_PAYLOAD_BYTES as u32;
+        let header = Header { payload_len, ..stage.header(1, blocks[parent], &qc) };
+        blocks.push(stage.execute(header));
+    }
+    stage.chain.commit(blocks[15], stage.chain.statement(blocks[15]).unwrap());
+    assert_eq!(stage.vote(blocks[16]).unwrap().commits.map(|commit| commit.block), Some(justified));
+}

@@ -1,0 +1,132 @@
+//! Commits by confirmation. With seven seats, every block that holds a request can be striped, and so confirmed.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use epochal_consensus::Opening;
+use epochal_protocol::{Position, Vote};
+use epochal_replica::Message;
+use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const SEATS: usize = 7;
+
+/// Every signature is held against what a power loss would leave.
+fn confirming() -> Plan {
+    let mut plan = Plan { audit: 100, ..Plan::calm(&[10; SEATS]) };
+    plan.tuning.direct_bytes = 0;
+    plan
+}
+
+fn is_confirmation(message: &Message) -> bool {
+    matches!(message, Message::Vote(vote) if vote.ballot.is_confirmation())
+}
+
+/// Whether this is a vote for a later block that would commit entries beyond a position.
+fn would_commit_past(position: Position, message: &Message) -> bool {
+    let Message::Vote(Vote { ballot, .. }) = message else { return false };
+    !ballot.is_confirmation() && ballot.commits.is_some_and(|commit| commit.statement.position > position)
+}
+
+#[test]
+fn confirmations_alone_save_transfers_and_close_an_epoch() -> Verdict {
+    let mut world = World::new(Plan { audit: 2, ..confirming() })?;
+    let confirmed = Cell::new(Position(0));
+    world.lose_messages(Box::new(move |_, _, message| {
+        if let Message::Certificate(Opening::Qc(qc)) = message
+            && let Some(commit) = qc.ballot.commits.filter(|_| qc.ballot.is_confirmation())
+        {
+            confirmed.set(commit.statement.position.max(confirmed.get()));
+        }
+        would_commit_past(confirmed.get(), message)
+    }));
+    settle(&mut world, None)?;
+    hand_over(&mut world)
+}
+
+#[test]
+fn without_confirmations_later_blocks_still_commit() -> Verdict {
+    let mut world = World::new(confirming())?;
+    world.lose_messages(Box::new(|_, _, message| is_confirmation(message)));
+    settle(&mut world, None)?;
+    hand_over(&mut world)
+}
+
+#[test]
+fn a_confirmed_transfer_outlives_a_power_loss_of_all_and_the_only_holder_of_its_certificate() -> Verdict {
+    let mut world = running(Plan { load: None, ..confirming() })?;
+    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
+    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    let before = world.history.position();
+    world.lose_messages(Box::new(move |_, _, message| match message {
+        Message::Certificate(Opening::Qc(qc)) => qc.ballot.is_confirmation(),
+        other => would_commit_past(before, other),
+    }));
+    let payment = world.pay(Some(0));
+    wait(&mut world, "the transfer is saved", |world| world.saved(payment).is_some())?;
+    assert!((1..SEATS).all(|id| world.status(id).expect("running").position == before));
+
+    world.crash_everyone(Crash::PowerLoss);
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
+    (1..SEATS).try_for_each(|id| world.start(id))?;
+    let errand = world.look_up(payment, Some(1));
+    world.run_for(seconds(1))?;
+    world.heal_network();
+    wait(&mut world, "m1 finds the receipt", |world| world.is_finished(errand))?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    Ok(())
+}
+
+/// The leader sleeps through the others' timeouts, and then makes a QC of the votes that were waiting for it.
+#[test]
+fn a_qc_that_comes_after_the_timeouts_is_not_confirmed() -> Verdict {
+    let mut world = running(Plan { audit: 2, ..confirming() })?;
+    // So that the next leader has no QC of its own to outrank the late one.
+    let hears = Rc::new(Cell::new(true));
+    world.lose_messages({
+        let hears = hears.clone();
+        Box::new(move |_, _, message| !hears.get() && matches!(message, Message::Block(_)))
+    });
+    for nap in (100..400).step_by(20) {
+        world.run_for(ms(nap % 7))?;
+        world.pause(leader(&world, 0), ms(nap));
+        world.run_for(ms(10))?;
+        hears.set(false);
+        world.run_for(ms(nap + 20))?;
+        hears.set(true);
+        settle(&mut world, None)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restarted_validator_confirms_nothing_until_its_challenge_is_answered() -> Verdict {
+    let mut world = running(Plan { audit: 2, ..confirming() })?;
+    world.crash(0, Crash::Kill);
+    world.run_for(ms(20))?;
+    let confirmed = Rc::new(Cell::new(false));
+    world.lose_messages({
+        let confirmed = confirmed.clone();
+        Box::new(move |from, to, message| {
+            confirmed.set(confirmed.get() || (from == 0 && is_confirmation(message)));
+            to == 0 && matches!(message, Message::Report { .. })
+        })
+    });
+    world.start(0)?;
+    let goal = world.history.position().0 + 20;
+    wait(&mut world, "m0 follows the log", |world| world.status(0).is_some_and(|it| it.position.0 > goal))?;
+    assert!(!confirmed.get());
+    Ok(())
+}
+
+/// A slow disk gathers votes and confirmations into one batch.
+#[test]
+fn a_vote_waits_for_its_block_whatever_shares_its_batch() -> Verdict {
+    let mut plan = Plan { load: Some(ms(5)), ..confirming() };
+    (plan.tuning.window, plan.tuning.pace_us) = (Some(4), Some(2000));
+    let mut world = running(plan)?;
+    world.slow_down(0, 8);
+    let goal = world.history.position().0 + 60;
+    wait(&mut world, "the log grows", |world| world.history.position().0 > goal)
+}
