@@ -6,7 +6,7 @@ use commonware_cryptography_curve25519::signing as simd;
 use rand::Rng;
 use zeroize::Zeroizing;
 
-use crate::{Entropy, NetworkId, Purpose};
+use crate::{Entropy, NetworkId, Purpose, ed25519_batch};
 
 byte_string! {
     /// An Ed25519 public key: a client's, an operator's, a governor's or a node's.
@@ -122,12 +122,7 @@ fn all_hold_simd(claims: &[Claim], network: NetworkId, purpose: Purpose, entropy
 }
 
 fn all_hold_portably(claims: &[Claim], network: NetworkId, purpose: Purpose, entropy: &mut Entropy) -> bool {
-    let mut batch = ed25519_zebra::batch::Verifier::new();
-    for claim in claims {
-        let key = ed25519_zebra::VerificationKeyBytes::from(claim.key.0);
-        batch.queue((key, claim.signature.0.into(), &purpose.frame(network, claim.message)));
-    }
-    batch.verify(entropy).is_ok()
+    ed25519_batch::all_hold(claims, &purpose.frame(network, &[]), entropy)
 }
 
 /// With AVX-512 IFMA the SIMD verifier is four times faster than the portable one; without, slower.

@@ -15,6 +15,7 @@ mod checkpoint;
 pub mod codec;
 mod committee;
 mod ed25519;
+mod ed25519_batch;
 mod entry;
 mod evidence;
 mod hash;

@@ -120,8 +120,6 @@ pub mod min_sig {
 /// A signature is the message's hash under the public key. Public keys are the real ones, so that peers
 /// sort in the same order as they do in the real build.
 pub mod ed25519 {
-    pub use ed25519_zebra::VerificationKeyBytes;
-
     fn mark(key: &[u8; 32], message: &[u8]) -> [u8; 64] {
         let mut signature = [0; 64];
         blake3::Hasher::new_keyed(key).update(message).finalize_xof().fill(&mut signature);
@@ -178,26 +176,6 @@ pub mod ed25519 {
 
         pub fn verify(&self, signature: &Signature, message: &[u8]) -> Result<(), ()> {
             (signature.0 == mark(&self.0, message)).then_some(()).ok_or(())
-        }
-    }
-
-    pub mod batch {
-        use super::{Signature, VerificationKey, VerificationKeyBytes};
-
-        pub struct Verifier(Result<(), ()>);
-
-        impl Verifier {
-            pub fn new() -> Self {
-                Self(Ok(()))
-            }
-
-            pub fn queue(&mut self, (key, signature, message): (VerificationKeyBytes, Signature, &Vec<u8>)) {
-                self.0 = self.0.and(VerificationKey(key.into()).verify(&signature, message));
-            }
-
-            pub fn verify(self, _: &mut crate::Entropy) -> Result<(), ()> {
-                self.0
-            }
         }
     }
 }
