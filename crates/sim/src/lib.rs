@@ -7,7 +7,7 @@
 //! | `clients`, `churn` | those who use the network, and those who change its committee |
 //! | `faults`, `liar`, `attackers`, `bound` | what can go wrong, and how much of it at once |
 //! | `history`, `books`, `seating`, `witness`, `audit` | the checks, which run all the time |
-//! | `storm`, `healing`, `handovers`, `campaign` | whole runs |
+//! | `storm`, `healing`, `handovers`, `campaign`, `waits` | whole runs |
 
 #[macro_use]
 mod violation;
@@ -34,6 +34,7 @@ mod plan;
 mod seating;
 mod storm;
 mod trace;
+mod waits;
 mod witness;
 mod world;
 
@@ -52,6 +53,7 @@ pub use plan::Plan;
 pub use storm::{Storm, run_seed};
 pub use trace::Trace;
 pub use violation::{Promise, Verdict, Violation};
+pub use waits::Trial;
 pub use world::World;
 
 /// A machine's place among those of its [`World`].

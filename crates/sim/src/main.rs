@@ -1,11 +1,12 @@
 //! The simulator's command line.
 
 use std::io::Write;
+use std::num::NonZeroU64;
 use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
 
 use clap::Parser;
-use epochal_sim::{Campaign, Coverage, Plan, Trace, Verdict, World, run_handovers, run_seed};
+use epochal_sim::{Campaign, Coverage, Plan, Trace, Trial, Verdict, World, run_handovers, run_seed};
 
 /// Runs real Epochal replicas in a simulated world that one seed decides.
 #[derive(Parser)]
@@ -36,6 +37,13 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Measures the slowest 1% of waits, in simulated time, around a failure of leaders.
+    Waits {
+        #[command(flatten)]
+        trial: Trial,
+        #[arg(long, default_value = "20")]
+        seeds: NonZeroU64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -64,7 +72,19 @@ fn main() -> ExitCode {
             };
             conclude(run_handovers(seed, count, Trace::from_environment(), progress))
         }
+        Command::Waits { trial, seeds } => conclude(waits(&trial, seeds).map(|()| Coverage::default())),
     }
+}
+
+fn waits(trial: &Trial, seeds: NonZeroU64) -> Verdict {
+    let runs = (0..seeds.get()).map(|seed| trial.run(seed)).collect::<Verdict<Vec<_>>>()?;
+    for (window, name) in ["first", "next"].into_iter().enumerate() {
+        let mut p99s: Vec<_> = runs.iter().map(|run| run[window].as_millis()).collect();
+        p99s.sort();
+        let (median, worst) = (p99s[p99s.len() / 2], p99s[p99s.len() - 1]);
+        println!("p99 of the {name} 10 s: {median} ms in the median seed, {worst} in the worst");
+    }
+    Ok(())
 }
 
 fn seeds(first: u64, count: u64, threads: usize) -> ExitCode {

@@ -1,0 +1,107 @@
+//! Waits under the real timers, with no processor to be short of: what terms and failed leaders cost in hops.
+
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+use epochal_replica::Tuning;
+
+use crate::{Attack, Chance, Crash, MachineId, Plan, Verdict, Weather, World, ms, seconds};
+
+const WINDOW: Duration = seconds(10);
+const TICK: Duration = ms(5);
+const TICKS_PER_TRANSFER: u32 = 4;
+/// A transfer that is offered this long before a fault can still be caught by it.
+const IN_FLIGHT: Duration = seconds(1);
+
+#[derive(Args, Clone, Debug)]
+pub struct Trial {
+    #[arg(long, default_value_t = 30)]
+    validators: usize,
+    /// One way, between any two. Clients are a hop away too.
+    #[arg(long, default_value_t = 40)]
+    hop_ms: u64,
+    #[arg(long, default_value_t = Tuning::default().term_ms)]
+    term_ms: u64,
+    /// What the leader and others do, up to 30% of the stake.
+    #[arg(long, value_enum)]
+    fault: Option<Fault>,
+    /// Calls a close just before the fault.
+    #[arg(long)]
+    close: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Fault {
+    /// Their connections close.
+    Kill,
+    /// Their connections stay open, as after a loss of power.
+    Pause,
+    Censor,
+    SlowCensor,
+}
+
+impl Trial {
+    /// The p99 of the ten seconds around the fault, and of the ten after. Transfers go only to sound validators.
+    pub fn run(&self, seed: u64) -> Verdict<[Duration; 2]> {
+        let chance = &mut Chance::new(seed, "trial");
+        let stakes: Vec<_> = (0..self.validators).map(|_| chance.within(10..=30)).collect();
+        let mut world = World::new(Plan {
+            seed,
+            tuning: Tuning { term_ms: self.term_ms, ..Tuning::default() },
+            weather: Weather::clear(ms(self.hop_ms)),
+            load: None,
+            audit: 0,
+            ..Plan::calm(&stakes)
+        })?;
+        world.run_for(seconds(3) + chance.up_to(seconds(5)))?;
+
+        // The leader at the time of the fault is not known yet, so room is left for it.
+        let mut room = (stakes.iter().sum::<u64>() * 3 / 10).saturating_sub(30);
+        let mut order: Vec<_> = world.machines().collect();
+        order.sort_by_cached_key(|_| chance.within(0..=u64::MAX));
+        let (faulty, mut sound): (Vec<_>, Vec<_>) =
+            order.into_iter().partition(|&id| room.checked_sub(stakes[id]).map(|rest| room = rest).is_some());
+
+        let (began, mut waiting, mut waits) = (world.elapsed(), Vec::new(), [Vec::new(), Vec::new()]);
+        for tick in 0.. {
+            let now = world.elapsed() - began;
+            if tick * TICK == IN_FLIGHT {
+                let leader = world.status(sound[0]).expect("sound").leader;
+                let leader = sound.extract_if(.., |id| world.member(*id) == Some(leader)).next();
+                self.strike(&mut world, faulty.iter().copied().chain(leader));
+                waiting.retain(|&(_, at, _)| Some(at) != leader);
+            }
+            if now < 2 * WINDOW && tick % TICKS_PER_TRANSFER == 0 {
+                let at = chance.pick(sound.clone()).expect("most are sound");
+                waiting.push((world.pay(Some(at)), at, now));
+            }
+            for (_, _, due) in waiting.extract_if(.., |(id, ..)| world.saved(*id).is_some()) {
+                waits[usize::from(due >= WINDOW)].push(now - due);
+            }
+            if now >= 2 * WINDOW && waiting.is_empty() {
+                break;
+            }
+            ensure!(now < 6 * WINDOW, Progress, "{} transfers are still waiting", waiting.len());
+            world.run_for(TICK)?;
+        }
+        Ok(waits.map(|mut waits| {
+            waits.sort();
+            waits[waits.len() * 99 / 100]
+        }))
+    }
+
+    fn strike(&self, world: &mut World, victims: impl Iterator<Item = MachineId>) {
+        if self.close {
+            world.call_close();
+        }
+        for id in victims {
+            match self.fault {
+                None => {}
+                Some(Fault::Kill) => world.crash(id, Crash::Kill),
+                Some(Fault::Pause) => world.pause(id, 6 * WINDOW),
+                Some(Fault::Censor) => world.attack(id, &[Attack::Censor]),
+                Some(Fault::SlowCensor) => world.attack(id, &[Attack::Slow, Attack::Censor]),
+            }
+        }
+    }
+}
