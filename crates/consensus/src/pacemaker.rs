@@ -11,8 +11,8 @@ const VIEWS_AHEAD: u64 = 8;
 const BAD_LUCK: u32 = 3;
 /// Each further one makes the next wait half as long again, up to this many times.
 const MAX_BACK_OFF: u32 = 5;
-/// So many views given up on mere suspicion count as one waited out: the fault may be our own haste.
-const SKIPS_PER_WAIT: u32 = 8;
+/// The strikes of one view that was waited out.
+const WHOLE: u32 = 10_000;
 /// However slow the rounds have been, they stretch the wait by no more than this factor.
 const MAX_STRETCH: u32 = 4;
 /// A longer gap between QCs is an outage, and says nothing of rounds.
@@ -36,8 +36,10 @@ pub struct Pacemaker {
     progressed: Time,
     /// A running mean of the time from one QC to the next.
     round: Duration,
-    /// Failed views since the last commit, counted in skips.
+    /// For the views that have failed since the last commit.
     strikes: u32,
+    /// The wait that applied, if we have given up on this view.
+    failing: Option<Duration>,
     timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
 }
 
@@ -49,6 +51,7 @@ impl Pacemaker {
             progressed: now,
             round: Duration::ZERO,
             strikes: 0,
+            failing: None,
             timeouts: BTreeMap::new(),
         }
     }
@@ -62,6 +65,10 @@ impl Pacemaker {
     }
 
     pub fn enter(&mut self, view: View, now: Time) {
+        if let Some(wait) = self.failing.take() {
+            let share = (now - self.entered).div_duration_f64(wait).min(1.0) * f64::from(WHOLE);
+            self.strikes = (self.strikes + share as u32).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
+        }
         (self.view, self.entered, self.progressed) = (view, now, now);
         self.timeouts = self.timeouts.split_off(&view);
     }
@@ -72,16 +79,20 @@ impl Pacemaker {
         self.progressed = now;
     }
 
+    /// Entries were committed.
     pub fn committed(&mut self) {
         self.strikes = 0;
     }
 
-    pub fn waited_out(&mut self) {
-        self.strikes = self.strikes.saturating_add(SKIPS_PER_WAIT);
+    /// A term ended in good order, but committed nothing. That says little of whether full blocks get through.
+    pub fn idle_term(&mut self) {
+        self.strikes = self.strikes.saturating_sub(WHOLE / 2);
     }
 
-    pub fn skipped(&mut self) {
-        self.strikes = self.strikes.saturating_add(1);
+    /// We give up on a leader that may be sound. The view counts by how long it lasts, whoever ends it: a rush
+    /// of skipped views says nothing of how slow the network is.
+    pub fn give_up(&mut self, patience: Patience) {
+        self.failing = Some(self.wait(patience));
     }
 
     /// How long a leader, or a peer that was pinged, may now be silent.
@@ -90,7 +101,7 @@ impl Pacemaker {
     }
 
     fn back_off(&self, span: Duration) -> Duration {
-        let times = (self.strikes / SKIPS_PER_WAIT).saturating_sub(BAD_LUCK).min(MAX_BACK_OFF);
+        let times = (self.strikes / WHOLE).saturating_sub(BAD_LUCK);
         (0..times).fold(span, |span, _| span * 3 / 2)
     }
 

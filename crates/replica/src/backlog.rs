@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{Payload, PublicKey, Request, Time, Verified};
 
 use crate::job::{Checker, Work};
@@ -21,6 +20,8 @@ const FULL_BATCH: usize = 256;
 /// clears sooner in several blocks whose stages overlap, and the window then bounds what queues on the links.
 const PLENTY: usize = 512 << 10;
 const MAX_JOBS: usize = 3;
+/// What is checked further ahead than this is wasted if the view fails.
+const BLOCKS_AHEAD: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
@@ -141,11 +142,11 @@ impl Backlog {
     }
 
     /// A few requests from each peer in turn.
-    fn take_batch(&mut self) -> Vec<Request> {
+    fn take_batch(&mut self, room: usize) -> Vec<Request> {
         const HELPING: usize = 32;
         let mut batch = Vec::new();
         let mut bytes = 0;
-        while self.unchecked > batch.len() && batch.len() < limits::CHECK_BATCH && bytes < MAX_PAYLOAD_BYTES {
+        while self.unchecked > batch.len() && batch.len() < limits::CHECK_BATCH && bytes < room {
             let after = (self.turn.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
             let next = self.origins.range_mut(after).next();
             self.turn = next.as_ref().map(|(key, _)| **key);
@@ -174,15 +175,15 @@ impl Replica {
                 return Ok(());
             }
         }
-        let period = self.pace() / 8;
+        let (period, portion) = (self.pace() / 8, self.ordering.portion.bytes());
         while self.backlog.unchecked > 0
             && self.backlog.jobs < MAX_JOBS
-            && self.backlog.ready_bytes < MAX_PAYLOAD_BYTES
+            && self.backlog.ready_bytes < BLOCKS_AHEAD * portion
             && (self.backlog.unchecked >= FULL_BATCH || self.out.due(self.backlog.next_check))
         {
             self.backlog.next_check = self.out.now + period;
             self.backlog.jobs += 1;
-            let batch = self.backlog.take_batch();
+            let batch = self.backlog.take_batch(portion);
             self.work(Work::Requests(Checker::Backlog { costly: false }, batch));
         }
         self.check_costly()

@@ -156,9 +156,11 @@ impl Replica {
                 |seal: &Qc| seal.ballot.commits.is_some_and(|later| later.block.height > commit.block.height);
             self.ordering.chain.commit(commit.block, commit.statement);
             self.ordering.seals.retain(|seal| above(seal));
-            // A term's first blocks are often empty, and say nothing of whether full ones get through in time.
-            if qc.ballot.last || !committed.executions.is_empty() {
+            if !committed.executions.is_empty() {
                 self.ordering.pacemaker.committed();
+                self.ordering.portion.committed();
+            } else if qc.ballot.last {
+                self.ordering.pacemaker.idle_term();
             }
         }
         if !committed.executions.is_empty() {

@@ -59,6 +59,16 @@ impl Job {
         Self { network, entropy: Box::new(Entropy::from_rng(entropy)), work }
     }
 
+    /// The bytes of requests whose signatures it checks.
+    pub fn signed_bytes(&self) -> usize {
+        match &self.work {
+            Work::Payload(_, payload) => payload.bytes().len(),
+            Work::Stripes(_, header, _) => header.payload_len as usize,
+            Work::Requests(_, requests) => requests.iter().map(|request| request.bytes().len()).sum(),
+            Work::Excerpt(..) | Work::Copy(_) => 0,
+        }
+    }
+
     pub fn run(mut self) -> Worked {
         let mut judge = |payload: Payload| match payload.is_valid(self.network, &mut self.entropy) {
             true => Verdict::Valid(payload),

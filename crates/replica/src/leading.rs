@@ -147,7 +147,7 @@ impl Replica {
         let first = self.ordering.term.as_ref().is_some_and(|term| term.proposed_at.is_none());
         let light =
             first && cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip()) > 1;
-        let room = self.room_for_block().saturating_mul(BYTES_PER_PAGE);
+        let room = self.room_for_block().saturating_mul(BYTES_PER_PAGE).min(self.ordering.portion.bytes());
         let payload =
             if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload(room) };
         let relays = self.choose_relays(payload.bytes().len());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Safety, Votes};
+use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Portion, Safety, Votes};
 use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote};
 
 use crate::books::Books;
@@ -24,6 +24,7 @@ const MAX_OVERTIME: Duration = Duration::from_millis(2200);
 pub(crate) struct Ordering {
     pub chain: Chain,
     pub pacemaker: Pacemaker,
+    pub portion: Portion,
     /// While we lead.
     pub term: Option<Term>,
     /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
@@ -53,6 +54,7 @@ impl Ordering {
         Self {
             chain,
             pacemaker: Pacemaker::new(safety.view(), now),
+            portion: Portion::default(),
             term: None,
             baton: Votes::default(),
             confirmations: Confirmations::default(),
@@ -222,21 +224,33 @@ impl Replica {
             // With nobody to hand over to, it would only race through its own views.
             true if self.committee.seats().len() == 1 => None,
             true => (self.recovery.resigned && self.ordering.term.is_none()).then_some(Absence::Certain),
-            false if pacemaker.has_timed_out(leader) || self.arrivals.discredit(view) => {
-                Some(Absence::Certain)
-            }
+            false if self.arrivals.discredit(view) => Some(Absence::Certain),
             false => self.absence_of_leader(view),
         };
-        if absence.is_some() || pacemaker.stake_timed_out(&self.committee) >= self.committee.blocking() {
-            if absence != Some(Absence::Certain) {
-                self.ordering.pacemaker.skipped();
-            }
-        } else if self.out.due(pacemaker.deadline(self.patience())) {
-            self.ordering.pacemaker.waited_out();
-        } else {
+        let patience = self.patience();
+        // A sound leader hears of each QC first, and so is the first to time out when they stop.
+        let is_hopeless = absence.is_some()
+            || pacemaker.has_timed_out(leader)
+            || pacemaker.stake_timed_out(&self.committee) >= self.committee.blocking();
+        if !is_hopeless && !self.out.due(pacemaker.deadline(patience)) {
             return;
         }
+        if absence != Some(Absence::Certain) {
+            self.ordering.pacemaker.give_up(patience);
+        }
+        if absence.is_none() && self.has_uncertified_requests() {
+            self.ordering.portion.abandoned();
+        }
         self.time_out();
+    }
+
+    fn has_uncertified_requests(&self) -> bool {
+        let certified = self.safety.high_qc().rank();
+        let linked = self.ordering.chain.ancestry(self.ordering.chain.head()).map(|link| link.header());
+        let arriving = self.arrivals.blocks.values().map(|arrival| &arrival.proposal.header);
+        linked.chain(arriving).any(|header| {
+            header.view == self.safety.view() && header.rank() > certified && header.payload_len > 0
+        })
     }
 
     pub(crate) fn time_out(&mut self) {

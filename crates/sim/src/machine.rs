@@ -57,6 +57,7 @@ pub(crate) struct Process {
     /// Whom it lets in, and whether it can dial them.
     pub peers: BTreeMap<PublicKey, bool>,
     pub paused_until: Time,
+    checks_until: Time,
     inbox: Vec<Event>,
     wake: Option<Slot>,
     idle_turns: u32,
@@ -160,6 +161,7 @@ impl World {
             store,
             peers: BTreeMap::new(),
             paused_until: self.now,
+            checks_until: self.now,
             inbox: Vec::new(),
             wake: None,
             idle_turns: 0,
@@ -250,7 +252,9 @@ impl World {
             }
             Action::Reply { ticket, reply } => self.replied(id, ticket, reply)?,
             Action::Work(job) => {
-                let done = self.now + self.chance.about(self.plan.job * machine.slowness);
+                let checking = self.plan.checking * job.signed_bytes() as u32;
+                process.checks_until = process.checks_until.max(self.now) + checking;
+                let done = process.checks_until + self.chance.about(self.plan.job * machine.slowness);
                 self.agenda
                     .add(done, Happening::Event { id, life: process.life, event: Event::Worked(job.run()) });
             }

@@ -21,6 +21,8 @@ pub struct Plan {
     pub disk: Duration,
     /// The mean time of one job.
     pub job: Duration,
+    /// The time to check one byte of requests. A machine checks one job at a time.
+    pub checking: Duration,
     /// The mean time between a client's calls; none if the script makes its own.
     pub load: Option<Duration>,
     /// The percentage of signatures at which recovery from a power loss is tried on the side.
@@ -46,6 +48,7 @@ impl Plan {
             weather: Weather::clear(ms(2)),
             disk: ms(1),
             job: Duration::from_micros(200),
+            checking: Duration::ZERO,
             load: Some(ms(20)),
             audit: 2,
         }
@@ -92,6 +95,7 @@ impl Plan {
             weather: Weather::clear(Duration::from_micros(chance.one_of([500, 3_000, 10_000, 20_000]))),
             disk: Duration::from_micros(chance.one_of([200, 2_000, 8_000])),
             job: Duration::from_micros(chance.one_of([100, 1_000, 4_000])),
+            checking: Duration::ZERO,
             load: Some(ms(chance.one_of([15, 40, 150]))),
             audit: 1,
         }

@@ -47,8 +47,38 @@ fn even_the_longest_turn_grows_while_views_keep_failing() {
     let (mut pacemaker, patience) =
         (Pacemaker::new(View(1), Time(0)), Patience { stall: PATIENCE.turn * 2, ..PATIENCE });
     assert_eq!(pacemaker.deadline(patience), Time(0) + patience.turn);
-    (0..4).for_each(|_| pacemaker.waited_out());
-    assert!(pacemaker.deadline(patience) > Time(0) + patience.turn);
+    fail(&mut pacemaker, patience, 4, patience.stall);
+    assert!(pacemaker.deadline(patience) > pacemaker.entered() + patience.turn);
+}
+
+/// Gives up on so many views, each of which lasts so long.
+fn fail(pacemaker: &mut Pacemaker, patience: Patience, views: u32, each: Duration) {
+    for _ in 0..views {
+        pacemaker.give_up(patience);
+        pacemaker.enter(pacemaker.view().next(), pacemaker.entered() + each);
+    }
+}
+
+#[test]
+fn a_rush_of_skipped_views_backs_off_only_by_the_time_that_it_took() {
+    let mut pacemaker = Pacemaker::new(View(1), Time(0));
+    fail(&mut pacemaker, PATIENCE, 100, PATIENCE.stall / 50);
+    assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall);
+    fail(&mut pacemaker, PATIENCE, 110, PATIENCE.stall / 50);
+    assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall * 3 / 2);
+}
+
+#[test]
+fn idle_terms_undo_a_back_off_slowly_and_a_commit_at_once() {
+    let mut pacemaker = Pacemaker::new(View(1), Time(0));
+    fail(&mut pacemaker, PATIENCE, 100, PATIENCE.turn);
+    pacemaker.idle_term();
+    assert!(pacemaker.wait(PATIENCE) > 4 * PATIENCE.stall);
+    (0..8).for_each(|_| pacemaker.idle_term());
+    assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall);
+    fail(&mut pacemaker, PATIENCE, 100, PATIENCE.turn);
+    pacemaker.committed();
+    assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall);
 }
 
 #[test]

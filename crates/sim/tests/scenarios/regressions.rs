@@ -1,6 +1,8 @@
-//! Bugs that the simulator or the audit found. Journals 018 and 020 tell each one's story.
+//! Bugs that the simulator or the audit found. Journals 018, 020 and 030 tell each one's story.
 
-use epochal_replica::{Message, Role};
+use std::time::Duration;
+
+use epochal_replica::{Message, Role, Tuning};
 use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -71,4 +73,22 @@ fn an_observer_repairs_its_log_though_it_never_syncs_for_a_vote() -> Verdict {
     world.corrupt_logged(0, request.bytes());
     let errand = world.look_up(request.id(), Some(0));
     wait(&mut world, "m0 serves the receipt again", |world| world.is_finished(errand))
+}
+
+/// A full block takes two seconds to check here, which is longer than any leader is waited for at first.
+#[test]
+fn a_backlog_does_not_stall_validators_that_are_short_of_processors() -> Verdict {
+    let checking = Duration::from_micros(4);
+    let mut world =
+        running(Plan { tuning: Tuning::default(), checking, load: None, ..Plan::calm(&[25; 4]) })?;
+    (2..4).for_each(|id| world.pause(id, seconds(3)));
+    let all = world.history.position().0 + 8000;
+    (0..8000).for_each(|turn| _ = world.pay(Some(turn % 2)));
+    world.stop_retrying();
+    world.run_for(seconds(3))?;
+    while world.history.position().0 < all {
+        let before = world.history.position();
+        world.run_until("more is committed", seconds(5), |world| world.history.position() > before)?;
+    }
+    Ok(())
 }

@@ -1,0 +1,34 @@
+//! How large a block may be after views have failed.
+//!
+//! Validators that are short of processors can take longer over a full block than they will wait for its QC.
+//! The view fails, the next leader offers the same backlog, and checking blocks that will be abandoned leaves
+//! them shorter still. Only a round that ends teaches them to wait longer. So blocks shrink until rounds end,
+//! and then grow slowly enough for the timers to follow.
+
+const FULL: usize = 512 << 10;
+const SMALLEST: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Portion(usize);
+
+impl Default for Portion {
+    fn default() -> Self {
+        Self(FULL)
+    }
+}
+
+impl Portion {
+    pub fn bytes(self) -> usize {
+        self.0
+    }
+
+    /// A view failed with requests in its blocks. Once is more likely the leader's fault than the blocks'.
+    pub fn abandoned(&mut self) {
+        self.0 = (self.0 / if self.0 == FULL { 2 } else { 4 }).max(SMALLEST);
+    }
+
+    /// Entries were committed.
+    pub fn committed(&mut self) {
+        self.0 = (self.0 + self.0 / 4).min(FULL);
+    }
+}
