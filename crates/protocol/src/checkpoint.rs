@@ -3,10 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::leading_stake;
 use crate::verified::require;
 use crate::{
     BlockId, BlockRef, BlsMessage, Certifiable, Committee, Domain, Epoch, Hash, Height, Invalid, NetworkId,
-    Purpose, QuorumSignature, Seat, Statement, Verified,
+    Purpose, QuorumSignature, Seat, Statement, Verified, View,
 };
 
 /// All that the next epoch starts from. Genesis is the checkpoint of epoch 0.
@@ -41,6 +42,17 @@ impl Checkpoint {
 
     pub fn next_committee(&self) -> Result<Committee, Invalid> {
         Committee::new(self.network, self.epoch().next(), self.digest(), &self.next)
+    }
+
+    /// Who will lead a view of the next epoch, without the cost of reading every voting key.
+    pub fn next_leader(&self, view: View) -> Option<&Seat> {
+        let stake = |seat: &Seat| u128::from(seat.stake.0);
+        let point = leading_stake(self.epoch().next(), view, self.next.iter().map(stake).sum());
+        let mut passed = 0;
+        self.next.iter().find(|seat| {
+            passed += stake(seat);
+            passed > point
+        })
     }
 }
 

@@ -135,12 +135,8 @@ impl Committee {
         seats.into_iter().filter_map(|index| self.get(index)).map(|seat| u128::from(seat.stake.0)).sum()
     }
 
-    /// Lays the stake round a circle and steps by the golden angle, so that each seat leads in
-    /// proportion to its stake, at nearly even intervals, and neighbours never lead in a row.
     pub fn leader(&self, view: View) -> SeatIndex {
-        const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
-        let turn = view.0.wrapping_add(self.epoch.0 << 20).wrapping_mul(GOLDEN);
-        let point = (u128::from(turn >> 32) * self.total_stake()) >> 32;
+        let point = leading_stake(self.epoch, view, self.total_stake());
         SeatIndex(self.running_stake.partition_point(|&stake| stake <= point) as u16)
     }
 
@@ -157,6 +153,14 @@ impl Committee {
             quorum.signature.point().zip(key).is_some_and(|(sum, key)| message.is_signed(&sum, &key));
         require(signed, Invalid::Signature)
     }
+}
+
+/// Which unit of stake leads. Lays the stake round a circle and steps by the golden angle, so that each seat
+/// leads in proportion to its stake, at nearly even intervals, and neighbours never lead in a row.
+pub(crate) fn leading_stake(epoch: Epoch, view: View, total: u128) -> u128 {
+    const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+    let turn = view.0.wrapping_add(epoch.0 << 20).wrapping_mul(GOLDEN);
+    (u128::from(turn >> 32) * total) >> 32
 }
 
 impl std::ops::Index<SeatIndex> for Committee {

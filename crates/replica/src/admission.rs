@@ -123,14 +123,25 @@ impl Replica {
 
     /// Who will make the next block that could take a request, and in which term.
     pub(crate) fn next_leader(&self) -> ((Epoch, View), PublicKey) {
+        if let Some(first) = self.first_leader_after_close() {
+            return first;
+        }
         let first = self.safety.view().0.saturating_add(self.is_term_over().into());
         let mut views = (first..first.saturating_add(LEADERS_SKIPPED)).map(View);
         let view = views.find(|&view| self.absence_of_leader(view).is_none()).unwrap_or(View(first));
         ((self.committee.epoch(), view), self.leader_of(view))
     }
 
+    /// Requests travel to it, and are checked there, while the checkpoint is being signed.
+    fn first_leader_after_close(&self) -> Option<((Epoch, View), PublicKey)> {
+        let (checkpoint, epoch) = (self.handover.checkpoint()?, self.committee.epoch().next());
+        let mut leaders = (1..=LEADERS_SKIPPED)
+            .filter_map(|view| Some(((epoch, View(view)), checkpoint.next_leader(View(view))?.node_key)));
+        leaders.find(|(_, leader)| self.peers.absence(leader, epoch, self.out.now, self.wait()).is_none())
+    }
+
     fn forward(&mut self) {
-        if self.is_closed() {
+        if self.is_closed() && !self.handover.is_closing() {
             return;
         }
         let (term, leader) = self.next_leader();

@@ -12,7 +12,7 @@ use crate::job::{Checker, Work};
 use crate::replica::Fatal;
 use crate::{Replica, limits};
 
-/// Requests that came for a term which has not begun by now were misdirected.
+/// Requests that came for a term which is still not the next by now were misdirected.
 const SHELF_LIFE: Duration = Duration::from_secs(2);
 /// A batch this large is about as cheap per signature as any, so it is not worth waiting for more.
 const FULL_BATCH: usize = 256;
@@ -167,13 +167,11 @@ impl Replica {
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
     pub(crate) fn check_backlog(&mut self) -> Result<(), Fatal> {
         let Some(since) = self.backlog.since else { return Ok(()) };
-        if !self.is_leading() {
+        if !self.is_leading() && self.next_leader().1 != self.me() {
             if self.out.due(since + SHELF_LIFE) {
                 self.backlog.clear();
             }
-            if self.next_leader().1 != self.me() {
-                return Ok(());
-            }
+            return Ok(());
         }
         let (period, portion) = (self.pace() / 8, self.ordering.portion.bytes());
         while self.backlog.unchecked > 0

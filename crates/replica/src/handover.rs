@@ -47,6 +47,11 @@ impl Handover {
     pub fn is_closing(&self) -> bool {
         self.closing.is_some()
     }
+
+    /// What the next epoch will start from, once the close is committed.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.closing.as_ref().map(|closing| closing.tally.subject())
+    }
 }
 
 impl Replica {
@@ -86,6 +91,8 @@ impl Replica {
         }
         let (digest, tally) = (checkpoint.digest(), Tally::new(checkpoint));
         self.handover.closing = Some(Closing { tally, digest, seal, share: None, next_resend: self.out.now });
+        // From here on the backlog gathers requests for the next epoch.
+        self.end_term();
     }
 
     pub(crate) fn send_share(&mut self, digest: Hash, share: Share) {

@@ -235,3 +235,18 @@ fn the_first_receipts_are_served_after_every_founder_has_left_and_is_wiped() -> 
     hand_over(&mut world)?;
     heirs.into_iter().try_for_each(|id| serves_every_receipt(&mut world, id))
 }
+
+#[test]
+fn requests_reach_the_next_epochs_leader_while_the_checkpoint_is_being_signed() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[20, 25, 25, 30]) })?;
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::CheckpointShare { .. })));
+    world.call_close();
+    wait(&mut world, "all see the close", |world| world.coverage.count("CloseCommitted") == 4)?;
+    let payments: Vec<_> = world.machines().map(|id| world.pay(Some(id))).collect();
+    world.run_for(ms(50))?;
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Forward(_))));
+    wait_for_epoch(&mut world, Epoch(2))?;
+    world.run_until("all are saved in the first term", ms(100), |world| {
+        payments.iter().all(|&payment| world.saved(payment).is_some())
+    })
+}
