@@ -1,20 +1,21 @@
-//! The short way to a commit. A later block would carry a QC to the voters and bring back the commit certificate,
-//! but only at the speed of its payload. So the QC is sent alone as well, and voters confirm it at once.
+//! The short way to a commit. A QC is normally carried to the voters by a later block, whose votes commit it.
+//! The final blocks of a term have no such successor, and would wait two rounds for the next leader's. So their
+//! leader sends each QC alone, and asks the voters to confirm it.
 
 use epochal_consensus::{Counted, Votes};
-use epochal_protocol::{BlockRef, Offence, PublicKey, Rank, View, Vote};
+use epochal_protocol::{BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
 
 use crate::outbox::stage;
 use crate::replica::Fatal;
-use crate::{Message, Replica};
+use crate::{Confirm, Message, Replica};
 
 #[derive(Debug, Default)]
 pub(crate) struct Confirmations {
     /// The latest view that we led. The count outlasts the term, for the sake of its `last` block.
     led: View,
     votes: Votes,
-    /// The highest QC that we have thought of confirming.
-    considered: Rank,
+    /// The QC that its leader has asked us to confirm.
+    asked: Option<Rank>,
 }
 
 impl Confirmations {
@@ -28,21 +29,35 @@ impl Confirmations {
 }
 
 impl Replica {
-    /// A block that is small enough to be sent whole travels as fast as a QC, and saves a pairing.
+    /// Whether we, as its leader, should ask for this block to be confirmed.
     pub(crate) fn wants_confirming(&self, block: BlockRef) -> bool {
-        let is_striped = self.proposal_at(block).is_some_and(|proposal| proposal.header.striping.is_some());
-        self.tuning.confirm && is_striped && block.height > self.safety.sealed_height()
+        let wanted = match self.tuning.confirm {
+            Confirm::Never => false,
+            Confirm::Ending => !self.is_leading(),
+            Confirm::Always => true,
+        };
+        let statement = self.ordering.chain.statement(block);
+        wanted && statement.is_none_or(|statement| statement.position > self.sealed_position())
+    }
+
+    pub(crate) fn ask_to_confirm(&mut self, qc: &Qc) {
+        self.out.send_all(self.peers.connected(), Message::Confirm(qc.clone()));
+        self.ordering.confirmations.asked = Some(qc.rank());
+    }
+
+    pub(crate) fn on_ask_to_confirm(&mut self, from: PublicKey, qc: &Qc) -> Result<(), Invalid> {
+        self.learn_from(qc)?;
+        if qc.rank() == self.safety.high_qc().rank() && from == self.leader_of(qc.ballot.view) {
+            self.ordering.confirmations.asked = Some(qc.rank());
+        }
+        Ok(())
     }
 
     /// Only the highest QC is worth confirming, since its commit is that of every block before it.
     pub(crate) fn confirm(&mut self) -> Result<(), Fatal> {
         let ballot = self.safety.high_qc().ballot;
-        let is_new = ballot.rank() > self.ordering.confirmations.considered;
-        if !is_new || !self.can_vote() || !self.ordering.chain.holds(ballot.block) {
-            return Ok(());
-        }
-        self.ordering.confirmations.considered = ballot.rank();
-        if self.wants_confirming(ballot.block) {
+        let can = self.can_vote() && self.ordering.chain.holds(ballot.block);
+        if self.ordering.confirmations.asked.take_if(|asked| can && *asked == ballot.rank()).is_some() {
             self.execute_to(ballot.block, usize::MAX)?;
             match self.safety.confirm(&self.ordering.chain) {
                 Ok(pledge) => self.out.pledge(pledge),

@@ -253,11 +253,14 @@ impl Replica {
             Counted::Nothing => {}
             Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
             Counted::Certified(qc) => {
-                // The next block will carry it too, but receipts, confirmations and the next leader should not wait for that.
-                if self.ordering.term.is_some() && (qc.ballot.last || self.is_urgent(&qc)) {
+                stage("certified", qc.ballot.block.height);
+                let ours = self.ordering.term.is_some();
+                if ours && self.wants_confirming(qc.ballot.block) {
+                    self.ask_to_confirm(&qc);
+                } else if ours && (qc.ballot.last || self.seals_entries(&qc)) {
+                    // The next block will carry it too, but receipts and the next leader should not wait for that.
                     self.out.send_all(self.peers.connected(), Message::certificate(&qc));
                 }
-                stage("certified", qc.ballot.block.height);
                 self.observe_qc(*qc);
             }
         }

@@ -65,4 +65,4 @@ pub use replica::{Replica, Setup};
 pub use status::*;
 pub use stripes::Stripe;
 pub use task::*;
-pub use tuning::Tuning;
+pub use tuning::{Confirm, Tuning};

@@ -71,6 +71,9 @@ pub enum Message {
         excerpt: Option<Excerpt>,
     },
     Copy(CopyMessage),
+
+    /// A leader's QC, and its wish to have the block confirmed.
+    Confirm(Qc),
 }
 
 /// Where a node claims to be. It is a hint, never a reason to move.
@@ -96,6 +99,7 @@ impl Message {
             Self::Stripe(stripe) => stripe.proposal.header.epoch,
             Self::Vote(vote) => vote.ballot.epoch,
             Self::Certificate(Opening::Qc(qc)) => qc.ballot.epoch,
+            Self::Confirm(qc) => qc.ballot.epoch,
             Self::Certificate(Opening::Tc(tc)) => tc.high_qc.ballot.epoch,
             Self::Timeout { timeout, .. } => timeout.epoch,
             Self::CheckpointShare { seal, .. } => seal.ballot.epoch,

@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochal_consensus::{Chain, Opening, Pacemaker, Patience, Portion, Safety, Votes};
-use epochal_protocol::{Invalid, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote};
+use epochal_protocol::{
+    Invalid, Position, PublicKey, Qc, Seal, SeatIndex, Tc, Time, Timeout, Verified, View, Vote,
+};
 
 use crate::books::Books;
 use crate::confirming::Confirmations;
@@ -114,17 +116,21 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the QC commits entries that were not known to be committed, or is to be confirmed. Its leader
-    /// sends such a one at once.
-    pub(crate) fn is_urgent(&self, qc: &Qc) -> bool {
-        let position = |qc: &Qc| qc.ballot.commits.map(|commit| commit.statement.position);
-        let sealed = self.safety.seal().and_then(|seal| position(seal));
-        position(qc) > sealed.or(Some(self.trust.latest().statement.position))
-            || (qc.rank() > self.safety.high_qc().rank() && self.wants_confirming(qc.ballot.block))
+    /// How far the log is known to be committed.
+    pub(crate) fn sealed_position(&self) -> Position {
+        let commit = self.safety.seal().and_then(|seal| seal.ballot.commits);
+        commit.map_or(self.trust.latest().statement, |commit| commit.statement).position
+    }
+
+    /// Whether the QC commits entries that were not known to be committed. Its leader sends such a one at once.
+    pub(crate) fn seals_entries(&self, qc: &Qc) -> bool {
+        qc.ballot.commits.is_some_and(|commit| commit.statement.position > self.sealed_position())
     }
 
     pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
-        if !qc.ballot.is_confirmation() && self.is_urgent(&qc) {
+        if !qc.ballot.is_confirmation()
+            && (self.seals_entries(&qc) || self.tuning.confirm == crate::Confirm::Always)
+        {
             self.cadence.certified(qc.ballot.block, self.out.now);
         }
         let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;

@@ -270,6 +270,7 @@ impl Replica {
             Message::Stripe(stripe) => self.on_stripe(from, stripe)?,
             Message::Vote(vote) if vote.ballot.is_confirmation() => self.on_confirmation(from, vote),
             Message::Vote(vote) => self.on_vote(from, vote),
+            Message::Confirm(qc) => self.on_ask_to_confirm(from, &qc)?,
             Message::Certificate(certificate) => self.on_certificate(certificate)?,
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
             Message::Answer(answer) => self.on_answer(from, answer)?,

@@ -228,7 +228,7 @@ impl Replica {
         first == at
     }
 
-    pub(crate) fn proposal_at(&self, block: BlockRef) -> Option<&Proposal> {
+    fn proposal_at(&self, block: BlockRef) -> Option<&Proposal> {
         let linked = self.ordering.chain.get(block).map(|link| &link.block.proposal);
         linked.or_else(|| self.arrivals.blocks.get(&block).map(|arrival| &*arrival.proposal))
     }

@@ -24,8 +24,8 @@ pub struct Tuning {
     /// A striped block gets enough relays that each sends about this many bytes, or four times as many
     /// within one site.
     pub relay_bytes: usize,
-    /// Whether striped blocks are confirmed. It shortens waits, and costs each block a second pairing.
-    pub confirm: bool,
+    /// Which of its blocks a leader has confirmed. Each costs every validator a second pairing.
+    pub confirm: Confirm,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// A node this many blocks behind replays entries rather than fetch blocks.
@@ -35,6 +35,15 @@ pub struct Tuning {
     /// How far ahead of our clock a block's time may be.
     pub clock_drift_ms: u64,
     pub copy: CopyTuning,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Confirm {
+    Never,
+    /// Those that are certified once it has proposed its last.
+    Ending,
+    Always,
 }
 
 impl Default for Tuning {
@@ -47,7 +56,7 @@ impl Default for Tuning {
             window: None,
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
-            confirm: true,
+            confirm: Confirm::Ending,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,
