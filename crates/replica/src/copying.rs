@@ -47,6 +47,10 @@ impl Replica {
         if let Copying::Yes(copier) = &mut self.copying {
             let actions = copier.advance(now);
             self.out.wake_at(copier.deadline());
+            if copier.wants_probe(now) {
+                let peer = self.pick_peer();
+                self.ping(peer.into_iter().collect());
+            }
             actions.into_iter().for_each(|action| self.carry_out(action));
         }
     }

@@ -258,9 +258,12 @@ impl Replica {
     pub(crate) fn on_pong(&mut self, from: PublicKey, number: Option<u64>, theirs: Whereabouts) {
         if let Some(sent) = number {
             let took = self.out.now - Time(sent);
-            self.peers.update(&from, |known| {
-                known.round_trip = Some(known.round_trip.map_or(took, |best| best.min(took)))
-            });
+            let best = self
+                .peers
+                .update(&from, |known| known.round_trip.replace(took.min(known.round_trip.unwrap_or(took))));
+            if let (Some(best), Some(copier)) = (best.flatten(), self.copier()) {
+                copier.delayed(took.saturating_sub(best));
+            }
         }
         self.compare_whereabouts(from, theirs);
     }

@@ -9,19 +9,20 @@ use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
 use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
 
 use super::check::{Claim, CopyJob, CopyWorked, Proved};
-use super::limits::{CopyTuning, LAST_POLL, POLL, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
+use super::limits::{CopyTuning, LAST_POLL, POLL, PROBE, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
 use super::message::{Answer, CopyMessage, Want};
+use super::pace::Pace;
 use super::plan::Plan;
 use super::progress::CopyProgress;
 use super::sources::{Sources, Subject};
 use super::trail::Trail;
 use super::work::{CopyAction, CopyStored, CopyTask};
-use crate::throttle::Throttle;
 
 pub struct Copier {
     gathered_bytes: usize,
     sources: Sources,
-    pace: Throttle,
+    pace: Pace,
+    next_probe: Time,
     /// Nothing while the disk begins or finishes one.
     pass: Option<Pass>,
     began: Option<Time>,
@@ -54,7 +55,8 @@ impl Copier {
         let mut copier = Self {
             gathered_bytes: tuning.gathered_effects_bytes,
             sources: Sources::new(own, now),
-            pace: Throttle::new(tuning.fetch_mib_per_second),
+            pace: Pace::new(tuning.fetch_mib_per_second, CHUNK_BYTES),
+            next_probe: now,
             pass: None,
             began: None,
             progress: CopyProgress::default(),
@@ -82,6 +84,16 @@ impl Copier {
         self.sources.disconnected(now, peer);
     }
 
+    /// Whether to ping a peer now. Chunks keep arriving, so this needs no timer.
+    pub fn wants_probe(&mut self, now: Time) -> bool {
+        (now >= self.next_probe).then(|| self.next_probe = now + PROBE).is_some()
+    }
+
+    /// A ping took this much longer than the fastest to that peer.
+    pub fn delayed(&mut self, by: Duration) {
+        self.pace.delayed(by);
+    }
+
     pub fn answered(&mut self, now: Time, peer: PublicKey, id: u64, answer: Answer, trust: &Trust) {
         let with_chunk = matches!(answer, Answer::Chunk { .. });
         let (Some(subject), Some(pass)) = (self.sources.answered(now, peer, id, with_chunk), &mut self.pass)
@@ -90,10 +102,10 @@ impl Copier {
         };
         let bytes = borsh::object_length(&answer).unwrap_or(0);
         self.progress.received_bytes += bytes as u64;
-        self.pace.charge(now, bytes);
         let (seal, claim) = match (subject, answer) {
             (Subject::Chunk(index), Answer::Chunk { chunk, seal, state_bytes }) => {
                 self.progress.total_bytes = state_bytes;
+                self.pace.answered(bytes);
                 (seal, Claim::Chunk { index, held: pass.plan.held(index), chunk })
             }
             (Subject::Effects, Answer::Effects { effects, seal, frontier }) => {
@@ -248,6 +260,7 @@ impl Copier {
             }
             let Some((peer, id)) = self.sources.ask(now, Subject::Chunk(chunk)) else { return };
             self.began.get_or_insert(now);
+            self.pace.asked(now);
             plan.set_asked(chunk, true);
             let want = Want::Chunk(chunk, plan.held(chunk));
             self.actions.push(CopyAction::Send(peer, CopyMessage::Ask { id, at_least: trail.base(), want }));

@@ -21,6 +21,12 @@ pub const FULL_PACE_SEATS: usize = 32;
 /// So few entries are replayed however small the state, since a copy leaves a gap in the history.
 const ALWAYS_REPLAYED: u64 = 500_000;
 
+/// How often a copier pings a peer, how much later than usual the answer may come before the copy slows down,
+/// and the least share of its full rate to which it does.
+pub const PROBE: Duration = Duration::from_millis(40);
+pub const HARMLESS_DELAY: Duration = Duration::from_millis(8);
+pub const SLOWEST_SHARE: f64 = 0.125;
+
 /// How often a copier logs its progress.
 pub const REPORT: Duration = Duration::from_secs(5);
 /// How often a copier asks for new effects, and how soon once nothing else is missing.

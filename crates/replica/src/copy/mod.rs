@@ -12,6 +12,7 @@ mod check;
 mod copier;
 mod limits;
 mod message;
+mod pace;
 mod plan;
 mod progress;
 mod recent;
