@@ -7,15 +7,11 @@ use epochal_consensus::{Counted, Opening, Votes};
 use epochal_protocol::{
     Block, BlockRef, Header, Height, Offence, Payload, Proposal, PublicKey, Qc, Time, Vote,
 };
-use rand::seq::SliceRandom;
 
 use crate::outbox::stage;
 use crate::stripes::Stripes;
 use crate::{Message, Replica, cadence};
 
-/// With fewer peers than this, relays save the leader little.
-const MIN_RELAYS: usize = 6;
-const ONE_SITE: Duration = Duration::from_millis(10);
 /// A request for one transfer is over twice this long, and can change two pages of accounts.
 const BYTES_PER_PAGE: usize = 64;
 
@@ -191,37 +187,6 @@ impl Replica {
             }
             Err(_) => self.time_out(),
         }
-    }
-
-    /// None for a small block. Otherwise enough that none sends for long, from those lately seen alive.
-    fn choose_relays(&mut self, bytes: usize) -> Vec<PublicKey> {
-        let everyone = bytes * self.peers.connected().len();
-        if everyone <= self.tuning.direct_bytes {
-            return Vec::new();
-        }
-        let high_qc = self.safety.high_qc();
-        let alive: Vec<_> = match self.safety.opening() {
-            Opening::Tc(tc) if high_qc.ballot.view <= tc.view => {
-                tc.timeouts.iter().map(|timeout| timeout.0).collect()
-            }
-            _ => high_qc.quorum.signers().collect(),
-        };
-        let alive = alive.into_iter().map(|seat| self.committee[seat].node_key);
-        let mut relays: Vec<_> = alive.filter(|key| self.peers.is_connected(key)).collect();
-        if relays.len() < MIN_RELAYS {
-            relays = self.connected_seats();
-        }
-        relays.shuffle(&mut self.entropy);
-        // Each relay costs every peer a message, and within a site the links are fast.
-        let burst = self.tuning.relay_bytes.max(1) * if self.peers.round_trip() < ONE_SITE { 4 } else { 1 };
-        let wanted =
-            (everyone * 3 / 2).div_ceil(burst).clamp(2 * MIN_RELAYS, epochal_protocol::limits::MAX_STRIPES);
-        // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
-        if let Some(rest) = relays.get_mut(wanted / 6..) {
-            rest.sort_by_key(|relay| !self.peers.has_relayed_lately(relay, self.out.now));
-        }
-        relays.truncate(wanted);
-        if relays.len() < MIN_RELAYS { Vec::new() } else { relays }
     }
 
     /// Sends a block whose proposal is on record, and then treats it like anyone else's.

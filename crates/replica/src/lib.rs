@@ -46,6 +46,7 @@ mod peers;
 mod reads;
 mod recall;
 mod recovery;
+mod relays;
 mod replay;
 mod replica;
 mod roll_call;

@@ -1,0 +1,58 @@
+//! Whom a leader asks to pass its stripes on.
+
+use std::time::Duration;
+
+use epochal_consensus::Opening;
+use epochal_protocol::PublicKey;
+use epochal_protocol::limits::MAX_STRIPES;
+use rand::seq::SliceRandom;
+
+use crate::Replica;
+
+/// With fewer peers than this, relays save the leader little.
+const MIN_RELAYS: usize = 6;
+const ONE_SITE: Duration = Duration::from_millis(10);
+
+impl Replica {
+    /// None for a small block. Otherwise enough that none sends for long, from those lately seen alive.
+    pub(crate) fn choose_relays(&mut self, bytes: usize) -> Vec<PublicKey> {
+        let everyone = bytes * self.peers.connected().len();
+        if everyone <= self.tuning.direct_bytes {
+            return Vec::new();
+        }
+        let mut relays = self.lately_alive();
+        relays.shuffle(&mut self.entropy);
+        let round_trip = self.peers.round_trip();
+        // Each relay costs every peer a message, and within a site the links are fast.
+        let burst = self.tuning.relay_bytes.max(1) * if round_trip < ONE_SITE { 4 } else { 1 };
+        let wanted = (everyone * 3 / 2).div_ceil(burst).clamp(2 * MIN_RELAYS, MAX_STRIPES);
+        // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
+        if let Some(rest) = relays.get_mut(wanted / 6..) {
+            rest.sort_by_key(|relay| !self.peers.has_relayed_lately(relay, self.out.now));
+        }
+        // A stripe that goes by a relay near us makes one long hop, not two. If over half do, each voter needs
+        // only a few more, and finds those near itself. It loads our site's links, so a backlog does without.
+        if round_trip >= ONE_SITE && !self.backlog.has_plenty() && self.tuning.near_relays {
+            let (near, far): (Vec<_>, Vec<_>) =
+                relays.iter().partition(|relay| self.peers.distance(relay) < round_trip / 3);
+            let (favoured, spare) = near.split_at(near.len().min((5 * wanted).div_ceil(9)));
+            relays = [favoured, &far, spare].concat();
+        }
+        relays.truncate(wanted);
+        if relays.len() < MIN_RELAYS { Vec::new() } else { relays }
+    }
+
+    /// The connected signers of the latest certificate.
+    fn lately_alive(&self) -> Vec<PublicKey> {
+        let high_qc = self.safety.high_qc();
+        let signers: Vec<_> = match self.safety.opening() {
+            Opening::Tc(tc) if high_qc.ballot.view <= tc.view => {
+                tc.timeouts.iter().map(|timeout| timeout.0).collect()
+            }
+            _ => high_qc.quorum.signers().collect(),
+        };
+        let signers = signers.into_iter().map(|seat| self.committee[seat].node_key);
+        let alive: Vec<_> = signers.filter(|key| self.peers.is_connected(key)).collect();
+        if alive.len() < MIN_RELAYS { self.connected_seats() } else { alive }
+    }
+}
