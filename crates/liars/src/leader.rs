@@ -56,7 +56,11 @@ impl Liar {
     /// One peer commits, and the next view must begin from what the others' timeouts report.
     pub(crate) fn hide_commit(&mut self, to: &[PublicKey], truth: &Message) -> Option<Vec<Sending>> {
         match truth {
-            Message::Block(_) | Message::Stripe(_) | Message::Certificate(_) | Message::Timeout { .. }
+            Message::Block(_)
+            | Message::Stripe(_)
+            | Message::Certificate(_)
+            | Message::Confirm(_)
+            | Message::Timeout { .. }
                 if self.hides_commit =>
             {
                 Some(Vec::new())

@@ -28,7 +28,9 @@ impl Liar {
             (Lie::Withhold, Message::Vote(_) | Message::Timeout { .. } | Message::CheckpointShare { .. }) => {
                 Vec::new()
             }
-            (Lie::LateQc, Message::Timeout { .. } | Message::Certificate(_)) if self.hidden_qc.is_some() => {
+            (Lie::LateQc, Message::Timeout { .. } | Message::Certificate(_) | Message::Confirm(_))
+                if self.hidden_qc.is_some() =>
+            {
                 Vec::new()
             }
             (Lie::BadRequests, Message::Forward(payload)) => vec![Message::Forward(with_forgery(&payload)?)],

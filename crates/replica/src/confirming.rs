@@ -42,15 +42,20 @@ impl Replica {
 
     pub(crate) fn ask_to_confirm(&mut self, qc: &Qc) {
         self.out.send_all(self.peers.connected(), Message::Confirm(qc.clone()));
-        self.ordering.confirmations.asked = Some(qc.rank());
+        self.take_up(qc);
     }
 
     pub(crate) fn on_ask_to_confirm(&mut self, from: PublicKey, qc: &Qc) -> Result<(), Invalid> {
         self.learn_from(qc)?;
         if qc.rank() == self.safety.high_qc().rank() && from == self.leader_of(qc.ballot.view) {
-            self.ordering.confirmations.asked = Some(qc.rank());
+            self.take_up(qc);
         }
         Ok(())
+    }
+
+    fn take_up(&mut self, qc: &Qc) {
+        self.ordering.confirmations.asked = Some(qc.rank());
+        self.cadence.certified(qc.ballot.block, self.out.now);
     }
 
     /// Only the highest QC is worth confirming, since its commit is that of every block before it.

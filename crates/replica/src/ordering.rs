@@ -128,9 +128,7 @@ impl Replica {
     }
 
     pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
-        if !qc.ballot.is_confirmation()
-            && (self.seals_entries(&qc) || self.tuning.confirm == crate::Confirm::Always)
-        {
+        if !qc.ballot.is_confirmation() && self.seals_entries(&qc) {
             self.cadence.certified(qc.ballot.block, self.out.now);
         }
         let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;

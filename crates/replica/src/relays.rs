@@ -32,7 +32,7 @@ impl Replica {
         }
         // A stripe that goes by a relay near us makes one long hop, not two. If over half do, each voter needs
         // only a few more, and finds those near itself. It loads our site's links, so a backlog does without.
-        if round_trip >= ONE_SITE && !self.backlog.has_plenty() && self.tuning.near_relays {
+        if round_trip >= ONE_SITE && !self.backlog.has_plenty() {
             let (near, far): (Vec<_>, Vec<_>) =
                 relays.iter().partition(|relay| self.peers.distance(relay) < round_trip / 3);
             let (favoured, spare) = near.split_at(near.len().min((5 * wanted).div_ceil(9)));

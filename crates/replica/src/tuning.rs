@@ -26,7 +26,6 @@ pub struct Tuning {
     pub relay_bytes: usize,
     /// Which of its blocks a leader has confirmed. Each costs every validator a second pairing.
     pub confirm: Confirm,
-    pub near_relays: bool,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
     /// A node this many blocks behind replays entries rather than fetch blocks.
@@ -58,7 +57,6 @@ impl Default for Tuning {
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
             confirm: Confirm::Ending,
-            near_relays: true,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_replica::{CopyTuning, Tuning};
+use epochal_replica::{Confirm, CopyTuning, Tuning};
 use epochal_storage::Options;
 
 use crate::{Chance, Weather, ms};
@@ -58,7 +58,7 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         let chance = &mut Chance::new(seed, "plan");
         let seats = chance.one_of([1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7, 7, 8, 10]);
-        // Only striped blocks are confirmed, and stripes take seven seats, so some runs are sure to have both.
+        // Stripes take seven seats, so some runs are sure to have both.
         let striped = Chance::new(seed, "stripes").percent(20);
         let seats = if striped { seats.max(7) } else { seats };
         let heaviest = chance.one_of([10, 10, 20, 100]);
@@ -76,6 +76,7 @@ impl Plan {
                 window: chance.one_of([None, Some(1), Some(2), Some(4), Some(16)]),
                 direct_bytes: if striped { 0 } else { chance.one_of([0, 1500, 1 << 20]) },
                 relay_bytes: 1000,
+                confirm: Chance::new(seed, "confirm").one_of([Confirm::Ending, Confirm::Always]),
                 grace_ms: chance.one_of([20, 150, 500]),
                 far_blocks: chance.one_of([2, 8, 32]),
                 clock_drift_ms: chance.one_of([100, 2000]),

@@ -67,6 +67,7 @@ fn summary(message: &Message) -> String {
             format!("Vote v{} h{} {:?}", vote.ballot.view, vote.ballot.block.height, vote.ballot.block.id)
         }
         Message::Certificate(certificate) => opening(certificate),
+        Message::Confirm(asked) => format!("Confirm {}", qc(asked)),
         Message::Timeout { timeout, high_qc } => {
             format!("Timeout e{} v{}, {}", timeout.epoch, timeout.view, qc(high_qc))
         }

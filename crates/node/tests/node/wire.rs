@@ -98,6 +98,7 @@ fn samples() -> Vec<(&'static str, Message)> {
             "timeout",
             Message::Timeout { timeout: Timeout { epoch, view, high, seat, signature }, high_qc: qc.clone() },
         ),
+        ("confirm", Message::Confirm(qc.clone())),
         ("answer", Message::Answer(request)),
         ("checkpoint-share", Message::CheckpointShare { digest: hash(52), share, seal: qc.clone() }),
         ("ping", Message::Ping(53, here)),

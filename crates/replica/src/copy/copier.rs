@@ -9,7 +9,7 @@ use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
 use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
 
 use super::check::{Claim, CopyJob, CopyWorked, Proved};
-use super::limits::{CopyTuning, LAST_POLL, POLL, PROBE, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST, WINDOW};
+use super::limits::{CopyTuning, LAST_POLL, POLL, PROBE, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST};
 use super::message::{Answer, CopyMessage, Want};
 use super::pace::Pace;
 use super::plan::Plan;
@@ -55,7 +55,7 @@ impl Copier {
         let mut copier = Self {
             gathered_bytes: tuning.gathered_effects_bytes,
             sources: Sources::new(own, now),
-            pace: Pace::new(tuning.fetch_mib_per_second, CHUNK_BYTES),
+            pace: Pace::new(tuning.fetch_mib_per_second),
             next_probe: now,
             pass: None,
             began: None,
@@ -102,10 +102,10 @@ impl Copier {
         };
         let bytes = borsh::object_length(&answer).unwrap_or(0);
         self.progress.received_bytes += bytes as u64;
+        self.pace.charge(now, bytes);
         let (seal, claim) = match (subject, answer) {
             (Subject::Chunk(index), Answer::Chunk { chunk, seal, state_bytes }) => {
                 self.progress.total_bytes = state_bytes;
-                self.pace.answered(bytes);
                 (seal, Claim::Chunk { index, held: pass.plan.held(index), chunk })
             }
             (Subject::Effects, Answer::Effects { effects, seal, frontier }) => {
@@ -251,7 +251,7 @@ impl Copier {
 
     fn ask_for_chunks(&mut self, now: Time) {
         let Some(Pass { plan, trail: Some(trail), writes, .. }) = &mut self.pass else { return };
-        let unread = plan.take(WINDOW.saturating_sub(*writes));
+        let unread = plan.take(self.pace.window().saturating_sub(*writes));
         self.actions.extend(unread.into_iter().map(|chunk| CopyAction::Store(CopyTask::Hash(chunk))));
         while let Some(chunk) = plan.unasked() {
             if now < self.pace.ready_at() {
@@ -260,7 +260,6 @@ impl Copier {
             }
             let Some((peer, id)) = self.sources.ask(now, Subject::Chunk(chunk)) else { return };
             self.began.get_or_insert(now);
-            self.pace.asked(now);
             plan.set_asked(chunk, true);
             let want = Want::Chunk(chunk, plan.held(chunk));
             self.actions.push(CopyAction::Send(peer, CopyMessage::Ask { id, at_least: trail.base(), want }));

@@ -24,7 +24,7 @@ const ALWAYS_REPLAYED: u64 = 500_000;
 /// How often a copier pings a peer, how much later than usual the answer may come before the copy slows down,
 /// and the least share of its full rate to which it does.
 pub const PROBE: Duration = Duration::from_millis(40);
-pub const HARMLESS_DELAY: Duration = Duration::from_millis(8);
+pub const HARMLESS_DELAY: Duration = Duration::from_millis(12);
 pub const SLOWEST_SHARE: f64 = 0.125;
 
 /// How often a copier logs its progress.

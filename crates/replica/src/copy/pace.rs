@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochal_protocol::Time;
 
-use super::limits::{HARMLESS_DELAY, SLOWEST_SHARE};
+use super::limits::{HARMLESS_DELAY, SLOWEST_SHARE, WINDOW};
 use crate::throttle::Throttle;
 
 /// One ping changes the rate by a twentieth at most, since a single answer says little.
@@ -18,13 +18,11 @@ pub struct Pace {
     throttle: Throttle,
     /// Of the full rate.
     share: f64,
-    /// A question is charged when it is asked, at the size of the last answer, so that answers do not bunch.
-    expected_bytes: usize,
 }
 
 impl Pace {
-    pub fn new(mib_per_second: u32, expected_bytes: usize) -> Self {
-        Self { throttle: Throttle::new(mib_per_second), share: 1.0, expected_bytes }
+    pub fn new(mib_per_second: u32) -> Self {
+        Self { throttle: Throttle::new(mib_per_second), share: 1.0 }
     }
 
     /// A ping took this much longer than the fastest to that peer.
@@ -33,12 +31,13 @@ impl Pace {
         self.share = (self.share * (1.0 + STEP * room)).clamp(SLOWEST_SHARE, 1.0);
     }
 
-    pub fn asked(&mut self, now: Time) {
-        self.throttle.charge(now, (self.expected_bytes as f64 / self.share) as usize);
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.throttle.charge(now, (bytes as f64 / self.share) as usize);
     }
 
-    pub fn answered(&mut self, bytes: usize) {
-        self.expected_bytes = bytes;
+    /// How many chunks may be in hand at once. They can all arrive together, so this shrinks with the rate.
+    pub fn window(&self) -> usize {
+        (WINDOW as f64 * self.share.sqrt()) as usize
     }
 
     pub fn ready_at(&self) -> Time {
@@ -53,14 +52,14 @@ mod tests {
     fn chunks_in_ten_seconds(pace: &mut Pace, from: Time) -> usize {
         let ask = |pace: &mut Pace| {
             let now = pace.ready_at().max(from);
-            (now - from < Duration::from_secs(10)).then(|| pace.asked(now))
+            (now - from < Duration::from_secs(10)).then(|| pace.charge(now, 1 << 20))
         };
         std::iter::from_fn(|| ask(pace)).count()
     }
 
     #[test]
     fn late_pings_slow_a_copy_but_never_stop_it_and_prompt_ones_restore_it() {
-        let mut pace = Pace::new(80, 1 << 20);
+        let mut pace = Pace::new(80);
         (0..200).for_each(|_| pace.delayed(Duration::from_secs(1)));
         assert!((100..=102).contains(&chunks_in_ten_seconds(&mut pace, Time(1_000_000))));
         (0..200).for_each(|_| pace.delayed(Duration::from_millis(1)));

@@ -1,11 +1,11 @@
-//! Commits by confirmation. With seven seats, every block that holds a request can be striped, and so confirmed.
+//! Commits by confirmation. Here leaders ask for it on every block, and not only as their terms end.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use epochal_consensus::Opening;
 use epochal_protocol::{Position, Vote};
-use epochal_replica::Message;
+use epochal_replica::{Confirm, Message};
 use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -15,7 +15,7 @@ const SEATS: usize = 7;
 /// Every signature is held against what a power loss would leave.
 fn confirming() -> Plan {
     let mut plan = Plan { audit: 100, ..Plan::calm(&[10; SEATS]) };
-    plan.tuning.direct_bytes = 0;
+    (plan.tuning.direct_bytes, plan.tuning.confirm) = (0, Confirm::Always);
     plan
 }
 
@@ -43,6 +43,28 @@ fn confirmations_alone_save_transfers_and_close_an_epoch() -> Verdict {
     }));
     settle(&mut world, None)?;
     hand_over(&mut world)
+}
+
+/// The next leader's blocks reach nobody, so only a confirmation can commit what its predecessor proposed last.
+#[test]
+fn a_terms_last_block_commits_without_the_next_leader() -> Verdict {
+    let mut world = running(Plan { load: Some(ms(2)), ..Plan::calm(&[10; 4]) })?;
+    let last = Rc::new(Cell::new(None));
+    world.lose_messages({
+        let last = last.clone();
+        Box::new(move |_, _, message| {
+            let Message::Block(block) = message else { return false };
+            let header = block.header();
+            if last.get().is_none() && header.last && header.payload_len > 0 {
+                last.set(Some((header.view, header.time)));
+            }
+            last.get().is_some_and(|(view, _)| header.view > view)
+        })
+    });
+    wait(&mut world, "a last block commits", |world| {
+        last.get()
+            .is_some_and(|(_, time)| world.history.entries().last().is_some_and(|entry| entry.time == time))
+    })
 }
 
 #[test]
