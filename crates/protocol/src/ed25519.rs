@@ -6,7 +6,8 @@ use commonware_cryptography_curve25519::signing as simd;
 use rand::Rng;
 use zeroize::Zeroizing;
 
-use crate::{Entropy, NetworkId, Purpose, ed25519_batch};
+use crate::ed25519_batch::{self, Item};
+use crate::{Entropy, NetworkId, Purpose};
 
 byte_string! {
     /// An Ed25519 public key: a client's, an operator's, a governor's or a node's.
@@ -121,8 +122,16 @@ fn all_hold_simd(claims: &[Claim], network: NetworkId, purpose: Purpose, entropy
     )
 }
 
-fn all_hold_portably(claims: &[Claim], network: NetworkId, purpose: Purpose, entropy: &mut Entropy) -> bool {
-    ed25519_batch::all_hold(claims, &purpose.frame(network, &[]), entropy)
+fn all_hold_portably<'a>(
+    claims: &[Claim<'a>],
+    network: NetworkId,
+    purpose: Purpose,
+    entropy: &mut Entropy,
+) -> bool {
+    let item =
+        |claim: &Claim<'a>| Item { key: claim.key.0, message: claim.message, signature: claim.signature.0 };
+    let items: Vec<_> = claims.iter().map(item).collect();
+    ed25519_batch::all_hold(&items, &purpose.frame(network, &[]), entropy)
 }
 
 /// With AVX-512 IFMA the SIMD verifier is four times faster than the portable one; without, slower.

@@ -30,8 +30,8 @@ def use_toy_signatures(files):
         files[path] = files[path].replace(b"ed25519_zebra::", b"crate::toy::ed25519::")
     files[PROTOCOL + "toy.rs"] = (HERE / "toy.rs").read_bytes()
     files[PROTOCOL + "lib.rs"] += b"mod toy;\n"
-    batch = "ed25519_batch::all_hold(claims, &purpose.frame(network, &[]), entropy)"
-    each = "_ = (ed25519_batch::all_hold, entropy); claims.iter().all(|claim| claim.holds(network, purpose))"
+    batch = "ed25519_batch::all_hold(&items, &purpose.frame(network, &[]), entropy)"
+    each = "_ = (ed25519_batch::all_hold, items, entropy); claims.iter().all(|claim| claim.holds(network, purpose))"
     replace(files, PROTOCOL + "ed25519.rs", batch, each)
     probe = "fn has_wide_multiplier() -> bool {"
     replace(files, PROTOCOL + "ed25519.rs", probe, f"#[allow(unreachable_code)] {probe} return false;")
