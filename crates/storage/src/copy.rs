@@ -10,7 +10,8 @@ use epochal_ledger::{
 };
 
 use crate::error::Result;
-use crate::state_file::{StateFile, WORDS_AT_ONCE};
+use crate::patches::Patches;
+use crate::state_file::StateFile;
 
 /// Gives the ranges outside which the file holds only zeros.
 pub fn begin(state: &mut StateFile) -> Result<Vec<Range<PageIndex>>> {
@@ -36,10 +37,7 @@ pub fn apply(state: &mut StateFile, effects: &[Effects], except: &[Range<PageInd
     let is_excepted = |page: PageIndex| {
         except.get(except.partition_point(|range| range.end <= page)).is_some_and(|range| range.start <= page)
     };
-    let mut words =
-        effects.iter().flat_map(Effects::words).filter(|&(page, ..)| !is_excepted(page)).peekable();
-    while words.peek().is_some() {
-        state.apply(&mut words.by_ref().take(WORDS_AT_ONCE).collect())?;
-    }
-    Ok(())
+    let mut patches = Patches::default();
+    effects.iter().for_each(|effects| patches.add_where(effects, |page| !is_excepted(page)));
+    state.apply(&mut patches)
 }

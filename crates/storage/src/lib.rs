@@ -20,6 +20,7 @@ mod history;
 mod index;
 mod log;
 mod names;
+mod patches;
 mod record;
 mod recovery;
 mod signing;

@@ -13,10 +13,11 @@ use epochal_protocol::{Block, Position};
 use crate::catalog::{Segment, Stage};
 use crate::error::Result;
 use crate::names::{INDEX, Kind, MANIFEST, SegmentName, Summary, UNFINISHED};
+use crate::patches::Patches;
 use crate::record::{Head, LogRecord};
-use crate::state_file::{Pages, StateFile, WORDS_AT_ONCE};
+use crate::state_file::{Pages, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, frame, upkeep};
+use crate::{Advice, Disk, frame, upkeep};
 
 #[derive(Default)]
 pub struct LogEnd {
@@ -84,7 +85,7 @@ pub fn read_state(
 ) -> Result<Option<Ledger>> {
     let mut ledger = None;
     if let Some(head) = &log.head
-        && redo(&*volume.disk, state, log, from..head.position())?
+        && redo(volume, state, log, from..head.position())?
     {
         ledger = open_ledger(volume, &state.pages, &head.tip)?;
         if ledger.is_none() {
@@ -108,13 +109,15 @@ pub fn open_ledger(volume: &Volume, pages: &Arc<Pages>, tip: &Tip) -> Result<Opt
     failure.map(|()| ledger.ok())
 }
 
-fn redo(disk: &dyn Disk, state: &mut StateFile, log: &LogEnd, span: Range<Position>) -> Result<bool> {
-    let mut words = Vec::new();
-    let whole = effects_between(disk, &log.segments, span, |effects| {
-        words.extend(effects.words());
-        if words.len() >= WORDS_AT_ONCE { state.apply(&mut words) } else { Ok(()) }
+/// The cache is empty as yet, so the effects are gathered in its memory. A small cache means more passes over
+/// the file, but then few pages were waiting to be written.
+fn redo(volume: &Volume, state: &mut StateFile, log: &LogEnd, span: Range<Position>) -> Result<bool> {
+    let mut patches = Patches::default();
+    let whole = effects_between(&*volume.disk, &log.segments, span, |effects| {
+        patches.add(effects);
+        if patches.bytes() >= volume.options.cache_bytes / 2 { state.apply(&mut patches) } else { Ok(()) }
     })?;
-    state.apply(&mut words)?;
+    state.apply(&mut patches)?;
     Ok(whole)
 }
 
@@ -143,6 +146,10 @@ pub fn effects_between(
             }
             Ok(())
         })?;
+        // The newest is about to be searched for the requests that clients send again.
+        if done < until {
+            file.advise(Advice::Done);
+        }
     }
     Ok(done == until)
 }

@@ -10,6 +10,7 @@ use epochal_ledger::{Damage, PAGE_BYTES, Page, PageIndex, PageSource, page_hashe
 use epochal_protocol::{Hash, Position, codec};
 
 use crate::error::Result;
+use crate::patches::Patches;
 use crate::slots::Slots;
 use crate::{Advice, Disk, DiskFile};
 
@@ -20,8 +21,6 @@ const HASHES_PER_BLOCK: u64 = 4096 / HASH_BYTES as u64;
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
 pub const PAGES_AT_ONCE: usize = 512;
-/// How many changed words are gathered before their pages are visited.
-pub const WORDS_AT_ONCE: usize = 1 << 20;
 /// One large sync would hold up the log's, which shares the disk.
 const MAX_UNSYNCED_PAGES: usize = 2048;
 
@@ -73,25 +72,33 @@ impl Pages {
         Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
     }
 
-    /// The pages must ascend. Neighbours share a read, and every read is begun before any is waited for.
-    fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
-        let mut runs = pages.chunk_by(|&a, &b| are_neighbours(a, b));
-        for run in runs.clone() {
+    /// Begins to read some ascending pages, and does not wait.
+    fn announce(&self, pages: &[PageIndex]) {
+        for run in pages.chunk_by(|&a, &b| are_neighbours(a, b)) {
             let (region, nth) = self.locate(run[0]);
-            region
-                .pages
-                .advise(Advice::Soon(nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64));
+            let bytes = nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64;
+            region.pages.advise(Advice::Soon(bytes));
         }
-        runs.try_for_each(|run| {
+    }
+
+    /// The pages must ascend. Neighbours share a read.
+    fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
+        pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
             self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
         })
     }
 
-    /// The pages must ascend. Neighbours share a write.
+    /// The pages must ascend.
     pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
-        let pages: Vec<_> = pages.into_iter().collect();
+        let (pages, hashes): (Vec<_>, Vec<_>) =
+            pages.into_iter().map(|(index, page, hash)| ((index, page), (index, hash))).unzip();
+        self.write_apart(&pages, &hashes)
+    }
+
+    /// Both must ascend. Neighbours share a write.
+    fn write_apart(&self, pages: &[(PageIndex, &Page)], hashes: &[(PageIndex, Hash)]) -> Result<()> {
         // A hash is a small part of a block of its file, so to write it the system must first read the rest.
-        for sharing in pages.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
+        for sharing in hashes.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
             let (region, nth) = self.locate(sharing[0].0);
             region.hashes.advise(Advice::Soon(nth * HASH_BYTES as u64..(nth + 1) * HASH_BYTES as u64));
         }
@@ -99,10 +106,14 @@ impl Pages {
         for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
             let (region, nth) = self.locate(run[0].0);
             bytes.clear();
-            run.iter().for_each(|(_, page, _)| bytes.extend_from_slice(*page));
+            run.iter().for_each(|(_, page)| bytes.extend_from_slice(*page));
             region.pages.write_at(nth * PAGE_BYTES as u64, &bytes)?;
-            let hashes: Vec<_> = run.iter().map(|(.., hash)| hash.0).collect();
-            region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?;
+        }
+        for run in hashes.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
+            let (region, nth) = self.locate(run[0].0);
+            bytes.clear();
+            run.iter().for_each(|(_, hash)| bytes.extend_from_slice(&hash.0));
+            region.hashes.write_at(nth * HASH_BYTES as u64, &bytes)?;
         }
         Ok(())
     }
@@ -184,6 +195,7 @@ impl PageSource for Pages {
     }
 
     fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
+        self.announce(pages);
         self.read_each(pages, into).map_err(|error| Damage(error.to_string()))
     }
 }
@@ -222,25 +234,31 @@ impl StateFile {
         self.pages.write(pages.inspect(|_| self.unsynced_pages += 1))
     }
 
-    /// Takes words of effects, oldest first. It visits each page once, in the order of the file.
-    pub fn apply(&mut self, words: &mut Vec<(PageIndex, usize, [u8; 8])>) -> Result<()> {
-        // The sort is stable, so later values are still applied later.
-        words.sort_by_key(|&(page, ..)| page);
-        let by_page: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).collect();
-        for batch in by_page.chunks(PAGES_AT_ONCE) {
-            let indexes: Vec<_> = batch.iter().map(|words| words[0].0).collect();
-            let mut contents = vec![[0; PAGE_BYTES]; batch.len()];
-            self.pages.read_each(&indexes, &mut contents)?;
-            for (page, words) in contents.iter_mut().zip(batch) {
-                words
-                    .iter()
-                    .for_each(|(_, offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
-            }
-            let hashed = indexes.iter().zip(&contents).zip(page_hashes(&contents));
-            self.write(hashed.map(|((&index, page), hash)| (index, page, hash)))?;
+    /// Visits each page once, in the order of the file, and leaves `patches` empty.
+    ///
+    /// After a crash most pages already have their effects, and are not written again. Their hashes are, since
+    /// a page can reach the disk without its hash.
+    pub fn apply(&mut self, patches: &mut Patches) -> Result<()> {
+        let (pages, mut patches) = (self.pages.clone(), patches.take());
+        let mut announce_next = || {
+            let batch: Vec<_> = patches.by_ref().take(PAGES_AT_ONCE).collect();
+            let indexes: Vec<_> = batch.iter().map(|patch| patch.page).collect();
+            pages.announce(&indexes);
+            (batch, indexes)
+        };
+        let (mut next, mut buffer) = (announce_next(), Vec::new());
+        while !next.0.is_empty() {
+            // The disk reads the next batch while this one is hashed.
+            let (batch, indexes) = std::mem::replace(&mut next, announce_next());
+            buffer.resize(batch.len(), [0; PAGE_BYTES]);
+            pages.read_each(&indexes, &mut buffer)?;
+            let changed: Vec<_> = (0..batch.len()).filter(|&at| batch[at].apply(&mut buffer[at])).collect();
+            let changed: Vec<_> = changed.into_iter().map(|at| (indexes[at], &buffer[at])).collect();
+            let hashes: Vec<_> = indexes.into_iter().zip(page_hashes(&buffer)).collect();
+            pages.write_apart(&changed, &hashes)?;
+            self.unsynced_pages += changed.len();
             self.settle(None)?;
         }
-        words.clear();
         Ok(())
     }
 

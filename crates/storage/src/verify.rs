@@ -13,6 +13,7 @@ use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Hash, Position, S
 use crate::archive::Remote;
 use crate::error::Result;
 use crate::names::{INDEX, Kind, MANIFEST, SegmentName};
+use crate::patches::{Patch, Patches};
 use crate::record::Head;
 use crate::state_file::{self, Pages};
 use crate::survey::survey;
@@ -264,26 +265,28 @@ impl<'a> Audit<'a> {
     /// Hashes every page as recovery would leave it.
     fn state(&mut self, data: &dyn Disk, redo_from: Position) -> Result<()> {
         let Some(head) = &self.head else { return Ok(()) };
-        let mut changed = BTreeMap::<PageIndex, Vec<_>>::new();
+        let mut patches = Patches::default();
         let whole = recovery::effects_between(data, &self.logs, redo_from..head.position(), |effects| {
-            effects
-                .words()
-                .for_each(|(page, offset, value)| changed.entry(page).or_default().push((offset, value)));
+            patches.add(effects);
             Ok(())
         })?;
-        let redone = |mut page: Page, words: Vec<(usize, [u8; 8])>| {
-            words.iter().for_each(|(offset, value)| page[*offset..][..value.len()].copy_from_slice(value));
-            page_hash(&page)
+        let redone = |mut page: Page, patch: Patch| {
+            patch.apply(&mut page);
+            (patch.page, page_hash(&page))
         };
-        let mut hashes = Vec::new();
+        // A patch may be for a page beyond the end of its file.
+        let (mut patches, mut hashes) = (patches.take().peekable(), Vec::new());
         Pages::open(self.open)?.scan(|first, pages, found| {
+            while let Some(patch) = patches.next_if(|patch| patch.page < first) {
+                hashes.push(redone([0; PAGE_BYTES], patch));
+            }
             for ((index, page), hash) in (first.0..).map(PageIndex).zip(pages).zip(found) {
-                hashes.push((index, changed.remove(&index).map_or(*hash, |words| redone(*page, words))));
+                let patch = patches.next_if(|patch| patch.page == index);
+                hashes.push(patch.map_or((index, *hash), |patch| redone(*page, patch)));
             }
             Ok(())
         })?;
-        hashes.extend(changed.into_iter().map(|(index, words)| (index, redone([0; PAGE_BYTES], words))));
-        hashes.sort_by_key(|&(index, _)| index);
+        hashes.extend(patches.map(|patch| redone([0; PAGE_BYTES], patch)));
         if !whole || state_root(hashes) != head.tip.statement.state_root {
             self.verdict.problems.push("the state's pages do not give the logged state root".into());
         } else if self.is_certified(head) {

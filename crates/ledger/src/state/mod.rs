@@ -181,7 +181,9 @@ impl State {
 
     /// Makes the oldest tentative block final. Its last entry is at `at`.
     pub fn commit(&mut self, at: Position) {
-        for Replaced { address, slot, .. } in self.layers.pop_front().expect("a block is tentative") {
+        let layer = self.layers.pop_front().expect("a block is tentative");
+        self.sweep.count(layer.len());
+        for Replaced { address, slot, .. } in layer {
             match self.cache[slot].dirty_after {
                 Some(_) => self.cache.unpin(slot),
                 // The write's pin becomes the dirty page's.

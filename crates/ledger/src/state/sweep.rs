@@ -2,7 +2,8 @@
 //!
 //! Effects are in the log, so a page need not be written soon. A cursor goes round the dirty pages in
 //! file order, once a [`LAP`]. However often a page changes it is written once a lap, and a restart
-//! replays about a lap of effects. The cursor hurries only when the cache is short of room.
+//! replays about a lap of effects. The cursor hurries only when the cache is short of room, or when a lap
+//! would otherwise leave too much to redo.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use epochal_protocol::{Hash, Position, Time};
 use super::{Page, PageIndex};
 
 const LAP: Duration = Duration::from_secs(300);
+/// A lap also ends once it has seen this many records change, which bounds a restart at any rate of traffic.
+const LAP_RECORDS: u64 = 30_000_000;
 /// Moving the start of recovery costs a sync of the state file, so it is not done with every batch.
 const REDO_INTERVAL: Duration = Duration::from_secs(5);
 /// A smaller batch waits for more, or for the end of the lap.
@@ -57,10 +60,22 @@ pub(super) struct Sweep {
     behind: BTreeSet<PageIndex>,
     /// How many pages became dirty just after each position.
     ages: BTreeMap<Position, usize>,
-    /// When the lap should end, and the time up to which its pace has been kept.
-    lap: Option<(Time, Time)>,
+    lap: Option<Lap>,
     redo_from: Position,
     redo_moved: Time,
+}
+
+struct Lap {
+    began: Time,
+    records: u64,
+    /// The share of the lap, from 0 to 1, for which its pace has been kept.
+    paced: f64,
+}
+
+impl Lap {
+    fn share_gone(&self, now: Time) -> f64 {
+        (now - self.began).div_duration_f64(LAP).max(self.records as f64 / LAP_RECORDS as f64)
+    }
 }
 
 impl Sweep {
@@ -86,6 +101,11 @@ impl Sweep {
         *self.ages.entry(after).or_default() += 1;
     }
 
+    /// Notes how many records a committed block changed.
+    pub fn count(&mut self, records: usize) {
+        self.lap.iter_mut().for_each(|lap| lap.records += records as u64);
+    }
+
     /// Takes the pages that are due. The caller reports each to [`Self::cleaned`].
     pub fn due(&mut self, now: Time, hurry: bool) -> Vec<PageIndex> {
         if self.ahead.is_empty() {
@@ -96,15 +116,16 @@ impl Sweep {
         if self.ahead.is_empty() {
             return Vec::new();
         }
-        let (ends, paced) = self.lap.get_or_insert((now + LAP, now));
-        let count = if hurry || now >= *ends {
-            *paced = now;
+        let lap = self.lap.get_or_insert(Lap { began: now, records: 0, paced: 0.0 });
+        let gone = lap.share_gone(now);
+        let count = if hurry || gone >= 1.0 {
+            lap.paced = gone;
             MAX_BATCH
         } else {
-            let (left, ahead) = (*ends - *paced, self.ahead.len() as u32);
-            let owed = (f64::from(ahead) * (now - *paced).div_duration_f64(left)) as usize;
+            let share_per_page = (1.0 - lap.paced) / self.ahead.len() as f64;
+            let owed = ((gone - lap.paced) / share_per_page) as usize;
             let count = if owed < MIN_BATCH { 0 } else { owed.min(MAX_BATCH) };
-            *paced = *paced + left * count as u32 / ahead;
+            lap.paced += share_per_page * count as f64;
             count
         };
         let pages: Vec<_> = std::iter::from_fn(|| self.ahead.pop_first()).take(count).collect();
@@ -127,5 +148,23 @@ impl Sweep {
             (self.redo_from, self.redo_moved) = (oldest, now);
             oldest
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_traffic_ends_a_lap_early_and_at_an_even_pace() {
+        let mut sweep = Sweep::new(Position(0));
+        (0..10_000).for_each(|page| sweep.mark(PageIndex(page), Position(0)));
+        sweep.due(Time(0), false);
+        for hundredth in 1..=100 {
+            sweep.count(LAP_RECORDS as usize / 100);
+            sweep.due(Time(0), false);
+            assert!(sweep.dirty().abs_diff(10_000 - 100 * hundredth) <= MIN_BATCH, "{}", sweep.dirty());
+        }
+        assert_eq!(sweep.dirty(), 0);
     }
 }
