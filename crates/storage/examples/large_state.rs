@@ -4,13 +4,13 @@
 //! it, after as long again to fill the cache. The log is synced and pages are flushed, each on a thread of its own
 //! as in a node. There is no consensus, and no signature is checked.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bank::CLIENTS;
-use epochal_ledger::{Flushed, Ledger, PAGE_BYTES};
+use epochal_ledger::{Flushed, Ledger};
 use epochal_protocol::*;
 use epochal_replica::{Committed, Lane, Stored, Task};
 use epochal_storage::{Folder, Options, Store};
@@ -58,18 +58,17 @@ fn measure(home: &Path, options: Options, accounts: u64, zipf: bool, seconds: u6
 
     let span = Duration::from_secs(seconds);
     node.run(&mut traffic, span)?;
-    let before = node.disk_use()?;
+    let before = disk_use(home)?;
     let mut blocks = node.run(&mut traffic, span)?;
-    let (after, transfers) = (node.disk_use()?, (blocks.len() * PER_BLOCK) as f64);
-    let [read, written, pages] = [0, 1, 2].map(|at| (after[at] - before[at]) as f64 / transfers);
+    let (after, transfers) = (disk_use(home)?, (blocks.len() * PER_BLOCK) as f64);
+    let [reads, read, writes, written] = [0, 1, 2, 3].map(|at| (after[at] - before[at]) as f64 / transfers);
     blocks.sort();
     let last = blocks.len().checked_sub(1).ok_or("there was no time for a block")?;
     let [p50, p99] = [50, 99].map(|share| blocks[last * share / 100]);
     println!(
-        "{:.0}/s; for each, {:.2} pages read, {pages:.2} written, {written:.0} bytes written in all; \
+        "{:.0}/s; for each, {reads:.2} reads of {read:.0} bytes in all, and {writes:.3} writes of {written:.0}; \
          block p50 {p50:.0?}, p99 {p99:.0?}; started in {started:.1?}",
         transfers / span.as_secs_f64(),
-        read / PAGE_BYTES as f64
     );
     Ok(())
 }
@@ -78,12 +77,11 @@ struct Node {
     ledger: Ledger,
     log: mpsc::SyncSender<Task>,
     flushed: mpsc::Receiver<Flushed>,
-    pages_written: Arc<AtomicU64>,
 }
 
 impl Node {
     fn new(store: Store, ledger: Ledger) -> Self {
-        let (store, pages_written) = (Arc::new(store), Arc::new(AtomicU64::new(0)));
+        let store = Arc::new(store);
         let ((log, to_log), (background, to_flush)) = (mpsc::sync_channel(WINDOW), mpsc::sync_channel(1));
         let (report, flushed) = mpsc::channel();
 
@@ -99,12 +97,8 @@ impl Node {
                 flushes.into_iter().for_each(|flush| drop(background.send(flush)));
             }
         });
-        let pages = pages_written.clone();
         std::thread::spawn(move || {
             for task in to_flush {
-                if let Task::Flush(flush) = &task {
-                    pages.fetch_add(flush.pages.len() as u64, Relaxed);
-                }
                 let report = |stored| {
                     if let Stored::Flushed(done) = stored {
                         let _ = report.send(done);
@@ -113,7 +107,7 @@ impl Node {
                 store.run(Lane::Background, vec![task], report).expect("pages are written");
             }
         });
-        Self { ledger, log, flushed, pages_written }
+        Self { ledger, log, flushed }
     }
 
     /// Gives how long each block took, waits for the disk included.
@@ -142,13 +136,15 @@ impl Node {
         }
         Ok(blocks)
     }
+}
 
-    /// Bytes read from the disk and written to it, as Linux counts them, and pages flushed.
-    fn disk_use(&self) -> Result<[u64; 3]> {
-        let counts = std::fs::read_to_string("/proc/self/io")?;
-        let count = |name| counts.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).ok_or(name);
-        Ok([count("read_bytes: ")?, count("write_bytes: ")?, self.pages_written.load(Relaxed)])
-    }
+/// Reads, their bytes, writes and their bytes, as Linux counts them for the whole device.
+fn disk_use(home: &Path) -> Result<[u64; 4]> {
+    let device = home.metadata()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let counts = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat"))?;
+    let counts: Vec<u64> = counts.split_whitespace().map_while(|count| count.parse().ok()).collect();
+    Ok([counts[0], counts[2] * 512, counts[4], counts[6] * 512])
 }
 
 struct Traffic {

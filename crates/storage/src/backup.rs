@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use epochal_protocol::{NetworkId, Statement};
 
+use crate::deferral::Marks;
 use crate::error::Result;
 use crate::names::{MANIFEST, UNFINISHED};
 use crate::state_file::{self, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
+use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, pages, recovery};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -30,7 +31,7 @@ pub fn copy_data(
         Some(source) if to.open(name)?.is_none() => copy_file(&*source, &*to.create(name)?, &mut progress),
         _ => Ok(()),
     };
-    state_file::file_names().try_for_each(|name| copy(&name))?;
+    pages::file_names().try_for_each(|name| copy(&name))?;
     // The log comes after the pages, so that it covers them; and newest first, since a segment that has a
     // successor is whole.
     let is_wanted = |name: &String| !name.ends_with(UNFINISHED) && !state_file::is_state_file(name);
@@ -42,7 +43,8 @@ pub fn copy_data(
     let names = to.list()?;
     let volume = Volume::new(to.clone(), Options::default(), &names);
     let log = recovery::read_log(&volume, &names)?;
-    let ledger = recovery::read_state(&volume, &mut state, &log, redo_from)?.ok_or(StoreError::NoState)?;
+    let ledger = recovery::read_state(&volume, &mut state, &log, Marks::all_at(redo_from))?
+        .ok_or(StoreError::NoState)?;
     to.sync_dir()?;
     Ok(ledger.tip().statement)
 }

@@ -30,7 +30,7 @@ pub fn hash(state: &StateFile, chunk: ChunkIndex) -> Result<Held> {
 
 pub fn write(state: &mut StateFile, chunk: &ProvedChunk) -> Result<()> {
     state.write(chunk.pages())?;
-    state.settle(None)
+    state.settle()
 }
 
 pub fn apply(state: &mut StateFile, effects: &[Effects], except: &[Range<PageIndex>]) -> Result<()> {

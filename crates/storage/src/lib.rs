@@ -10,6 +10,7 @@ mod backup;
 mod catalog;
 mod checkpoints;
 mod copy;
+mod deferral;
 mod disk;
 mod error;
 #[cfg(feature = "faulty")]
@@ -20,7 +21,9 @@ mod history;
 mod index;
 mod log;
 mod names;
+mod pages;
 mod patches;
+mod pending;
 mod record;
 mod recovery;
 mod signing;

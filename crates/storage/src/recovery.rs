@@ -7,15 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{Effects, Ledger, Tip};
+use epochal_ledger::{Effects, Ledger, PAGE_BYTES, Tip, page_hashes};
 use epochal_protocol::{Block, Position};
 
 use crate::catalog::{Segment, Stage};
+use crate::deferral::Marks;
 use crate::error::Result;
 use crate::names::{INDEX, Kind, MANIFEST, SegmentName, Summary, UNFINISHED};
+use crate::pages::{PAGES_AT_ONCE, Pages};
 use crate::patches::Patches;
 use crate::record::{Head, LogRecord};
-use crate::state_file::{Pages, StateFile};
+use crate::state_file::StateFile;
 use crate::volume::Volume;
 use crate::{Advice, Disk, frame, upkeep};
 
@@ -81,11 +83,14 @@ pub fn read_state(
     volume: &Volume,
     state: &mut StateFile,
     log: &LogEnd,
-    from: Position,
+    marks: Marks,
 ) -> Result<Option<Ledger>> {
-    let mut ledger = None;
+    let (mut ledger, defers) = (None, state.outgrows(volume.options.cache_bytes)?);
     if let Some(head) = &log.head
-        && redo(volume, state, log, from..head.position())?
+        && match defers {
+            true => recall(volume, &state.pages, log, marks, head.position())?,
+            false => redo(volume, state, log, marks.oldest()..head.position())?,
+        }
     {
         ledger = open_ledger(volume, &state.pages, &head.tip)?;
         if ledger.is_none() {
@@ -97,7 +102,10 @@ pub fn read_state(
     if ledger.is_none() {
         tracing::warn!("the state does not match the log, and must be copied from peers");
     }
-    state.set_redo_from(ledger.as_ref().map(|ledger| ledger.tip().statement.position))?;
+    match ledger.as_ref().map(|ledger| ledger.tip().statement.position) {
+        Some(head) if defers => state.defer(Marks { hashes: head, ..marks })?,
+        head => state.set_redo_from(head)?,
+    }
     Ok(ledger)
 }
 
@@ -109,11 +117,11 @@ pub fn open_ledger(volume: &Volume, pages: &Arc<Pages>, tip: &Tip) -> Result<Opt
     failure.map(|()| ledger.ok())
 }
 
-/// The cache is empty as yet, so the effects are gathered in its memory. A small cache means more passes over
-/// the file, but then few pages were waiting to be written.
+/// The cache is empty as yet, so the effects are gathered in its memory. The state is at most twice that size,
+/// so a pass over the file costs no more than a few times what was gathered for it.
 fn redo(volume: &Volume, state: &mut StateFile, log: &LogEnd, span: Range<Position>) -> Result<bool> {
     let mut patches = Patches::default();
-    let whole = effects_between(&*volume.disk, &log.segments, span, |effects| {
+    let whole = effects_between(&*volume.disk, &log.segments, span, |_, effects| {
         patches.add(effects);
         if patches.bytes() >= volume.options.cache_bytes / 2 { state.apply(&mut patches) } else { Ok(()) }
     })?;
@@ -121,12 +129,35 @@ fn redo(volume: &Volume, state: &mut StateFile, log: &LogEnd, span: Range<Positi
     Ok(whole)
 }
 
-/// Visits in order the effects that lead from one position to another, and says whether all were there.
+/// The redo for a state whose writes are deferred. It makes pending again what the file lacks, and writes no
+/// page. It reads only those whose saved hashes may be stale.
+fn recall(volume: &Volume, pages: &Pages, log: &LogEnd, marks: Marks, head: Position) -> Result<bool> {
+    let mut stale = BTreeSet::new();
+    let whole = effects_between(&*volume.disk, &log.segments, marks.oldest()..head, |until, effects| {
+        let mut pending = pages.pending.lock();
+        effects.words().filter(|word| marks.lacks(word.0, until)).for_each(|word| _ = pending.insert(word));
+        if marks.hashes < until {
+            stale.extend(effects.words().map(|(page, ..)| page));
+        }
+        Ok(())
+    })?;
+    let mut buffer = vec![[0; PAGE_BYTES]; stale.len().min(PAGES_AT_ONCE)];
+    for indexes in Vec::from_iter(stale).chunks(PAGES_AT_ONCE) {
+        let contents = &mut buffer[..indexes.len()];
+        pages.announce(indexes);
+        pages.read_each(indexes, contents)?;
+        pages.write_apart(&[], &Vec::from_iter(indexes.iter().copied().zip(page_hashes(&*contents))))?;
+    }
+    Ok(whole)
+}
+
+/// Visits in order the effects that lead from one position to another, each with the position that it ends at,
+/// and says whether all were there.
 pub fn effects_between(
     disk: &dyn Disk,
     segments: &[(SegmentName, Position)],
     Range { start: mut done, end: until }: Range<Position>,
-    mut visit: impl FnMut(&Effects) -> Result<()>,
+    mut visit: impl FnMut(Position, &Effects) -> Result<()>,
 ) -> Result<bool> {
     for &(name, end) in segments {
         if end <= done || done >= until {
@@ -139,7 +170,7 @@ pub fn effects_between(
             {
                 for step in steps {
                     if step.after <= done && done < step.until && step.until <= until {
-                        visit(&step.effects)?;
+                        visit(step.until, &step.effects)?;
                         done = step.until;
                     }
                 }

@@ -1,232 +1,138 @@
-//! The state's pages, their hashes, and how much of the log they are known to reflect.
+//! The state's pages, and how much of the log they are known to reflect.
 //!
-//! Each of the two regions of the address space has a sparse file of pages and one of hashes. Pages are
-//! written in place, so after a crash they are of mixed ages. Redoing the log's effects makes them whole.
+//! Pages are written in place, so after a crash they are of mixed ages. Redoing the log's effects makes them
+//! whole.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{Damage, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
+use borsh::BorshDeserialize;
+use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex, page_hashes};
 use epochal_protocol::{Hash, Position, codec};
 
+use crate::Disk;
+use crate::deferral::{Deferral, Intake, Marks};
 use crate::error::Result;
+use crate::pages::{self, PAGES_AT_ONCE, Pages};
 use crate::patches::Patches;
 use crate::slots::Slots;
-use crate::{Advice, Disk, DiskFile};
 
 const REDO_FILE: &str = "state.redo";
-const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
-const HASH_BYTES: usize = size_of::<Hash>();
-const HASHES_PER_BLOCK: u64 = 4096 / HASH_BYTES as u64;
-const HASHES_AT_ONCE: usize = 8192;
-/// Pages that are read or written together.
-pub const PAGES_AT_ONCE: usize = 512;
 /// One large sync would hold up the log's, which shares the disk.
 const MAX_UNSYNCED_PAGES: usize = 2048;
-
-/// The files of pages and of hashes.
-pub fn file_names() -> impl Iterator<Item = String> {
-    REGIONS.iter().flat_map(|(region, _)| [format!("{region}.pages"), format!("{region}.hashes")])
-}
+/// Writes are deferred for a state that is more than this many times the size of its cache.
+const DEFERRED_FROM: u64 = 2;
 
 pub fn is_state_file(name: &str) -> bool {
-    name == REDO_FILE || file_names().any(|own| own == name)
+    name == REDO_FILE || pages::file_names().any(|own| own == name)
 }
 
 /// [`StateFile::redo_from`], for one who must not write.
 pub fn read_redo_from(disk: &dyn Disk) -> Result<Option<Position>> {
     let newest = disk.open(REDO_FILE)?.map(|file| Slots::newest(&*file)).transpose()?.flatten();
-    Ok(newest.and_then(|(_, bytes)| codec::decode(&bytes).ok()?))
+    Ok(newest.and_then(|(_, bytes)| decode(&bytes)).map(|marks| marks.oldest()))
 }
 
-/// Can be read while it is being written, though not at the same page.
-pub struct Pages([Region; 2]);
-
-struct Region {
-    first: PageIndex,
-    pages: Arc<dyn DiskFile>,
-    hashes: Arc<dyn DiskFile>,
+/// The oldest mark is all that is saved, unless they differ.
+fn encode(marks: Option<Marks>) -> Vec<u8> {
+    let detail = marks.filter(|marks| *marks != Marks::all_at(marks.hashes));
+    let mut bytes = codec::encode(&marks.map(|marks| marks.oldest()));
+    bytes.extend(detail.iter().flat_map(codec::encode));
+    bytes
 }
 
-impl Pages {
-    /// From whatever gives the file of a name.
-    pub fn open(mut file: impl FnMut(&str) -> Result<Arc<dyn DiskFile>>) -> Result<Self> {
-        let [ledger, accounts] = REGIONS.map(|(name, first)| -> Result<_> {
-            Ok(Region {
-                first,
-                pages: file(&format!("{name}.pages"))?,
-                hashes: file(&format!("{name}.hashes"))?,
-            })
-        });
-        Ok(Self([ledger?, accounts?]))
-    }
-
-    fn locate(&self, page: PageIndex) -> (&Region, u64) {
-        let region = &self.0[usize::from(page >= PageIndex::FIRST_ACCOUNT)];
-        (region, page.0 - region.first.0)
-    }
-
-    /// Reads consecutive pages of one region.
-    pub fn read_run(&self, first: PageIndex, into: &mut [Page]) -> Result<()> {
-        let (region, nth) = self.locate(first);
-        Ok(region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?)
-    }
-
-    /// Begins to read some ascending pages, and does not wait.
-    fn announce(&self, pages: &[PageIndex]) {
-        for run in pages.chunk_by(|&a, &b| are_neighbours(a, b)) {
-            let (region, nth) = self.locate(run[0]);
-            let bytes = nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64;
-            region.pages.advise(Advice::Soon(bytes));
-        }
-    }
-
-    /// The pages must ascend. Neighbours share a read.
-    fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
-        pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
-            self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
-        })
-    }
-
-    /// The pages must ascend.
-    pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
-        let (pages, hashes): (Vec<_>, Vec<_>) =
-            pages.into_iter().map(|(index, page, hash)| ((index, page), (index, hash))).unzip();
-        self.write_apart(&pages, &hashes)
-    }
-
-    /// Both must ascend. Neighbours share a write.
-    fn write_apart(&self, pages: &[(PageIndex, &Page)], hashes: &[(PageIndex, Hash)]) -> Result<()> {
-        // A hash is a small part of a block of its file, so to write it the system must first read the rest.
-        for sharing in hashes.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
-            let (region, nth) = self.locate(sharing[0].0);
-            region.hashes.advise(Advice::Soon(nth * HASH_BYTES as u64..(nth + 1) * HASH_BYTES as u64));
-        }
-        let mut bytes = Vec::new();
-        for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
-            let (region, nth) = self.locate(run[0].0);
-            bytes.clear();
-            run.iter().for_each(|(_, page)| bytes.extend_from_slice(*page));
-            region.pages.write_at(nth * PAGE_BYTES as u64, &bytes)?;
-        }
-        for run in hashes.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
-            let (region, nth) = self.locate(run[0].0);
-            bytes.clear();
-            run.iter().for_each(|(_, hash)| bytes.extend_from_slice(&hash.0));
-            region.hashes.write_at(nth * HASH_BYTES as u64, &bytes)?;
-        }
-        Ok(())
-    }
-
-    /// The saved hashes, ascending. It ends early if a read fails, and then sets `failure`.
-    pub fn hashes<'a>(&'a self, failure: &'a mut Result<()>) -> impl Iterator<Item = (PageIndex, Hash)> + 'a {
-        let read = |region: &'a Region| {
-            let runs = region
-                .hashes
-                .size()
-                .map(|size| (0..size.div_ceil(HASH_BYTES as u64)).step_by(HASHES_AT_ONCE));
-            let (runs, failed) =
-                runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
-            failed.into_iter().chain(runs.into_iter().flatten().map(|nth| {
-                let mut hashes = vec![[0; HASH_BYTES]; HASHES_AT_ONCE];
-                region.hashes.read_at(nth * HASH_BYTES as u64, hashes.as_flattened_mut())?;
-                Ok((region.first.0 + nth..).map(PageIndex).zip(hashes.into_iter().map(Hash)))
-            }))
-        };
-        let runs = self
-            .0
-            .iter()
-            .flat_map(read)
-            .map_while(|run| run.map_err(|error| *failure = Err(error.into())).ok());
-        runs.flatten().filter(|(_, hash)| *hash != Hash::ZERO)
-    }
-
-    /// For each region, the pages up to the end of its file.
-    pub fn extents(&self) -> Result<Vec<Range<PageIndex>>> {
-        let extent = |region: &Region| {
-            Ok(region.first..PageIndex(region.first.0 + region.pages.size()?.div_ceil(PAGE_BYTES as u64)))
-        };
-        self.0.iter().map(extent).collect()
-    }
-
-    /// Reads and hashes every page, a run at a time.
-    pub fn scan(&self, mut visit: impl FnMut(PageIndex, &[Page], &[Hash]) -> Result<()>) -> Result<()> {
-        let mut buffer = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE];
-        for Range { start, end } in self.extents()? {
-            for first in (start.0..end.0).step_by(PAGES_AT_ONCE) {
-                let pages = &mut buffer[..(end.0 - first).min(PAGES_AT_ONCE as u64) as usize];
-                self.read_run(PageIndex(first), pages)?;
-                visit(PageIndex(first), pages, &page_hashes(&*pages))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Replaces the saved hashes with those of the pages as they are.
-    pub fn rehash(&self) -> Result<()> {
-        self.forget_hashes()?;
-        self.scan(|first, _, hashes| self.save_hashes(first, hashes))
-    }
-
-    pub fn forget_hashes(&self) -> Result<()> {
-        Ok(self.0.iter().try_for_each(|region| region.hashes.set_size(0))?)
-    }
-
-    /// Saves the hashes of consecutive pages of one region.
-    pub fn save_hashes(&self, first: PageIndex, hashes: &[Hash]) -> Result<()> {
-        let ((region, nth), zero) = (self.locate(first), zero_page_hash());
-        let hashes: Vec<_> =
-            hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
-        Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
-    }
-
-    pub fn sync(&self) -> Result<()> {
-        Ok(self.0.iter().try_for_each(|region| region.pages.sync().and_then(|()| region.hashes.sync()))?)
-    }
-}
-
-fn are_neighbours(a: PageIndex, b: PageIndex) -> bool {
-    a.0 + 1 == b.0 && b != PageIndex::FIRST_ACCOUNT
-}
-
-impl PageSource for Pages {
-    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
-        self.read_many(&[page], std::slice::from_mut(into))
-    }
-
-    fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
-        self.announce(pages);
-        self.read_each(pages, into).map_err(|error| Damage(error.to_string()))
-    }
+fn decode(mut bytes: &[u8]) -> Option<Marks> {
+    let oldest = Option::<Position>::deserialize(&mut bytes).ok()??;
+    if bytes.is_empty() { Some(Marks::all_at(oldest)) } else { codec::decode(bytes).ok() }
 }
 
 pub struct StateFile {
     pub pages: Arc<Pages>,
+    pub intake: Intake,
     redo: Slots,
-    /// The pages hold all effects up to here. Nothing if they are not a state at all.
-    redo_from: Option<Position>,
+    /// As last saved. Nothing if the pages are not a state at all.
+    marks: Option<Marks>,
+    deferral: Option<Deferral>,
     unsynced_pages: usize,
 }
 
 impl StateFile {
     pub fn open(disk: &dyn Disk) -> Result<Self> {
         let pages = Pages::open(|name| Ok(disk.open(name)?.map_or_else(|| disk.create(name), Ok)?))?;
-        pages.0.iter().for_each(|region| region.pages.advise(Advice::Scattered));
-        let (redo, redo_from) = Slots::open(disk, REDO_FILE)?;
-        let redo_from = redo_from.and_then(|bytes| codec::decode(&bytes).ok()?);
-        Ok(Self { pages: Arc::new(pages), redo, redo_from, unsynced_pages: 0 })
+        pages.expect_scattered_reads();
+        let (redo, marks) = Slots::open(disk, REDO_FILE)?;
+        let (marks, intake) = (marks.and_then(|bytes| decode(&bytes)), Intake::default());
+        Ok(Self { pages: Arc::new(pages), intake, redo, marks, deferral: None, unsynced_pages: 0 })
     }
 
+    pub fn marks(&self) -> Option<Marks> {
+        self.marks
+    }
+
+    /// The files hold all effects up to here.
     pub fn redo_from(&self) -> Option<Position> {
-        self.redo_from
+        self.marks.map(|marks| marks.oldest())
     }
 
-    /// Syncs the pages, and then says how much of the log they reflect.
+    /// Brings the files up to date, syncs them, and then says how much of the log they reflect.
     pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
+        self.deferral = None;
+        self.pages.write_all_pending()?;
+        self.save(position.map(Marks::all_at))
+    }
+
+    fn save(&mut self, marks: Option<Marks>) -> Result<()> {
         self.pages.sync()?;
         self.unsynced_pages = 0;
-        self.redo.save(&codec::encode(&position))?;
-        self.redo_from = position;
+        self.redo.save(&encode(marks))?;
+        self.marks = marks;
+        Ok(())
+    }
+
+    pub fn outgrows(&self, cache_bytes: usize) -> Result<bool> {
+        let pages: u64 = self.pages.extents()?.iter().map(|extent| extent.end.0 - extent.start.0).sum();
+        Ok(pages > DEFERRED_FROM * (cache_bytes / PAGE_BYTES) as u64)
+    }
+
+    /// Defers writes from now on. The saved hashes, and the pages with their pending words, must be the state at
+    /// `marks.hashes`.
+    pub fn defer(&mut self, marks: Marks) -> Result<()> {
+        assert!(self.deferral.is_none(), "writes are already deferred");
+        self.deferral = Some(Deferral::new(marks, marks.hashes, self.intake.clone()));
+        self.save(Some(marks))
+    }
+
+    /// Once this returns, the flush's pages can be read back.
+    pub fn flush(&mut self, flush: &Flush) -> Result<()> {
+        let Some(deferral) = &mut self.deferral else {
+            return self.write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)));
+        };
+        deferral.advance(&self.pages, flush.as_of);
+        let hashes: Vec<_> = flush.pages.iter().map(|(index, _, hash)| (*index, *hash)).collect();
+        self.pages.write_apart(&[], &hashes)
+    }
+
+    /// Follows a flush, once the ledger has been told of it.
+    pub fn flushed(&mut self, redo_from: Option<Position>) -> Result<()> {
+        match (&mut self.deferral, redo_from) {
+            (Some(Deferral { marks, .. }), Some(position)) => {
+                marks.hashes = position;
+                self.write_deferred()
+            }
+            (None, Some(position)) => self.save(Some(Marks::all_at(position))),
+            (_, None) => self.settle(),
+        }
+    }
+
+    /// Writes as many of the pending words as are due.
+    pub fn write_deferred(&mut self) -> Result<()> {
+        while let Some(deferral) = &mut self.deferral {
+            let (written, marks) = (deferral.write_next(&self.pages)?, Some(deferral.marks));
+            let Some(written) = written else {
+                return if marks == self.marks { Ok(()) } else { self.save(marks) };
+            };
+            self.unsynced_pages += written;
+            self.settle()?;
+        }
         Ok(())
     }
 
@@ -257,73 +163,17 @@ impl StateFile {
             let hashes: Vec<_> = indexes.into_iter().zip(page_hashes(&buffer)).collect();
             pages.write_apart(&changed, &hashes)?;
             self.unsynced_pages += changed.len();
-            self.settle(None)?;
+            self.settle()?;
         }
         Ok(())
     }
 
-    /// Follows a write, once the ledger has been told of it.
-    pub fn settle(&mut self, redo_from: Option<Position>) -> Result<()> {
-        if redo_from.is_some() {
-            return self.set_redo_from(redo_from);
-        }
+    /// Follows a write.
+    pub fn settle(&mut self) -> Result<()> {
         if self.unsynced_pages >= MAX_UNSYNCED_PAGES {
             self.unsynced_pages = 0;
-            self.pages.0.iter().try_for_each(|region| region.pages.sync())?;
+            self.pages.sync_contents()?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io;
-
-    use parking_lot::Mutex;
-
-    use super::*;
-
-    /// Notes what is announced and what is read, and refuses an announcement after a read.
-    #[derive(Default)]
-    struct Forewarned {
-        announced: Mutex<Vec<Range<u64>>>,
-        read: Mutex<Vec<Range<u64>>>,
-    }
-
-    impl DiskFile for Forewarned {
-        fn advise(&self, advice: Advice) {
-            assert!(self.read.lock().is_empty(), "a read was waited for before the last had begun");
-            if let Advice::Soon(bytes) = advice {
-                self.announced.lock().push(bytes);
-            }
-        }
-        fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-            self.read.lock().push(offset..offset + into.len() as u64);
-            Ok(())
-        }
-        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
-            Ok(())
-        }
-        fn size(&self) -> io::Result<u64> {
-            Ok(0)
-        }
-        fn set_size(&self, _: u64) -> io::Result<()> {
-            Ok(())
-        }
-        fn sync(&self) -> io::Result<()> {
-            Ok(())
-        }
-    }
-
-    #[test]
-    fn every_read_of_a_batch_begins_before_any_is_waited_for() {
-        let file = Arc::new(Forewarned::default());
-        let pages = Pages::open(|_| Ok(file.clone())).unwrap();
-        let wanted = [3, 4, 9, 1 << 30].map(|nth| PageIndex(PageIndex::FIRST_ACCOUNT.0 + nth));
-        pages.read_many(&wanted, &mut [[0; PAGE_BYTES]; 4]).unwrap();
-
-        let runs = [3..5, 9..10, 1 << 30..(1 << 30) + 1].map(|run| run.start * 4096..run.end * 4096);
-        assert_eq!(*file.announced.lock(), runs);
-        assert_eq!(*file.read.lock(), runs);
     }
 }

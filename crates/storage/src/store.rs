@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 
 use crate::archive::{self, Archiver};
 use crate::backfill::Backfill;
+use crate::deferral::{Intake, Marks};
 use crate::error::Result;
 use crate::history::Reader;
 use crate::log::Log;
 use crate::names::{Kind, SegmentName};
+use crate::pages::{PAGES_AT_ONCE, Pages};
 use crate::record::Head;
 use crate::signing::SigningFolder;
-use crate::state_file::{PAGES_AT_ONCE, Pages, StateFile};
+use crate::state_file::StateFile;
 use crate::volume::Volume;
 use crate::{Disk, Options, StoreError, copy, recovery, summary, upkeep};
 
@@ -28,6 +30,7 @@ pub struct Store {
     volume: Arc<Volume>,
     log: Mutex<(Log, SigningFolder)>,
     background: Mutex<(StateFile, Backfill)>,
+    intake: Intake,
     archiver: Mutex<Option<Archiver>>,
 }
 
@@ -95,8 +98,8 @@ impl Store {
         let names = data.list()?;
         let volume = Arc::new(Volume::new(data, options, &names));
         let end = recovery::read_log(&volume, &names)?;
-        let ledger = match state_file.redo_from() {
-            Some(from) => recovery::read_state(&volume, &mut state_file, &end, from)?,
+        let ledger = match state_file.marks() {
+            Some(marks) => recovery::read_state(&volume, &mut state_file, &end, marks)?,
             None => None,
         };
         volume.checkpoints.file()?;
@@ -113,6 +116,7 @@ impl Store {
         let store = Self {
             volume,
             log: Mutex::new((log, signing_folder)),
+            intake: state_file.intake.clone(),
             background: Mutex::new((state_file, Backfill::default())),
             archiver: Mutex::new(None),
         };
@@ -142,7 +146,10 @@ impl Store {
         let position = tip.statement.position;
         state_file.set_redo_from(None)?;
         self.log.lock().0.rebase(tip, seal)?;
-        state_file.set_redo_from(Some(position))
+        match state_file.outgrows(self.volume.options.cache_bytes)? {
+            true => state_file.defer(Marks::all_at(position)),
+            false => state_file.set_redo_from(Some(position)),
+        }
     }
 
     pub fn has_archive(&self) -> bool {
@@ -175,7 +182,10 @@ impl Store {
         for task in tasks {
             match task {
                 Task::Append(id, block) => log.append(id, block),
-                Task::Commit(committed) => log.commit(committed)?,
+                Task::Commit(committed) => {
+                    self.intake.note(&committed);
+                    log.commit(committed)?;
+                }
                 Task::Keep(checkpoint) => log.keep(checkpoint)?,
                 Task::Pledge(pledge) => pledges.push(pledge),
                 Task::Sync => sync = true,
@@ -228,11 +238,10 @@ impl Store {
                     if flush.as_of > self.logged().1 {
                         return Err(StoreError::Misuse("write pages whose effects were not synced"));
                     }
-                    state_file
-                        .write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))?;
+                    state_file.flush(&flush)?;
                     let redo_from = flush.redo_from;
                     report(Stored::Flushed(flush.done()));
-                    state_file.settle(redo_from)?;
+                    state_file.flushed(redo_from)?;
                 }
                 Task::Backfill(excerpt) => {
                     backfill.keep(&self.volume, excerpt)?;
@@ -242,6 +251,7 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             }
         }
+        state_file.write_deferred()?;
         if upkeep::repair(&self.volume, backfill)? {
             report(Stored::Gap(self.gap()));
         }

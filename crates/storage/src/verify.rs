@@ -13,9 +13,10 @@ use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Hash, Position, S
 use crate::archive::Remote;
 use crate::error::Result;
 use crate::names::{INDEX, Kind, MANIFEST, SegmentName};
+use crate::pages::Pages;
 use crate::patches::{Patch, Patches};
 use crate::record::Head;
-use crate::state_file::{self, Pages};
+use crate::state_file;
 use crate::survey::survey;
 use crate::volume::SegmentFile;
 use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, disk, frame, recovery};
@@ -266,7 +267,7 @@ impl<'a> Audit<'a> {
     fn state(&mut self, data: &dyn Disk, redo_from: Position) -> Result<()> {
         let Some(head) = &self.head else { return Ok(()) };
         let mut patches = Patches::default();
-        let whole = recovery::effects_between(data, &self.logs, redo_from..head.position(), |effects| {
+        let whole = recovery::effects_between(data, &self.logs, redo_from..head.position(), |_, effects| {
             patches.add(effects);
             Ok(())
         })?;

@@ -7,7 +7,7 @@ use epochal_protocol::log_tree::{Frontier, Growth, RangeProof};
 use epochal_protocol::*;
 
 pub const BLOCKS: usize = 24;
-const CLIENTS: u32 = 3;
+pub const CLIENTS: u32 = 3;
 const ACCOUNTS: u64 = 900;
 
 pub static CHAIN: LazyLock<Chain> = LazyLock::new(Chain::new);
@@ -24,7 +24,7 @@ pub struct Chain {
     tree: Growth,
 }
 
-fn key(n: u32) -> SecretKey {
+pub fn key(n: u32) -> SecretKey {
     SecretKey::from_seed(&[n as u8; 32])
 }
 
@@ -32,7 +32,7 @@ pub fn voting_key(n: u8) -> VotingSecret {
     VotingSecret::from_seed(&[n; 64])
 }
 
-fn genesis() -> Genesis {
+pub fn genesis() -> Genesis {
     let currency = "EUR".parse().unwrap();
     Genesis {
         name: "storage".into(),

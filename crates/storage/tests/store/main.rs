@@ -4,6 +4,7 @@ mod archive;
 mod chain;
 mod copy;
 mod corruption;
+mod deferral;
 mod format;
 mod history;
 mod node;

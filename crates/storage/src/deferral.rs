@@ -1,0 +1,142 @@
+//! How a state that is far larger than its cache is written.
+//!
+//! Nearly every transfer then pushes two pages out of the cache, each with one changed word, and disks are at
+//! their worst with small scattered writes. So those pages are dropped, and only their hashes are saved. The
+//! changed words stay in memory, where every read of the file finds them. Rounds of the file take them in, a
+//! chunk at a time, at a pace that leaves about one word for each page by the time a round comes by.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_ledger::{Effects, PAGES_PER_CHUNK, PageIndex};
+use epochal_protocol::Position;
+use epochal_replica::Committed;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::pages::Pages;
+use crate::pending::{BANDS, band_of};
+
+/// A round advances by a page for each word that becomes pending, which bounds their memory. It also advances
+/// for words that change again, and for commits, which bounds the log that a start must read.
+const REPEATS_PER_PAGE: usize = 8;
+const PAGES_PER_COMMIT: usize = 8;
+
+/// How much of the log the files reflect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Marks {
+    /// The saved hash of a page that has not changed since this position is right.
+    pub hashes: Position,
+    /// The pages of each band hold all effects up to its position.
+    pub bands: [Position; BANDS],
+}
+
+impl Marks {
+    pub fn all_at(position: Position) -> Self {
+        Self { hashes: position, bands: [position; BANDS] }
+    }
+
+    pub fn oldest(&self) -> Position {
+        self.bands.into_iter().fold(self.hashes, Position::min)
+    }
+
+    /// Whether the page may lack effects that end at `until`.
+    pub fn lacks(&self, page: PageIndex, until: Position) -> bool {
+        self.bands[band_of(page)] < until
+    }
+}
+
+/// Brings effects from the log lane, while writes are deferred. Each flush empties it, at least once a lap.
+#[derive(Clone, Default)]
+pub struct Intake(Arc<Mutex<Option<Logged>>>);
+
+#[derive(Default)]
+struct Logged {
+    effects: VecDeque<(Position, Effects)>,
+    commits: usize,
+}
+
+impl Intake {
+    pub fn note(&self, committed: &Committed) {
+        if let Some(logged) = &mut *self.0.lock() {
+            let effects =
+                committed.executions.iter().map(|(_, run)| (run.statement.position, run.effects.clone()));
+            logged.effects.extend(effects);
+            logged.commits += 1;
+        }
+    }
+}
+
+pub struct Deferral {
+    pub marks: Marks,
+    intake: Intake,
+    /// The file and the pending words together are the state at this position.
+    position: Position,
+    round: Option<Round>,
+    /// In pages.
+    owed: usize,
+}
+
+/// The writing of one band.
+struct Round {
+    band: usize,
+    next: PageIndex,
+    began_at: Position,
+}
+
+impl Deferral {
+    /// The words that the file lacks at `position` must be pending.
+    pub fn new(marks: Marks, position: Position, intake: Intake) -> Self {
+        *intake.0.lock() = Some(Logged::default());
+        Self { marks, intake, position, round: None, owed: 0 }
+    }
+
+    /// Takes the place of writing a flush's pages. It must go no further than the flush, since a chunk that was
+    /// drafted for a peer is read here later, and must find its pages as they were.
+    pub fn advance(&mut self, pages: &Pages, to: Position) {
+        let due = |logged: &mut Logged| logged.effects.pop_front_if(|(until, _)| *until <= to);
+        let mut repeats = 0;
+        while let Some((_, effects)) = { self.intake.0.lock().as_mut().and_then(due) } {
+            let mut pending = pages.pending.lock();
+            for word in effects.words() {
+                *(if pending.insert(word) { &mut self.owed } else { &mut repeats }) += 1;
+            }
+        }
+        self.owed += repeats / REPEATS_PER_PAGE;
+        self.position = to;
+    }
+
+    /// Writes one chunk if it is due, and says how many pages that was. The marks move as bands are finished,
+    /// and are true once the pages have been synced.
+    pub fn write_next(&mut self, pages: &Pages) -> Result<Option<usize>> {
+        let commits = self.intake.0.lock().as_mut().map_or(0, |logged| std::mem::take(&mut logged.commits));
+        self.owed += commits * PAGES_PER_COMMIT;
+        while self.owed >= PAGES_PER_CHUNK {
+            let bands = &mut self.marks.bands;
+            let Some(oldest) =
+                (0..BANDS).filter(|&band| bands[band] < self.position).min_by_key(|&band| bands[band])
+            else {
+                self.owed = 0;
+                break;
+            };
+            let round =
+                self.round.get_or_insert(Round { band: oldest, next: PageIndex(0), began_at: self.position });
+            let words = pages.pending.lock().next_chunk(round.band, round.next);
+            if let Some(&(last, ..)) = words.last() {
+                round.next = PageIndex((last.0 + 1).next_multiple_of(PAGES_PER_CHUNK as u64));
+                self.owed -= PAGES_PER_CHUNK;
+                return pages.write_pending(&words).map(Some);
+            }
+            bands[round.band] = round.began_at;
+            self.round = None;
+        }
+        Ok(None)
+    }
+}
+
+impl Drop for Deferral {
+    fn drop(&mut self) {
+        *self.intake.0.lock() = None;
+    }
+}

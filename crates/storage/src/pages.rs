@@ -1,0 +1,289 @@
+//! The state's pages and their hashes.
+//!
+//! Each of the two regions of the address space has a sparse file of pages and one of hashes. A page is read
+//! as the file has it, with any words that are still pending.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_ledger::{Damage, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
+use epochal_protocol::Hash;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::pending::{BANDS, Pending, Word};
+use crate::{Advice, DiskFile};
+
+const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
+const HASH_BYTES: usize = size_of::<Hash>();
+const HASHES_PER_BLOCK: u64 = 4096 / HASH_BYTES as u64;
+const HASHES_AT_ONCE: usize = 8192;
+/// Pages that are read or written together.
+pub const PAGES_AT_ONCE: usize = 512;
+/// To write this many unchanged pages between two changed ones is cheaper than a second write.
+const MAX_GAP: u64 = 15;
+
+/// The files of pages and of hashes.
+pub fn file_names() -> impl Iterator<Item = String> {
+    REGIONS.iter().flat_map(|(region, _)| [format!("{region}.pages"), format!("{region}.hashes")])
+}
+
+/// Can be read while it is being written, though not at a page that is being written whole.
+pub struct Pages {
+    regions: [Region; 2],
+    pub pending: Mutex<Pending>,
+}
+
+struct Region {
+    first: PageIndex,
+    pages: Arc<dyn DiskFile>,
+    hashes: Arc<dyn DiskFile>,
+}
+
+impl Pages {
+    /// From whatever gives the file of a name.
+    pub fn open(mut file: impl FnMut(&str) -> Result<Arc<dyn DiskFile>>) -> Result<Self> {
+        let [ledger, accounts] = REGIONS.map(|(name, first)| -> Result<_> {
+            Ok(Region {
+                first,
+                pages: file(&format!("{name}.pages"))?,
+                hashes: file(&format!("{name}.hashes"))?,
+            })
+        });
+        Ok(Self { regions: [ledger?, accounts?], pending: Mutex::default() })
+    }
+
+    fn locate(&self, page: PageIndex) -> (&Region, u64) {
+        let region = &self.regions[usize::from(page >= PageIndex::FIRST_ACCOUNT)];
+        (region, page.0 - region.first.0)
+    }
+
+    /// Reads consecutive pages of one region.
+    pub fn read_run(&self, first: PageIndex, into: &mut [Page]) -> Result<()> {
+        // The words come first. One that is no longer pending by now is already in the file.
+        let words: Vec<_> = {
+            let pending = self.pending.lock();
+            (first.0..).take(into.len()).flat_map(|page| pending.in_page(PageIndex(page))).collect()
+        };
+        let (region, nth) = self.locate(first);
+        region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?;
+        for (page, offset, value) in words {
+            into[(page.0 - first.0) as usize][offset..][..value.len()].copy_from_slice(&value);
+        }
+        Ok(())
+    }
+
+    /// Puts the ascending words of one chunk into the file, and says how many pages it wrote.
+    pub fn write_pending(&self, words: &[Word]) -> Result<usize> {
+        let span = |words: &[Word]| words[0].0.0..words[words.len() - 1].0.0 + 1;
+        let spans: Vec<_> = words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1).map(span).collect();
+        let pages: Vec<_> = spans.into_iter().flatten().map(PageIndex).collect();
+        let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
+        self.announce(&pages);
+        self.read_each(&pages, &mut contents)?;
+        self.write_apart(&pages.iter().copied().zip(&contents).collect::<Vec<_>>(), &[])?;
+        let mut pending = self.pending.lock();
+        words.iter().for_each(|&word| pending.remove(word));
+        Ok(pages.len())
+    }
+
+    pub fn write_all_pending(&self) -> Result<()> {
+        for band in 0..BANDS {
+            let next = || self.pending.lock().next_chunk(band, PageIndex(0));
+            while self.write_pending(&next())? > 0 {}
+        }
+        Ok(())
+    }
+
+    /// Begins to read some ascending pages, and does not wait.
+    pub fn announce(&self, pages: &[PageIndex]) {
+        for run in pages.chunk_by(|&a, &b| are_neighbours(a, b)) {
+            let (region, nth) = self.locate(run[0]);
+            let bytes = nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64;
+            region.pages.advise(Advice::Soon(bytes));
+        }
+    }
+
+    /// The pages must ascend. Neighbours share a read.
+    pub fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
+        pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
+            self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
+        })
+    }
+
+    /// The pages must ascend.
+    pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
+        let (pages, hashes): (Vec<_>, Vec<_>) =
+            pages.into_iter().map(|(index, page, hash)| ((index, page), (index, hash))).unzip();
+        self.write_apart(&pages, &hashes)
+    }
+
+    /// Both must ascend. Neighbours share a write.
+    pub fn write_apart(&self, pages: &[(PageIndex, &Page)], hashes: &[(PageIndex, Hash)]) -> Result<()> {
+        // A hash is a small part of a block of its file, so to write it the system must first read the rest.
+        for sharing in hashes.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
+            let (region, nth) = self.locate(sharing[0].0);
+            region.hashes.advise(Advice::Soon(nth * HASH_BYTES as u64..(nth + 1) * HASH_BYTES as u64));
+        }
+        let mut bytes = Vec::new();
+        for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
+            let (region, nth) = self.locate(run[0].0);
+            bytes.clear();
+            run.iter().for_each(|(_, page)| bytes.extend_from_slice(*page));
+            region.pages.write_at(nth * PAGE_BYTES as u64, &bytes)?;
+        }
+        for run in hashes.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
+            let (region, nth) = self.locate(run[0].0);
+            bytes.clear();
+            run.iter().for_each(|(_, hash)| bytes.extend_from_slice(&hash.0));
+            region.hashes.write_at(nth * HASH_BYTES as u64, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The saved hashes, ascending. It ends early if a read fails, and then sets `failure`.
+    pub fn hashes<'a>(&'a self, failure: &'a mut Result<()>) -> impl Iterator<Item = (PageIndex, Hash)> + 'a {
+        let read = |region: &'a Region| {
+            let runs = region
+                .hashes
+                .size()
+                .map(|size| (0..size.div_ceil(HASH_BYTES as u64)).step_by(HASHES_AT_ONCE));
+            let (runs, failed) =
+                runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
+            failed.into_iter().chain(runs.into_iter().flatten().map(|nth| {
+                let mut hashes = vec![[0; HASH_BYTES]; HASHES_AT_ONCE];
+                region.hashes.read_at(nth * HASH_BYTES as u64, hashes.as_flattened_mut())?;
+                Ok((region.first.0 + nth..).map(PageIndex).zip(hashes.into_iter().map(Hash)))
+            }))
+        };
+        let runs = self
+            .regions
+            .iter()
+            .flat_map(read)
+            .map_while(|run| run.map_err(|error| *failure = Err(error.into())).ok());
+        runs.flatten().filter(|(_, hash)| *hash != Hash::ZERO)
+    }
+
+    /// For each region, the pages up to the last that may hold anything.
+    pub fn extents(&self) -> Result<Vec<Range<PageIndex>>> {
+        let extent = |(region, limit): (&Region, PageIndex)| {
+            let filed = region.first.0 + region.pages.size()?.div_ceil(PAGE_BYTES as u64);
+            let pending = self.pending.lock().last_page(region.first..limit);
+            Ok(region.first..PageIndex(pending.map_or(filed, |last| filed.max(last.0 + 1))))
+        };
+        self.regions.iter().zip([PageIndex::FIRST_ACCOUNT, PageIndex::END]).map(extent).collect()
+    }
+
+    /// Reads and hashes every page, a run at a time.
+    pub fn scan(&self, mut visit: impl FnMut(PageIndex, &[Page], &[Hash]) -> Result<()>) -> Result<()> {
+        let mut buffer = vec![[0; PAGE_BYTES]; PAGES_AT_ONCE];
+        for Range { start, end } in self.extents()? {
+            for first in (start.0..end.0).step_by(PAGES_AT_ONCE) {
+                let pages = &mut buffer[..(end.0 - first).min(PAGES_AT_ONCE as u64) as usize];
+                self.read_run(PageIndex(first), pages)?;
+                visit(PageIndex(first), pages, &page_hashes(&*pages))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the saved hashes with those of the pages as they are.
+    pub fn rehash(&self) -> Result<()> {
+        self.forget_hashes()?;
+        self.scan(|first, _, hashes| self.save_hashes(first, hashes))
+    }
+
+    pub fn forget_hashes(&self) -> Result<()> {
+        Ok(self.regions.iter().try_for_each(|region| region.hashes.set_size(0))?)
+    }
+
+    /// Saves the hashes of consecutive pages of one region.
+    pub fn save_hashes(&self, first: PageIndex, hashes: &[Hash]) -> Result<()> {
+        let ((region, nth), zero) = (self.locate(first), zero_page_hash());
+        let hashes: Vec<_> =
+            hashes.iter().map(|&hash| if hash == zero { Hash::ZERO.0 } else { hash.0 }).collect();
+        Ok(region.hashes.write_at(nth * HASH_BYTES as u64, hashes.as_flattened())?)
+    }
+
+    pub fn expect_scattered_reads(&self) {
+        self.regions.iter().for_each(|region| region.pages.advise(Advice::Scattered));
+    }
+
+    /// Leaves out the hashes, whose blocks are likely to change again before they are needed.
+    pub fn sync_contents(&self) -> Result<()> {
+        Ok(self.regions.iter().try_for_each(|region| region.pages.sync())?)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        Ok(self
+            .regions
+            .iter()
+            .try_for_each(|region| region.pages.sync().and_then(|()| region.hashes.sync()))?)
+    }
+}
+
+fn are_neighbours(a: PageIndex, b: PageIndex) -> bool {
+    a.0 + 1 == b.0 && b != PageIndex::FIRST_ACCOUNT
+}
+
+impl PageSource for Pages {
+    fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
+        self.read_many(&[page], std::slice::from_mut(into))
+    }
+
+    fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
+        self.announce(pages);
+        self.read_each(pages, into).map_err(|error| Damage(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    /// Notes what is announced and what is read, and refuses an announcement after a read.
+    #[derive(Default)]
+    struct Forewarned {
+        announced: Mutex<Vec<Range<u64>>>,
+        read: Mutex<Vec<Range<u64>>>,
+    }
+
+    impl DiskFile for Forewarned {
+        fn advise(&self, advice: Advice) {
+            assert!(self.read.lock().is_empty(), "a read was waited for before the last had begun");
+            if let Advice::Soon(bytes) = advice {
+                self.announced.lock().push(bytes);
+            }
+        }
+        fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+            self.read.lock().push(offset..offset + into.len() as u64);
+            Ok(())
+        }
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+        fn size(&self) -> io::Result<u64> {
+            Ok(0)
+        }
+        fn set_size(&self, _: u64) -> io::Result<()> {
+            Ok(())
+        }
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn every_read_of_a_batch_begins_before_any_is_waited_for() {
+        let file = Arc::new(Forewarned::default());
+        let pages = Pages::open(|_| Ok(file.clone())).unwrap();
+        let wanted = [3, 4, 9, 1 << 30].map(|nth| PageIndex(PageIndex::FIRST_ACCOUNT.0 + nth));
+        pages.read_many(&wanted, &mut [[0; PAGE_BYTES]; 4]).unwrap();
+
+        let runs = [3..5, 9..10, 1 << 30..(1 << 30) + 1].map(|run| run.start * 4096..run.end * 4096);
+        assert_eq!(*file.announced.lock(), runs);
+        assert_eq!(*file.read.lock(), runs);
+    }
+}

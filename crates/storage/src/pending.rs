@@ -1,0 +1,58 @@
+//! Changed words that the file lacks. A word takes a hundredth of the memory of its page.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use epochal_ledger::{PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
+
+/// Chunks are dealt in turn to this many bands, so that a band is an even share of a state of any size.
+pub const BANDS: usize = 32;
+const PAGE: u64 = PAGE_BYTES as u64;
+const CHUNK: u64 = PAGES_PER_CHUNK as u64 * PAGE;
+
+/// A page, an offset in it, and the value there.
+pub type Word = (PageIndex, usize, [u8; 8]);
+
+/// For each band, by the word's place in the state, in bytes.
+#[derive(Default)]
+pub struct Pending([BTreeMap<u64, [u8; 8]>; BANDS]);
+
+pub fn band_of(page: PageIndex) -> usize {
+    (page.0 / PAGES_PER_CHUNK as u64) as usize % BANDS
+}
+
+fn word((&place, &value): (&u64, &[u8; 8])) -> Word {
+    (PageIndex(place / PAGE), (place % PAGE) as usize, value)
+}
+
+fn place((page, offset, _): Word) -> u64 {
+    page.0 * PAGE + offset as u64
+}
+
+impl Pending {
+    /// Says whether the word was not pending before.
+    pub fn insert(&mut self, word: Word) -> bool {
+        self.0[band_of(word.0)].insert(place(word), word.2).is_none()
+    }
+
+    pub fn remove(&mut self, word: Word) {
+        self.0[band_of(word.0)].remove(&place(word));
+    }
+
+    pub fn in_page(&self, page: PageIndex) -> impl Iterator<Item = Word> {
+        self.0[band_of(page)].range(page.0 * PAGE..(page.0 + 1) * PAGE).map(word)
+    }
+
+    /// The words of the band's first chunk that has any from `from` on, ascending.
+    pub fn next_chunk(&self, band: usize, from: PageIndex) -> Vec<Word> {
+        let mut words = self.0[band].range(from.0 * PAGE..).peekable();
+        let chunk = words.peek().map(|(place, _)| **place / CHUNK);
+        words.take_while(|(place, _)| Some(**place / CHUNK) == chunk).map(word).collect()
+    }
+
+    pub fn last_page(&self, among: Range<PageIndex>) -> Option<PageIndex> {
+        let last =
+            self.0.iter().filter_map(|band| band.range(among.start.0 * PAGE..among.end.0 * PAGE).next_back());
+        last.map(|last| word(last).0).max()
+    }
+}

@@ -1,0 +1,181 @@
+//! A state far larger than its cache, whose changed words wait in memory for a round of the file.
+
+use std::sync::Arc;
+
+use epochal_ledger::{
+    CHUNK_DEPTH, ChunkIndex, Held, Ledger, PAGES_PER_CHUNK, RECORDS_PER_PAGE, zero_page_hash,
+};
+use epochal_protocol::*;
+use epochal_replica::{Committed, CopyStored, CopyTask, Lane, Stored, Task};
+use epochal_storage::{Disk, FaultyDisk, Options, Store, StoreError, copy_data, verify_data};
+
+use crate::chain::{CLIENTS, genesis, key};
+
+/// More chunks than there are bands.
+const ACCOUNTS: u64 = 35 << 15;
+const SMALL_CACHE: usize = 512 << 10;
+const PER_BLOCK: u64 = 60;
+
+struct Busy {
+    store: Store,
+    ledger: Ledger,
+}
+
+fn founded() -> (FaultyDisk, Checkpoint) {
+    let (disk, mut genesis) = (FaultyDisk::new(1), genesis());
+    genesis.accounts[0].count = ACCOUNTS;
+    let checkpoint = Store::found(Arc::new(disk.clone()), &genesis, std::iter::empty()).unwrap();
+    (disk, checkpoint)
+}
+
+/// Most are transfers between far-flung accounts. The rest open accounts, beyond the end of the file.
+fn request(n: u64) -> Request {
+    let (client, scatter) = (n % u64::from(CLIENTS), |n: u64| n * 2_654_435_761 % ACCOUNTS);
+    let from = AccountId(scatter(2 * n) / u64::from(CLIENTS + 1) * u64::from(CLIENTS) + client);
+    let transfer =
+        Transfer { from, to: AccountId(scatter(2 * n + 1)), amount: 1, reference: Reference::ZERO };
+    let operation = match n % 20 {
+        0 => Operation::OpenAccount { currency: "EUR".parse().unwrap() },
+        _ => Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] },
+    };
+    let sender = Sender::Client(ClientId(client as u32));
+    let id = RequestId { sender, sequence: Sequence(n / u64::from(CLIENTS)) };
+    Request::sign(NetworkId::ZERO, &key(client as u32), id, &operation).unwrap()
+}
+
+fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
+    let file = disk.open("accounts.pages").unwrap().unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+impl Busy {
+    fn open(disk: &FaultyDisk, cache_bytes: usize) -> Result<Self, StoreError> {
+        let options = Options { cache_bytes, segment_bytes: 100 << 10, ..Options::default() };
+        let (store, recovered) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
+        Ok(Self { store, ledger: recovered.state.expect("the state was taken for damaged").ledger })
+    }
+
+    fn position(&self) -> u64 {
+        self.ledger.tip().statement.position.0
+    }
+
+    fn commit(&mut self) -> Result<(), StoreError> {
+        let requests: Vec<_> = (self.position()..).take(PER_BLOCK as usize).map(request).collect();
+        let execution = self.ledger.execute(Epoch(1), Time(2 + self.position()), &requests).unwrap();
+        assert_eq!(execution.entries.len(), requests.len());
+        self.ledger.commit().unwrap();
+        let committed = Committed { executions: vec![(None, execution)], seal: None };
+        self.store.run(Lane::Log, vec![Task::Commit(committed), Task::Sync], drop)
+    }
+
+    /// A block takes a second.
+    fn run(&mut self, blocks: usize) -> Result<(), StoreError> {
+        for _ in 0..blocks {
+            self.commit()?;
+            let (now, state) = (Time(self.position() / PER_BLOCK * 1_000_000), self.ledger.state());
+            while let Some(flush) = state.flush(now) {
+                self.store.run(Lane::Background, vec![Task::Flush(flush)], |stored| {
+                    if let Stored::Flushed(done) = stored {
+                        state.flushed(done);
+                    }
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The ledger holds each page against its tree, whose root the start held against the log.
+    fn assert_whole(&mut self) {
+        for account in (0..self.ledger.accounts()).step_by(RECORDS_PER_PAGE as usize) {
+            self.ledger.account(AccountId(account)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn neither_a_flush_nor_a_start_writes_the_pages_and_they_read_back_all_the_same() {
+    let (disk, _) = founded();
+    let before = account_pages(&disk);
+    let mut node = Busy::open(&disk, SMALL_CACHE).unwrap();
+    node.run(1).unwrap();
+    assert_eq!(node.ledger.state().cached_and_dirty_pages().1, 0, "nothing was flushed");
+    node.assert_whole();
+
+    disk.lose_power();
+    Busy::open(&disk, SMALL_CACHE).unwrap().assert_whole();
+    assert!(account_pages(&disk) == before);
+}
+
+#[test]
+fn a_start_reads_only_the_pages_that_changed_lately_unless_a_saved_hash_is_wrong() {
+    let (disk, _) = founded();
+    Busy::open(&disk, SMALL_CACHE).unwrap().commit().unwrap();
+
+    let bad_page = disk.copy(0);
+    assert!(bad_page.corrupt("accounts.pages", 100 * 4096));
+    Busy::open(&bad_page, SMALL_CACHE).unwrap();
+
+    assert!(disk.corrupt("accounts.hashes", 100 * 32));
+    Busy::open(&disk, SMALL_CACHE).unwrap().assert_whole();
+}
+
+#[test]
+fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
+    let (disk, _) = founded();
+    let mut reached = 0;
+    for life in 0..24 {
+        let mut node = Busy::open(&disk, if life % 8 == 7 { 64 << 20 } else { SMALL_CACHE }).unwrap();
+        assert!(node.position() >= reached);
+        node.assert_whole();
+        disk.fail_after(life * 7919 % 2500);
+        while node.run(1).is_ok() {
+            reached = node.position();
+        }
+        disk.lose_power();
+    }
+    assert!(2 * reached > 2 * ACCOUNTS / RECORDS_PER_PAGE, "{reached} transfers are not two rounds");
+}
+
+#[test]
+fn rounds_move_on_across_restarts_so_that_a_start_needs_only_the_recent_log() {
+    let (disk, _) = founded();
+    let run = |lives| (0..lives).for_each(|_| Busy::open(&disk, SMALL_CACHE).unwrap().run(15).unwrap());
+    run(2);
+    let old = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    run(8);
+    old.for_each(|name| disk.remove(&name).unwrap());
+    Busy::open(&disk, SMALL_CACHE).unwrap().assert_whole();
+}
+
+#[test]
+fn a_chunk_that_was_drafted_before_a_commit_is_served_as_it_was() {
+    let mut node = Busy::open(&founded().0, SMALL_CACHE).unwrap();
+    node.run(10).unwrap();
+    node.commit().unwrap();
+    let flush = node.ledger.state().flush(Time(u64::MAX / 2)).unwrap();
+    let (accounts, nothing) =
+        (ChunkIndex::FIRST.sibling(CHUNK_DEPTH - 1), vec![zero_page_hash(); PAGES_PER_CHUNK]);
+    let draft = node.ledger.state().draft_chunk(accounts, &Held::new(nothing));
+    (0..10).for_each(|_| node.commit().unwrap());
+    node.store.run(Lane::Background, vec![Task::Flush(flush)], drop).unwrap();
+    draft.finish().unwrap();
+}
+
+#[test]
+fn pending_words_reach_a_backup_a_verdict_and_the_file_that_a_copy_starts_from() {
+    let ((disk, checkpoint), backup) = (founded(), FaultyDisk::new(0));
+    let mut node = Busy::open(&disk, SMALL_CACHE).unwrap();
+    node.run(30).unwrap();
+    assert_eq!(verify_data(&disk, &checkpoint).unwrap().problems, [""; 0]);
+    copy_data(&disk, Arc::new(backup.clone()), |_| node.run(1).unwrap()).unwrap();
+    Busy::open(&backup, SMALL_CACHE).unwrap().assert_whole();
+
+    let (mut node, complete) = (Busy::open(&disk, SMALL_CACHE).unwrap(), disk.copy(0));
+    Busy::open(&complete, 64 << 20).unwrap();
+    let begun = |stored| assert!(matches!(stored, Stored::Copy(CopyStored::Begun(..))));
+    node.store.run(Lane::Background, vec![Task::Copy(CopyTask::Begin)], begun).unwrap();
+    assert!(account_pages(&disk) == account_pages(&complete));
+    node.assert_whole();
+}
