@@ -15,8 +15,10 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-/// A file is sent in parts of this size, one at a time. S3 takes none under 5 MiB.
-const PART_BYTES: u64 = 8 << 20;
+/// A file is sent in parts, one at a time. They are small, since glibc's allocator keeps free memory in
+/// proportion to the largest buffer that it has had back. S3 takes none under 5 MiB.
+const FOLDER_PART_BYTES: u64 = 1 << 20;
+const S3_PART_BYTES: u64 = 5 << 20;
 /// Reads of the archive share a lane with other reads. So each is given only this long, and after one
 /// has run out of time the rest fail at once for a while.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +28,7 @@ pub struct Bucket {
     location: String,
     store: Box<dyn ObjectStore>,
     prefix: Path,
+    part_bytes: u64,
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
 }
@@ -34,7 +37,7 @@ impl Bucket {
     /// `location` is `s3://bucket/prefix`, or a folder, which is made if need be. S3 is set up from the usual
     /// `AWS_*` variables, and then from `settings`, such as `endpoint` or `region`.
     pub fn open(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
-        let (store, prefix): (Box<dyn ObjectStore>, _) = match location.split_once("://") {
+        let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
@@ -42,16 +45,24 @@ impl Bucket {
                 for (key, value) in settings {
                     builder = builder.with_config(key.parse()?, value);
                 }
-                (Box::new(builder.build()?), Path::from(prefix))
+                (Box::new(builder.build()?), Path::from(prefix), S3_PART_BYTES)
             }
             Some(_) => return Err(io::Error::other(format!("{location} is neither s3://… nor a folder"))),
             None => {
                 std::fs::create_dir_all(location)?;
-                (Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)), Path::default())
+                let folder = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
+                (Box::new(folder), Path::default(), FOLDER_PART_BYTES)
             }
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { location: location.to_owned(), store, prefix, runtime, timed_out: Mutex::new(None) })
+        Ok(Self {
+            location: location.to_owned(),
+            store,
+            prefix,
+            part_bytes,
+            runtime,
+            timed_out: Mutex::new(None),
+        })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -63,17 +74,17 @@ impl Archive for Bucket {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
         let (path, size) = (self.path(name), file.size()?);
         let part = |offset: u64| {
-            let mut bytes = vec![0; PART_BYTES.min(size - offset) as usize];
+            let mut bytes = vec![0; self.part_bytes.min(size - offset) as usize];
             file.read_at(offset, &mut bytes).map(|()| bytes.into())
         };
         self.runtime.block_on(async {
-            if size <= PART_BYTES {
+            if size <= self.part_bytes {
                 self.store.put(&path, part(0)?).await?;
                 return Ok(());
             }
             let mut upload = self.store.put_multipart(&path).await?;
             let sent: io::Result<_> = async {
-                for offset in (0..size).step_by(PART_BYTES as usize) {
+                for offset in (0..size).step_by(self.part_bytes as usize) {
                     upload.put_part(part(offset)?).await?;
                 }
                 Ok(upload.complete().await?)

@@ -39,7 +39,8 @@ impl EffectsWriter {
     }
 
     pub fn finish(self) -> Effects {
-        Effects(self.bytes.into())
+        // Effects are kept for those who copy, and are counted by their length.
+        Effects(self.bytes.into_boxed_slice().into())
     }
 }
 
