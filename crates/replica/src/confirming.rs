@@ -3,7 +3,7 @@
 //! leader sends each QC alone, and asks the voters to confirm it.
 
 use epochal_consensus::{Counted, Votes};
-use epochal_protocol::{BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
+use epochal_protocol::{Ballot, BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
 
 use crate::outbox::stage;
 use crate::replica::Fatal;
@@ -14,8 +14,9 @@ pub(crate) struct Confirmations {
     /// The latest view that we led. The count outlasts the term, for the sake of its `last` block.
     led: View,
     votes: Votes,
-    /// The QC that its leader has asked us to confirm.
-    asked: Option<Rank>,
+    /// The highest QC that its leader has asked us to confirm, and whether we have yet to act on that.
+    asked: Rank,
+    is_pending: bool,
 }
 
 impl Confirmations {
@@ -42,27 +43,35 @@ impl Replica {
 
     pub(crate) fn ask_to_confirm(&mut self, qc: &Qc) {
         self.out.send_all(self.peers.connected(), Message::Confirm(qc.clone()));
-        self.take_up(qc);
+        self.take_up(qc.ballot);
     }
 
     pub(crate) fn on_ask_to_confirm(&mut self, from: PublicKey, qc: &Qc) -> Result<(), Invalid> {
         self.learn_from(qc)?;
-        if qc.rank() == self.safety.high_qc().rank() && from == self.leader_of(qc.ballot.view) {
-            self.take_up(qc);
+        // One that was no news has not been verified, so only its rank is looked at.
+        let held = self.safety.high_qc().ballot;
+        if qc.rank() == held.rank() && from == self.leader_of(held.view) {
+            self.take_up(held);
         }
         Ok(())
     }
 
-    fn take_up(&mut self, qc: &Qc) {
-        self.ordering.confirmations.asked = Some(qc.rank());
-        self.cadence.certified(qc.ballot.block, self.out.now);
+    /// Once for each QC. By asking again, a liar could stretch our measure of a round, or have us undo and
+    /// redo a rival branch.
+    fn take_up(&mut self, certified: Ballot) {
+        let Confirmations { asked, is_pending, .. } = &mut self.ordering.confirmations;
+        if certified.rank() > *asked {
+            (*asked, *is_pending) = (certified.rank(), true);
+            self.cadence.certified(certified.block, self.out.now);
+        }
     }
 
     /// Only the highest QC is worth confirming, since its commit is that of every block before it.
     pub(crate) fn confirm(&mut self) -> Result<(), Fatal> {
         let ballot = self.safety.high_qc().ballot;
         let can = self.can_vote() && self.ordering.chain.holds(ballot.block);
-        if self.ordering.confirmations.asked.take_if(|asked| can && *asked == ballot.rank()).is_some() {
+        let Confirmations { asked, is_pending, .. } = &mut self.ordering.confirmations;
+        if can && *asked == ballot.rank() && std::mem::take(is_pending) {
             self.execute_to(ballot.block, usize::MAX)?;
             match self.safety.confirm(&self.ordering.chain) {
                 Ok(pledge) => self.out.pledge(pledge),
