@@ -56,7 +56,7 @@ impl Manual {
                 _ => part.lines().collect(),
             });
             let words = code.map(|code| Vec::from_iter(code.split(" #").next().unwrap().split_whitespace()));
-            let commands = words.filter(|words| matches!(words[..], ["epochal" | "openssl", _, ..]));
+            let commands = words.filter(|words| matches!(words[..], ["epochal" | "openssl" | "curl", _, ..]));
             shown.extend(commands.map(|words| words.join(" ")));
         }
         // The guides begin with it.

@@ -81,7 +81,9 @@ impl Banks {
         let own = [("client = 7", "client = 0"), ("…64 hexadecimal digits…", &digest)];
         self.write("epochal.toml", &fill(&profile, &own));
         self.awaits(A, "voting, ready");
-        self.step("status --endpoint https", &[("node.bank.example:7200", &a), ("bank-ca.pem", "api.pem")]);
+        let door = [("node.bank.example:7200", &*a), ("bank-ca.pem", "api.pem")];
+        self.step("status --endpoint https", &door);
+        assert!(self.step("curl --cacert", &door).contains(r#""ready":true"#));
     }
 
     fn join(&mut self) {
