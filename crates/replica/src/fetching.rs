@@ -3,26 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochal_protocol::{Block, BlockRef, Proposal, PublicKey, Time};
+use epochal_protocol::{Block, BlockRef, Proposal, PublicKey};
 
 use crate::peers::pick;
-use crate::spreading::Body;
+use crate::spreading::{Body, Fetch};
 use crate::throttle::Throttle;
 use crate::{Message, Milestone, Replica, limits};
-
-/// The block that is being waited for.
-#[derive(Debug)]
-pub(crate) struct Fetch {
-    block: BlockRef,
-    next: Time,
-    tries: u32,
-}
-
-impl Fetch {
-    pub fn is_failing(&self) -> bool {
-        self.tries > 2
-    }
-}
 
 /// Peers that have asked us for blocks, each once, in turn. When links are congested everyone asks at
 /// once, and answering them all would congest ours until nothing else got out.

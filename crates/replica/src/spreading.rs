@@ -19,7 +19,21 @@ pub(crate) struct Arrivals {
     /// Every place that the present leader, or the next, has filled.
     offered: BTreeMap<Rank, BlockRef>,
     relayed: Rank,
-    pub fetch: Option<crate::fetching::Fetch>,
+    pub fetch: Option<Fetch>,
+}
+
+/// The block that is being waited for.
+#[derive(Debug)]
+pub(crate) struct Fetch {
+    pub block: BlockRef,
+    pub next: Time,
+    pub tries: u32,
+}
+
+impl Fetch {
+    pub fn is_failing(&self) -> bool {
+        self.tries > 2
+    }
 }
 
 #[derive(Debug)]

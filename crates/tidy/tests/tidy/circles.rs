@@ -14,7 +14,6 @@ use crate::workspace::{crates, root, sources};
 const EXCUSED: &[(&str, &str, &str)] = &[
     ("replica", "*", "replica"),
     ("sim", "*", "world"),
-    ("replica", "spreading", "fetching"),
     ("client", "error", "client"),
     ("client", "stream", "connection"),
 ];
