@@ -30,6 +30,9 @@ pub struct Scenario {
     /// Offers another rate for a while; may be repeated
     #[arg(long = "burst", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
     pub bursts: Vec<Burst>,
+    /// Adds this many resends, and as many reads, each second for a while; may be repeated
+    #[arg(long = "storm", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
+    pub storms: Vec<Burst>,
     /// Seconds of built-in load before the clock starts
     #[arg(long, default_value_t = 2, conflicts_with = "workload")]
     pub warm_up: u32,

@@ -8,7 +8,7 @@ use rand_distr::{Distribution, Exp1, Zipf};
 
 use super::{Call, Population, Step};
 use crate::clock::SECOND;
-use crate::options::{Scenario, Skew};
+use crate::options::{Burst, Scenario, Skew};
 
 const BALANCE: u64 = 1_000_000;
 const MEAN_STAKE: f64 = 1000.0;
@@ -48,10 +48,7 @@ pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Ste
     let mut steps = Vec::new();
     // Arrivals have no memory, so each second can start afresh at its own rate.
     for second in -i64::from(scenario.warm_up)..scenario.seconds.into() {
-        let mut bursts = scenario.bursts.iter();
-        let burst =
-            bursts.rfind(|burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s))));
-        let transfers = f64::from(burst.map_or(scenario.rate, |burst| burst.rate));
+        let transfers = f64::from(rate_in(second, &scenario.bursts).unwrap_or(scenario.rate));
         let rate = transfers + transfers / f64::from(TRANSFERS_PER_READ);
         let mut at = entropy.sample::<f64, _>(Exp1) / rate;
         while at < 1.0 {
@@ -67,7 +64,34 @@ pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Ste
             at += entropy.sample::<f64, _>(Exp1) / rate;
         }
     }
+    add_storms(&mut steps, &scenario.storms, entropy);
     steps
+}
+
+fn rate_in(second: i64, bursts: &[Burst]) -> Option<u32> {
+    let covers = |burst: &&Burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s)));
+    bursts.iter().rfind(covers).map(|burst| burst.rate)
+}
+
+/// Each resend and read is by the client of some earlier transfer, so the large clients make most of them.
+fn add_storms(steps: &mut Vec<Step>, storms: &[Burst], entropy: &mut Entropy) {
+    let mut added = Vec::new();
+    for storm in storms {
+        let start = i64::from(storm.at_s) * SECOND;
+        for _ in 0..u64::from(storm.seconds) * u64::from(storm.rate) {
+            for is_read in [false, true] {
+                let at_us = start + entropy.random_range(0..i64::from(storm.seconds) * SECOND);
+                let earlier = steps.partition_point(|step| step.at_us < at_us);
+                let since = &steps[entropy.random_range(0..=earlier)..earlier];
+                added.extend(since.iter().find_map(|&Step { client, call, .. }| {
+                    let Call::Transfer { from, .. } = call else { return None };
+                    Some(Step { at_us, client, call: if is_read { Call::Read(from) } else { Call::Resend } })
+                }));
+            }
+        }
+    }
+    steps.extend(added);
+    steps.sort_by_key(|step| step.at_us);
 }
 
 struct Accounts {
@@ -156,6 +180,23 @@ mod tests {
             let sixth: u64 = stakes[..stakes.len() / 6].iter().sum();
             assert!(validators % 6 != 0 || (29..=34).contains(&(100 * sixth / total)), "{stakes:?}");
         }
+    }
+
+    #[test]
+    fn a_storm_adds_resends_and_reads_and_changes_no_transfer() {
+        let steps = |flags: &[&str]| {
+            let scenario = Flags::parse_from(flags).scenario;
+            trace(&scenario, &population(&scenario).unwrap(), 1)
+        };
+        let (calm, stormy) = (steps(&["lab"]), steps(&["lab", "--storm", "1:2:500"]));
+        let of_kind = |steps: &[Step], kind: fn(Call) -> bool| {
+            steps.iter().copied().filter(|step| kind(step.call)).collect::<Vec<_>>()
+        };
+        let is_transfer = |call| matches!(call, Call::Transfer { .. });
+        assert!(of_kind(&calm, is_transfer) == of_kind(&stormy, is_transfer));
+        let resends = of_kind(&stormy, |call| call == Call::Resend);
+        assert!(resends.iter().all(|step| (SECOND..3 * SECOND).contains(&step.at_us)));
+        assert!(resends.len().abs_diff(1000) < 10 && (stormy.len() - calm.len()).abs_diff(2000) < 20);
     }
 
     #[test]
