@@ -4,6 +4,9 @@
 pub mod answers;
 pub mod certificates;
 pub mod chunks;
+pub mod configs;
+pub mod greetings;
+pub mod imports;
 mod network;
 pub mod peers;
 pub mod requests;
@@ -25,7 +28,8 @@ macro_rules! targets {
     };
 }
 
-pub const TARGETS: &[Target] = targets![requests, certificates, answers, chunks, peers, texts];
+pub const TARGETS: &[Target] =
+    targets![requests, certificates, answers, chunks, greetings, peers, texts, configs, imports];
 
 fn decode<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
     codec::decode(bytes).ok().inspect(|value| assert_eq!(codec::encode(value), bytes, "a second encoding"))

@@ -135,7 +135,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+    /// The error says which setting is wrong, and how.
+    pub fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         let mut addresses = config.seeds.iter().map(|seed| &seed.address).chain(config.routes.values());
         if let Some(address) = addresses.find(|address| !is_address(address)) {

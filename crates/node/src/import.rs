@@ -1,6 +1,7 @@
 //! Opening balances from a CSV file, one row at a time, since there may be billions.
 
 use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -12,9 +13,9 @@ use crate::{Error, Result};
 const COLUMNS: [&str; 3] = ["owner", "currency", "balance"];
 
 /// The accounts of a file whose header names the columns `owner`, `currency` and `balance`, in any order.
-pub struct Import {
+pub struct Import<R = File> {
     path: PathBuf,
-    reader: csv::Reader<File>,
+    reader: csv::Reader<R>,
     row: StringRecord,
     places: [usize; 3],
     /// How many genesis names.
@@ -23,7 +24,13 @@ pub struct Import {
 
 impl Import {
     pub fn open(path: &Path, clients: usize) -> Result<Self> {
-        let file = File::open(path).map_err(Error::file("read", path))?;
+        Self::new(File::open(path).map_err(Error::file("read", path))?, path, clients)
+    }
+}
+
+impl<R: Read> Import<R> {
+    /// The path is only for errors to name.
+    pub fn new(file: R, path: &Path, clients: usize) -> Result<Self> {
         let mut reader = ReaderBuilder::new().trim(Trim::Headers).flexible(true).from_reader(file);
         let header = reader.headers().map_err(|error| Error::bad_file(path, error))?;
         let places = COLUMNS.map(|column| header.iter().position(|name| name == column));
@@ -70,7 +77,7 @@ impl Import {
     }
 }
 
-impl Iterator for Import {
+impl<R: Read> Iterator for Import<R> {
     type Item = Result<Account>;
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -88,9 +95,7 @@ mod tests {
     use super::*;
 
     fn import(text: &str) -> Result<Vec<Account>> {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        Import::open(file.path(), 8)?.collect()
+        Import::new(text.as_bytes(), Path::new("accounts.csv"), 8)?.collect()
     }
 
     #[test]

@@ -6,48 +6,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{NetworkId, PublicKey, SecretKey, codec};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::hello::{Hello, Stamp};
 use super::{Channel, raw_keys};
 use crate::limits;
 
-/// Changes when the framing or any message does. It is the first field of every hello, for ever.
-const WIRE_VERSION: u16 = 1;
-const HELLO_BYTES: usize = 51;
 /// Ends a handshake that one end gave up for another of the same pair. Nothing is wrong.
 pub const OVERTAKEN: io::ErrorKind = io::ErrorKind::AlreadyExists;
 
 /// Buffered beneath TLS, which would otherwise read the socket 4 KiB at a time.
 pub type Stream = TlsStream<BufReader<TcpStream>>;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Hello {
-    version: u16,
-    network: NetworkId,
-    channel: Channel,
-    stamp: Stamp,
-}
-
-/// Orders the connections of one process.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Stamp {
-    process: u64,
-    serial: u64,
-}
-
-impl Stamp {
-    /// A restarted process supersedes whatever its predecessor left open.
-    pub fn supersedes(self, other: Self) -> bool {
-        self.process != other.process || self.serial > other.serial
-    }
-}
 
 pub struct Connection {
     pub peer: PublicKey,
@@ -93,7 +68,7 @@ impl Greeter {
             return Err(OVERTAKEN.into());
         }
         let ours = self.say_hello(&mut stream, channel).await?;
-        let theirs = self.hear_hello(&mut stream).await.map_err(|error| match error.kind() {
+        let theirs = Hello::hear(&mut stream, self.network).await.map_err(|error| match error.kind() {
             io::ErrorKind::Other => error,
             _ => io::Error::other("it hung up; it may not know this node, its network or its wire version"),
         })?;
@@ -111,7 +86,7 @@ impl Greeter {
         if !admits(&peer) {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
         }
-        let hello = self.hear_hello(&mut stream).await;
+        let hello = Hello::hear(&mut stream, self.network).await;
         let Hello { channel, stamp: theirs, .. } = hello
             .map_err(|error| if error.kind() == io::ErrorKind::Other { error } else { OVERTAKEN.into() })?;
         // Only the lower key declines to answer, or each might decline the other.
@@ -137,25 +112,10 @@ impl Greeter {
 
     async fn say_hello(&self, stream: &mut Stream, channel: Channel) -> io::Result<Stamp> {
         let stamp = Stamp { process: self.process, serial: self.serial.fetch_add(1, Relaxed) };
-        let hello = Hello { version: WIRE_VERSION, network: self.network, channel, stamp };
+        let hello = Hello::new(self.network, channel, stamp);
         stream.write_all(&codec::encode(&hello)).await?;
         stream.flush().await?;
         Ok(stamp)
-    }
-
-    async fn hear_hello(&self, stream: &mut Stream) -> io::Result<Hello> {
-        let mut bytes = [0; HELLO_BYTES];
-        stream.read_exact(&mut bytes[..2]).await?;
-        let version = u16::from_le_bytes([bytes[0], bytes[1]]);
-        if version != WIRE_VERSION {
-            return Err(io::Error::other(format!("it speaks wire version {version}, not {WIRE_VERSION}")));
-        }
-        stream.read_exact(&mut bytes[2..]).await?;
-        let hello: Hello = codec::decode(&bytes).map_err(io::Error::other)?;
-        if hello.network != self.network {
-            return Err(io::Error::other(format!("it belongs to another network, {}", hello.network)));
-        }
-        Ok(hello)
     }
 }
 
@@ -165,12 +125,5 @@ fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
 
 fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
     let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    shown.and_then(raw_keys::key_in).ok_or_else(|| io::Error::other("it showed no node key"))
-}
-
-#[test]
-fn the_hello_has_not_changed() {
-    let (network, stamp) = (NetworkId([2; 32]), Stamp { process: 3, serial: 4 });
-    let hello = codec::encode(&Hello { version: WIRE_VERSION, network, channel: Channel::Bulk, stamp });
-    assert_eq!(hello, [&[1, 0][..], &[2; 32], &[1], &3u64.to_le_bytes(), &4u64.to_le_bytes()].concat());
+    shown.and_then(|shown| raw_keys::key_in(shown)).ok_or_else(|| io::Error::other("it showed no node key"))
 }

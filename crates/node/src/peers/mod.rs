@@ -5,6 +5,7 @@
 
 mod channel;
 mod handshake;
+mod hello;
 mod link;
 mod raw_keys;
 #[cfg(test)]
@@ -29,9 +30,12 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::channel::Channel;
-use self::handshake::{Connection, Greeter, OVERTAKEN, Stamp};
+use self::handshake::{Connection, Greeter, OVERTAKEN};
+pub use self::hello::Hello;
+use self::hello::Stamp;
 pub use self::link::{Credit, Frame};
 use self::link::{Outbox, Unsent};
+pub use self::raw_keys::key_in;
 pub use self::traffic::Traffic;
 use crate::lobby::Lobby;
 use crate::{Config, Seed, limits, listen};

@@ -45,7 +45,8 @@ pub fn configs(key: &SecretKey) -> Result<(ClientConfig, ServerConfig), Error> {
     Ok((client, server))
 }
 
-pub fn key_in(shown: &CertificateDer) -> Option<PublicKey> {
+/// The node key in what a peer shows in place of a certificate.
+pub fn key_in(shown: &[u8]) -> Option<PublicKey> {
     shown.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
