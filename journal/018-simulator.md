@@ -35,7 +35,7 @@ a row (1,133 simulated seconds, two minutes of one core). No seed has broken saf
    says when it becomes able to lead, and the transfer takes under 100 ms.
 2. A receipt read from disk while the node gave up its state for a copy was sent as from position 0 (seed 7353).
 3. Every save of the keyring read and scanned 2 MiB, on the lane that votes wait for. It was half of the simulator's
-   profile. Only what was written is now erased.
+   profile. Only what was written is now erased, and a test in `storage/src/signing.rs` counts the bytes.
 4. An observer that met damage in its newest log segment never repaired it while the network was idle: ending a segment takes
    a sync, and only votes asked for one. Seed 55375, the one failure in the first 100,800.
 

@@ -29,6 +29,7 @@ struct Machine {
     full: bool,
     changes: u64,
     syncs: u64,
+    bytes_moved: u64,
 }
 
 type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
@@ -69,6 +70,7 @@ impl FaultyDisk {
             full: false,
             changes: 0,
             syncs: 0,
+            bytes_moved: 0,
         })))
     }
 
@@ -187,6 +189,11 @@ impl FaultyDisk {
     /// How many of [`Self::changes`] were syncs.
     pub fn syncs(&self) -> u64 {
         self.0.lock().syncs
+    }
+
+    /// How many bytes have been read and written.
+    pub fn bytes_moved(&self) -> u64 {
+        self.0.lock().bytes_moved
     }
 
     fn change(&self) -> io::Result<MutexGuard<'_, Machine>> {
@@ -332,6 +339,7 @@ fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, usize
 
 impl DiskFile for FaultyFile {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.disk.0.lock().bytes_moved += into.len() as u64;
         let inode = self.inode.lock();
         for (index, within, at, length) in pieces(offset, into.len()) {
             let sector = inode.current.sectors.get(&index).map_or(&[0; SECTOR], |sector| &**sector);
@@ -344,6 +352,7 @@ impl DiskFile for FaultyFile {
         if self.disk.change()?.full {
             return Err(ErrorKind::StorageFull.into());
         }
+        self.disk.0.lock().bytes_moved += bytes.len() as u64;
         let mut inode = self.inode.lock();
         for (index, within, at, length) in pieces(offset, bytes.len()) {
             let mut sector = inode.current.sectors.get(&index).map_or([0; SECTOR], |sector| **sector);

@@ -128,6 +128,16 @@ mod tests {
         }
     }
 
+    /// Votes wait behind it, and the slots that it erases are a mebibyte each.
+    #[test]
+    fn saving_a_keyring_touches_only_what_was_written() {
+        let (disk, mut folder) = saved(0, 3);
+        let (before, (keyring, record)) = (disk.bytes_moved(), signing(4));
+        folder.save(Some(&keyring), &record).unwrap();
+        let moved = disk.bytes_moved() - before;
+        assert!(moved < 8 << 10, "{moved} bytes");
+    }
+
     #[test]
     fn a_power_loss_while_keys_change_leaves_one_keyring_and_no_trace_of_the_other() {
         for (writes, seed) in (0..=9).flat_map(|writes| (0..20).map(move |seed| (writes, seed))) {
