@@ -7,7 +7,8 @@ use std::time::Duration;
 use epochal_ledger::{Execution, Skip};
 use epochal_protocol::log_tree::RangeProof;
 use epochal_protocol::{
-    BlockId, Epoch, Payload, PublicKey, Receipt, Request, RequestId, Seal, Sender, Time, Verified, View,
+    BlockId, Epoch, Payload, Position, PublicKey, Receipt, Request, RequestId, Seal, Sender, Time, Verified,
+    View,
 };
 
 use crate::holding::{Holding, Review};
@@ -20,9 +21,10 @@ const LEADERS_SKIPPED: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
-    unchecked: VecDeque<(Ticket, Request)>,
+    /// With each ticket, where the ledger stood when it was found to have room for the request.
+    unchecked: VecDeque<((Ticket, Position), Request)>,
     /// Whose requests are with the job that is running.
-    checking: Vec<Ticket>,
+    checking: Vec<(Ticket, Position)>,
     next_check: Time,
     pub holding: Holding,
     /// The term whose leader has what has been sent.
@@ -48,8 +50,13 @@ impl Replica {
             );
         } else if let Some(skip) = self.standing(&request) {
             self.explain(ticket, request.id(), skip);
+        } else if let Some(held) = self.admission.holding.same_as(&request) {
+            if let Some(ousted) = held.wait(ticket, self.out.now) {
+                self.reply(ousted, Err(self.why_slow()));
+            }
         } else if self.admission.holding.reserve(&request, self.out.now) {
-            self.admission.unchecked.push_back((ticket, request));
+            let judged_at = self.position();
+            self.admission.unchecked.push_back(((ticket, judged_at), request));
         } else {
             self.reply(ticket, Err(self.why_slow()));
         }
@@ -79,7 +86,9 @@ impl Replica {
 
     pub(crate) fn on_checked(&mut self, checked: Vec<Result<Verified<Request>, Request>>) {
         let now = self.out.now;
-        for (ticket, request) in std::mem::take(&mut self.admission.checking).into_iter().zip(checked) {
+        for ((ticket, judged_at), request) in
+            std::mem::take(&mut self.admission.checking).into_iter().zip(checked)
+        {
             let request = match request {
                 Ok(request) => request,
                 Err(forged) => {
@@ -90,7 +99,9 @@ impl Replica {
             };
             let id = request.id();
             // A resend may have been committed while its signature was being checked.
-            if let Some(skip) = self.standing(&request) {
+            if self.position() != judged_at
+                && let Some(skip) = self.standing(&request)
+            {
                 self.admission.holding.release(&request);
                 self.explain(ticket, id, skip);
             } else if let Some(ousted) = self.admission.holding.insert(request, ticket, now) {

@@ -38,6 +38,9 @@ pub(crate) struct Backlog {
     jobs: usize,
     costly_job: bool,
     next_check: Time,
+    /// Every valid request that has been made ready. A client may have sent one through several peers, and each
+    /// copy in a block would cost every validator a signature check.
+    readied: BTreeSet<([u8; 8], [u8; 8])>,
     ready: VecDeque<Verified<Request>>,
     ready_bytes: usize,
     ready_costly: VecDeque<Verified<Request>>,
@@ -59,6 +62,10 @@ fn detached(request: &Request) -> Request {
     Request::parse(request.bytes().to_vec().into()).expect("it was parsed before")
 }
 
+fn fingerprint(request: &Request) -> [u8; 8] {
+    *request.bytes()[..request.bytes().len() - 8].last_chunk().expect("signed")
+}
+
 impl Backlog {
     pub fn push(&mut self, from: PublicKey, requests: &[Request], now: Time) {
         let share = limits::BACKLOG_BYTES / 2 / (self.origins.len() + 1);
@@ -68,8 +75,7 @@ impl Backlog {
         for request in requests {
             let crowded = self.unchecked_bytes >= limits::BACKLOG_BYTES / 2 && origin.bytes >= share;
             let full = self.unchecked_bytes >= limits::BACKLOG_BYTES;
-            let fingerprint = *request.bytes()[..request.bytes().len() - 8].last_chunk().expect("signed");
-            if crowded || full || !origin.seen.insert(fingerprint) {
+            if crowded || full || !origin.seen.insert(fingerprint(request)) {
                 continue;
             }
             if !request.is_costly() {
@@ -127,7 +133,11 @@ impl Backlog {
             self.ready_costly.extend(valid);
         } else {
             self.jobs -= 1;
-            self.ready.extend(valid.inspect(|request| self.ready_bytes += request.bytes().len()));
+            // With the key beside it, only a request's own signer could shadow it.
+            let name =
+                |request: &Request| (*request.key().0.first_chunk().expect("a key"), fingerprint(request));
+            let fresh = valid.filter(|request| self.readied.insert(name(request)));
+            self.ready.extend(fresh.inspect(|request| self.ready_bytes += request.bytes().len()));
         }
     }
 
@@ -205,5 +215,32 @@ impl Replica {
             self.work(Work::Requests(Checker::Backlog { costly: true }, batch));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{ClientId, Entropy, NetworkId, Operation, RequestId, SecretKey, Sender, Sequence};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_request_that_came_through_two_peers_goes_in_once_and_no_lookalike_keeps_it_out() {
+        let id = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(0) };
+        let sign =
+            |key| Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[key; 32]), id, &Operation::Void);
+        let (request, by_another) = (sign(1).unwrap(), sign(2).unwrap());
+        let mut forged = request.bytes().to_vec();
+        *forged.last_mut().unwrap() ^= 1;
+        let forged = Request::parse(forged.into()).unwrap();
+
+        let mut backlog = Backlog { jobs: 1, ..Backlog::default() };
+        for (peer, sent) in (0..).zip([&forged, &by_another, &request, &request]) {
+            backlog.push(PublicKey([peer; 32]), std::slice::from_ref(sent), Time(0));
+        }
+        let batch = backlog.take_batch(usize::MAX);
+        backlog.checked(false, Request::verify_each(batch, NetworkId::ZERO, &mut Entropy::seed_from_u64(0)));
+        assert_eq!(backlog.take_payload(usize::MAX).requests(), [by_another, request]);
     }
 }

@@ -15,6 +15,8 @@ use crate::{Ticket, limits};
 const STEP_BACK: Duration = Duration::from_micros(50);
 /// A queue whose front has waited this long is congested, and takes only from those who have little in it.
 const CONGESTED: Duration = Duration::from_millis(1000);
+/// Even then it keeps as many as it places in this many reviews, or it would drain before it took any more.
+const REVIEWS_OF_BACKLOG: usize = 4;
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
 /// A client that has waited this long is told to retry. Its request is still held.
@@ -35,12 +37,20 @@ pub(crate) struct Holding {
 }
 
 #[derive(Debug)]
-struct Held {
+pub(crate) struct Held {
     request: Verified<Request>,
     waiters: Vec<(Ticket, Time)>,
     /// Its place in the queue.
     turn: Time,
     stage: Stage,
+}
+
+impl Held {
+    /// Returns a waiter that had to make way, if any did.
+    pub fn wait(&mut self, ticket: Ticket, now: Time) -> Option<Ticket> {
+        self.waiters.push((ticket, now));
+        (self.waiters.len() > limits::WAITERS).then(|| self.waiters.remove(0).0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,8 +79,8 @@ impl Holding {
         let sender = request.id().sender;
         let share = self.shares.get(&sender).copied().unwrap_or(0);
         let halves = (2 * self.count / limits::HELD_REQUESTS).max(2 * self.bytes / limits::HELD_BYTES);
-        let is_moving = self.placed[1] > 0;
-        let is_slow = is_moving && self.queue.first().is_some_and(|(turn, _)| now - *turn >= CONGESTED);
+        let is_long = (1..=self.count / REVIEWS_OF_BACKLOG).contains(&self.placed[1]);
+        let is_slow = is_long && self.queue.first().is_some_and(|(turn, _)| now - *turn >= CONGESTED);
         let fits = halves < 2 && ((halves == 0 && !is_slow) || 2 * share * self.shares.len() <= self.count);
         if fits {
             self.shares.insert(sender, share + 1);
@@ -94,8 +104,7 @@ impl Holding {
     pub fn insert(&mut self, request: Verified<Request>, ticket: Ticket, now: Time) -> Option<Ticket> {
         let id = request.id();
         if let Some(held) = self.held.get_mut(&id) {
-            held.waiters.push((ticket, now));
-            let ousted = (held.waiters.len() > limits::WAITERS).then(|| held.waiters.remove(0).0);
+            let ousted = held.wait(ticket, now);
             self.release(&request);
             return ousted;
         }
@@ -105,10 +114,15 @@ impl Holding {
         None
     }
 
+    /// The same bytes again need neither room nor a check.
+    pub fn same_as(&mut self, request: &Request) -> Option<&mut Held> {
+        self.held.get_mut(&request.id()).filter(|held| *held.request == *request)
+    }
+
     /// Lets a request go, and says who was waiting for it.
     pub fn remove(&mut self, id: RequestId) -> Vec<Ticket> {
-        self.set_stage(id, Stage::Placed);
         let Some(held) = self.held.remove(&id) else { return Vec::new() };
+        self.leave(held.stage, held.turn, id);
         self.release(&held.request);
         held.waiters.into_iter().map(|(ticket, _)| ticket).collect()
     }
@@ -162,17 +176,22 @@ impl Holding {
     /// Whether the request is held.
     fn set_stage(&mut self, id: RequestId, stage: Stage) -> bool {
         let Some(held) = self.held.get_mut(&id) else { return false };
-        match std::mem::replace(&mut held.stage, stage) {
-            Stage::Queued => _ = self.queue.remove(&(held.turn, id)),
-            Stage::Sent(_) => self.sent -= 1,
-            Stage::Placed => {}
-        }
+        let (before, turn) = (std::mem::replace(&mut held.stage, stage), held.turn);
+        self.leave(before, turn, id);
         match stage {
-            Stage::Queued => _ = self.queue.insert((held.turn, id)),
+            Stage::Queued => _ = self.queue.insert((turn, id)),
             Stage::Sent(_) => self.sent += 1,
             Stage::Placed => {}
         }
         true
+    }
+
+    fn leave(&mut self, stage: Stage, turn: Time, id: RequestId) {
+        match stage {
+            Stage::Queued => _ = self.queue.remove(&(turn, id)),
+            Stage::Sent(_) => self.sent -= 1,
+            Stage::Placed => {}
+        }
     }
 }
 
@@ -228,6 +247,22 @@ mod tests {
         holding.displaced(&sent[1..2]);
         holding.recall();
         assert_eq!(send_all(&mut holding, 10), sent[1..]);
+    }
+
+    #[test]
+    fn a_congested_queue_takes_more_before_it_has_drained() {
+        let mut holding = Holding::default();
+        (0..100).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
+        let later = Time(0) + 2 * CONGESTED;
+        let mut settle = |count| {
+            holding.placed = [0, 0];
+            let sent = send_all(&mut holding, count);
+            holding.placed(&sent);
+            sent.iter().for_each(|entry| drop(holding.remove(entry.request().unwrap().0.id())));
+            holding.review(later, false);
+            offer(&mut holding, 0, 100, later)
+        };
+        assert_eq!([settle(15), settle(15), settle(15)], [false, false, true]);
     }
 
     #[test]

@@ -15,8 +15,9 @@ use crate::catalog::Segment;
 use crate::error::Result;
 use crate::index::{Index, LOWEST_KEPT_LEVEL, leaves_of};
 use crate::names::SegmentName;
+use crate::record::Stretch;
 use crate::volume::Volume;
-use crate::{DiskFile, StoreError, archive, record, table};
+use crate::{DiskFile, StoreError, archive, table};
 
 /// How many indexes, records and nodes of the log tree a reader keeps at hand.
 const MAX_INDEXES: usize = 32;
@@ -27,8 +28,8 @@ const MAX_NODES: usize = 8192;
 pub struct Reader<'a> {
     volume: &'a Volume,
     indexes: BTreeMap<SegmentName, Rc<Opened>>,
-    /// The entries of recently read records, with the first one's leaf. The newest is last.
-    records: Vec<(u64, Rc<[Entry]>)>,
+    /// What was lately read. The newest is last.
+    records: Vec<Stretch>,
     nodes: BTreeMap<Subtree, Hash>,
     /// Whether the proof being built has used the catalog's bridge.
     bridged: bool,
@@ -193,14 +194,12 @@ impl<'a> Reader<'a> {
     }
 
     fn entry(&mut self, leaf: u64) -> Result<Entry, Unreadable> {
-        let within =
-            |(first, entries): &(u64, Rc<[Entry]>)| entries.get(leaf.checked_sub(*first)? as usize).cloned();
-        if let Some(entry) = self.records.iter().rev().find_map(within) {
+        if let Some(entry) = self.records.iter().rev().find_map(|stretch| stretch.entry(leaf)) {
             return Ok(entry);
         }
         let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
         let segment = &opened.segment;
-        let (first, offset) = self.check(segment, opened.index.record(leaf))?;
+        let (_, offset) = self.check(segment, opened.index.record(leaf))?;
         let file = match opened.file.get() {
             Some(file) => file,
             None => {
@@ -211,8 +210,9 @@ impl<'a> Reader<'a> {
                 opened.file.get_or_init(|| file)
             }
         };
-        let record = (first, self.check(segment, record::read_entries(&**file, offset))?.into());
-        let entry = self.check(segment, Ok(within(&record).filter(|entry| entry.position.0 == leaf + 1)))?;
+        let record = self.check(segment, Stretch::read(&**file, offset, leaf))?;
+        let entry =
+            self.check(segment, Ok(record.entry(leaf).filter(|entry| entry.position.0 == leaf + 1)))?;
         if self.records.len() == MAX_RECORDS {
             self.records.remove(0);
         }

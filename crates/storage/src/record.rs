@@ -1,12 +1,15 @@
 //! What a segment holds: one record to a frame.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use epochal_ledger::{Effects, Execution, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Block, CertifiedCheckpoint, Content, Entry, Epoch, Header, Height, Outcome, Position, Request, Seal, Time,
+    Block, CertifiedCheckpoint, Content, Entry, Epoch, Header, Height, Outcome, Position, Proposal, Request,
+    Seal, Time,
 };
 
 use crate::DiskFile;
@@ -32,6 +35,14 @@ impl LogRecord {
     /// Tells without decoding it, which would parse every request.
     pub fn is_block(frame: &Frame) -> bool {
         frame.body().first() == Some(&0)
+    }
+
+    /// A block's payload, unparsed and uncopied.
+    fn payload_in(frame: Frame) -> Option<Bytes> {
+        let mut rest = frame.body().get(1..).filter(|_| Self::is_block(&frame))?;
+        let (_, length) = <(Proposal, u32)>::deserialize(&mut rest).ok()?;
+        let start = (rest.len() == length as usize).then(|| frame.bytes.len() - rest.len())?;
+        Some(Bytes::from(frame.bytes).slice(start..))
     }
 }
 
@@ -88,6 +99,12 @@ enum Line {
     Whole(Content),
 }
 
+/// A step's block, and for each entry its line and where in that block its request lies.
+pub struct Sources {
+    payload: Bytes,
+    of_entries: Vec<(usize, Range<usize>)>,
+}
+
 impl Step {
     /// Nothing if the execution has no entries.
     pub fn new(execution: Execution, block: Option<(u64, &Block)>) -> Option<Self> {
@@ -123,33 +140,52 @@ impl Step {
         })
     }
 
-    /// Nothing if the block's record is damaged.
-    fn entries(&self, segment: &dyn DiskFile) -> Result<Option<Vec<Entry>>> {
-        let payload = match self.block.map(|offset| frame::load(segment, offset)).transpose()? {
-            None => Default::default(),
-            Some(Some(LogRecord::Block(block))) => block.payload,
-            Some(_) => return Ok(None),
+    /// Finds where each entry comes from, and parses none. Nothing if the block's record is damaged.
+    fn sources(&self, segment: &dyn DiskFile) -> Result<Option<Sources>> {
+        let payload = match self.block {
+            Some(offset) => Frame::read(segment, offset)?.and_then(LogRecord::payload_in),
+            None => Some(Bytes::new()),
         };
-        let mut requests = payload.requests().iter();
-        let entered = |request: &Request, outcome| Content::Request { request: request.clone(), outcome };
-        let mut contents = Vec::with_capacity(requests.len());
-        for line in &self.lines {
-            match line {
+        Ok(payload.and_then(|payload| Some(Sources { of_entries: self.trace(&payload)?, payload })))
+    }
+
+    fn trace(&self, payload: &[u8]) -> Option<Vec<(usize, Range<usize>)>> {
+        let mut end = 0;
+        let mut next_request = || {
+            let start = end + size_of::<u32>();
+            end = start + u32::from_le_bytes(*payload.get(end..)?.first_chunk()?) as usize;
+            (end <= payload.len()).then_some(start..end)
+        };
+        let mut sources = Vec::new();
+        for (nth, line) in self.lines.iter().enumerate() {
+            match *line {
                 Line::Done(count) => {
-                    contents
-                        .extend(requests.by_ref().take(*count as usize).map(|r| entered(r, Outcome::Done)));
+                    (0..count).try_for_each(|_| next_request().map(|bytes| sources.push((nth, bytes))))?
                 }
-                Line::Skipped(count) => requests.by_ref().take(*count as usize).for_each(drop),
-                Line::Outcome(outcome) => {
-                    contents.extend(requests.next().map(|r| entered(r, outcome.clone())))
-                }
-                Line::Whole(content) => contents.push(content.clone()),
+                Line::Skipped(count) => (0..count).try_for_each(|_| next_request().map(drop))?,
+                Line::Outcome(_) => sources.push((nth, next_request()?)),
+                Line::Whole(_) => sources.push((nth, 0..0)),
             }
         }
-        let (epoch, time) = (self.epoch, self.time);
-        let entry = |(content, leaf)| Entry { position: Position(leaf).next(), epoch, time, content };
-        let whole = self.until.0.checked_sub(self.after.0) == Some(contents.len() as u64);
-        Ok(whole.then(|| contents.into_iter().zip(self.after.0..self.until.0).map(entry).collect()))
+        (self.until.0.checked_sub(self.after.0) == Some(sources.len() as u64)).then_some(sources)
+    }
+
+    /// The leaf must be one of this step's.
+    fn entry(&self, sources: &Sources, leaf: u64) -> Option<Entry> {
+        let (line, bytes) = sources.of_entries[(leaf - self.after.0) as usize].clone();
+        let request = || Request::parse(sources.payload.slice(bytes)).ok();
+        let content = match &self.lines[line] {
+            Line::Whole(content) => content.clone(),
+            Line::Outcome(outcome) => Content::Request { request: request()?, outcome: outcome.clone() },
+            Line::Done(_) | Line::Skipped(_) => {
+                Content::Request { request: request()?, outcome: Outcome::Done }
+            }
+        };
+        Some(Entry { position: Position(leaf).next(), epoch: self.epoch, time: self.time, content })
+    }
+
+    fn leaves(&self) -> Range<u64> {
+        self.after.0..self.until.0
     }
 }
 
@@ -162,17 +198,41 @@ fn is_same(held: &Request, request: &Request) -> bool {
 pub fn entries_of(steps: &[Step], segment: &dyn DiskFile) -> Result<Option<Vec<Entry>>> {
     let mut all = Vec::new();
     for step in steps {
-        let Some(entries) = step.entries(segment)? else { return Ok(None) };
-        all.extend(entries);
+        let Some(sources) = step.sources(segment)? else { return Ok(None) };
+        for leaf in step.leaves() {
+            let Some(entry) = step.entry(&sources, leaf) else { return Ok(None) };
+            all.push(entry);
+        }
     }
     Ok(Some(all))
 }
 
-/// The entries of the record at `offset`; nothing if it is damaged.
-pub fn read_entries(segment: &dyn DiskFile, offset: u64) -> Result<Option<Vec<Entry>>> {
-    match frame::load(segment, offset)? {
-        Some(LogRecord::Commit(_, steps)) => entries_of(&steps, segment),
-        Some(LogRecord::Fill(_, entries)) => Ok(Some(entries)),
-        _ => Ok(None),
+/// Consecutive entries, read from one record. A receipt needs a few of a block's thousands, so each is parsed
+/// only when it is asked for.
+pub enum Stretch {
+    Step(Step, Sources),
+    Fill(u64, Vec<Entry>),
+}
+
+impl Stretch {
+    /// The one with that leaf, in the record at `offset`; nothing if it is damaged.
+    pub fn read(segment: &dyn DiskFile, offset: u64, leaf: u64) -> Result<Option<Self>> {
+        Ok(match frame::load(segment, offset)? {
+            Some(LogRecord::Commit(_, steps)) => {
+                let Some(step) = steps.into_iter().find(|step| step.leaves().contains(&leaf)) else {
+                    return Ok(None);
+                };
+                step.sources(segment)?.map(|sources| Self::Step(step, sources))
+            }
+            Some(LogRecord::Fill(before, entries)) => Some(Self::Fill(before.leaves(), entries)),
+            _ => None,
+        })
+    }
+
+    pub fn entry(&self, leaf: u64) -> Option<Entry> {
+        match self {
+            Self::Step(step, sources) => step.leaves().contains(&leaf).then(|| step.entry(sources, leaf))?,
+            Self::Fill(first, entries) => entries.get(leaf.checked_sub(*first)? as usize).cloned(),
+        }
     }
 }
