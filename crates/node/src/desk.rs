@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use epochal_protocol::Position;
 use epochal_protocol::limits::MAX_REQUEST_BYTES;
@@ -10,16 +9,17 @@ use epochal_replica::{Answer, Call, Problem, Reply, Status};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::inbox::{Inbox, Input, ReplyTo, Waiter};
+use crate::inbox::Inbox;
 use crate::limits;
 use crate::peers::{Peers, Traffic};
 use crate::slots::{Allowance, Pool};
 use crate::statements::Index;
 use crate::vitals::Vitals;
+use crate::waiters::{Replies, ReplyTo, Waiter, Waiters};
 
 pub struct Desk {
     /// Bounded by the slots that each call holds.
-    calls: mpsc::UnboundedSender<Input>,
+    calls: mpsc::UnboundedSender<(Call, Waiter)>,
     pool: Pool,
     pub peers: Arc<Peers>,
     pub vitals: Arc<Vitals>,
@@ -48,12 +48,13 @@ impl Desk {
     /// Must be called within a runtime.
     pub fn open(
         inbox: Inbox,
+        replies: mpsc::UnboundedReceiver<Replies>,
         peers: Arc<Peers>,
         vitals: Arc<Vitals>,
         statements: Option<Arc<Index>>,
     ) -> Arc<Self> {
         let (calls, handed_in) = mpsc::unbounded_channel();
-        tokio::spawn(carry(handed_in, inbox));
+        tokio::spawn(Waiters::new(inbox, vitals.clone()).attend(handed_in, replies));
         Arc::new(Self { calls, pool: Pool::default(), peers, vitals, statements })
     }
 
@@ -70,21 +71,6 @@ impl Desk {
     pub fn is_ready(&self, status: &Status) -> bool {
         status.ready && !self.vitals.stopping.load(Relaxed)
     }
-
-    /// A reply that the replica had no part in.
-    pub fn refuse(&self, problem: Problem) -> Reply {
-        self.vitals.refused(problem);
-        let (epoch, position) = self.vitals.standing();
-        Reply { epoch, position, answer: Err(problem) }
-    }
-}
-
-/// Wakes the replica once for all the calls that were handed in before this task got its turn.
-async fn carry(mut handed_in: mpsc::UnboundedReceiver<Input>, inbox: Inbox) {
-    let mut batch = Vec::new();
-    while handed_in.recv_many(&mut batch, usize::MAX).await > 0 {
-        inbox.extend(std::mem::take(&mut batch));
-    }
 }
 
 impl Caller {
@@ -98,16 +84,17 @@ impl Caller {
             Call::Receipt(_) | Call::Balance { .. } | Call::Sequences(_) => 0,
         };
         let taken = self.allowance.take(bytes).is_some_and(|slots| {
-            self.desk.calls.send(Input::Call(call, Waiter { since: Instant::now(), slots, reply_to })).is_ok()
+            let waiter = Waiter::new(&call, slots, reply_to);
+            self.desk.calls.send((call, waiter)).is_ok()
         });
-        (!taken).then(|| self.desk.refuse(Problem::Busy))
+        (!taken).then(|| self.desk.vitals.refusal(Problem::Busy))
     }
 
     pub async fn ask(&self, call: Call) -> Reply {
         let (reply_to, reply) = oneshot::channel();
         match self.hand_in(call, ReplyTo::Call(reply_to)) {
             Some(busy) => busy,
-            None => reply.await.unwrap_or_else(|_| self.desk.refuse(Problem::Busy)),
+            None => reply.await.unwrap_or_else(|_| self.desk.vitals.refusal(Problem::Busy)),
         }
     }
 

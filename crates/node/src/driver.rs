@@ -1,17 +1,18 @@
 //! The replica's thread: take all that is waiting, advance, dispatch, sleep until the deadline.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use epochal_protocol::Time;
-use epochal_replica::{Action, Call, Event, Milestone, Replica, Task, Ticket};
+use epochal_replica::{Action, Event, Milestone, Replica, Task};
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
-use crate::inbox::{Inbox, Input, Waiter};
+use crate::inbox::{Inbox, Input};
 use crate::peers::{Channel, Frame, Peers};
 use crate::threads::Threads;
 use crate::vitals::Vitals;
+use crate::waiters::Replies;
 use crate::{Error, Result};
 
 /// What the shell drives: a [`Replica`], or the lab's wrapper round one.
@@ -41,14 +42,19 @@ pub struct Driver {
     peers: Arc<Peers>,
     threads: Threads,
     vitals: Arc<Vitals>,
-    /// With each, whether it submitted a request.
-    waiters: HashMap<Ticket, (Waiter, bool)>,
-    tickets: u64,
+    replies: UnboundedSender<Replies>,
 }
 
 impl Driver {
-    pub fn new(clock: Clock, inbox: Inbox, peers: Arc<Peers>, threads: Threads, vitals: Arc<Vitals>) -> Self {
-        Self { clock, inbox, peers, threads, vitals, waiters: HashMap::new(), tickets: 0 }
+    pub fn new(
+        clock: Clock,
+        inbox: Inbox,
+        peers: Arc<Peers>,
+        threads: Threads,
+        vitals: Arc<Vitals>,
+        replies: UnboundedSender<Replies>,
+    ) -> Self {
+        Self { clock, inbox, peers, threads, vitals, replies }
     }
 
     pub fn run(mut self, mut machine: impl Machine) -> Result<()> {
@@ -61,7 +67,6 @@ impl Driver {
                         credits.push(credit);
                         Event::Message { from, message }
                     }
-                    Input::Call(call, waiter) => self.ticket(call, waiter),
                     Input::Event(event) => event,
                     Input::Stop(outcome) => {
                         return outcome.inspect(|()| self.threads.store(vec![Task::Sync]));
@@ -76,13 +81,6 @@ impl Driver {
             self.vitals.turned(began.elapsed());
             inputs = self.inbox.take_all(self.clock.instant_of(machine.deadline()));
         }
-    }
-
-    fn ticket(&mut self, call: Call, waiter: Waiter) -> Event {
-        self.tickets += 1;
-        let ticket = Ticket(self.tickets);
-        self.waiters.insert(ticket, (waiter, matches!(call, Call::Submit(_))));
-        Event::Call { ticket, call }
     }
 
     /// What a vote waits for goes first, and replies to clients last.
@@ -107,12 +105,8 @@ impl Driver {
             }
         }
         self.threads.store(tasks);
-        let replied = Instant::now();
-        for (ticket, reply) in replies {
-            if let Some((waiter, submitted)) = self.waiters.remove(&ticket) {
-                self.vitals.replied(now, &reply, submitted.then(|| replied - waiter.since));
-                waiter.tell(reply);
-            }
+        if !replies.is_empty() {
+            _ = self.replies.send((now, replies));
         }
         halt.map_or(Ok(()), Err)
     }

@@ -37,6 +37,7 @@ mod slots;
 mod statements;
 mod threads;
 mod vitals;
+mod waiters;
 
 pub use config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use credential::Credential;

@@ -77,8 +77,10 @@ pub fn run_with<M: Machine>(
 
     peer_runtime.spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?));
     peers.admit(Vec::new());
-    let desk =
-        within(&client_runtime, || Desk::open(inbox.clone(), peers.clone(), vitals.clone(), statements));
+    let (replies, replied) = tokio::sync::mpsc::unbounded_channel();
+    let desk = within(&client_runtime, || {
+        Desk::open(inbox.clone(), replied, peers.clone(), vitals.clone(), statements)
+    });
     if let Some(index) = desk.statements.clone() {
         client_runtime.spawn(index.keep_up(network, desk.caller()));
     }
@@ -92,7 +94,7 @@ pub fn run_with<M: Machine>(
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
-    let outcome = Driver::new(clock, inbox, peers, threads, vitals).run(machine);
+    let outcome = Driver::new(clock, inbox, peers, threads, vitals, replies).run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(conflict)) => home.keep_conflict(&conflict),
         other => other,

@@ -86,6 +86,13 @@ impl Vitals {
         self.problems.get_or_create(&[("code", code_name(problem))]).inc();
     }
 
+    /// A reply that the replica had no part in.
+    pub fn refusal(&self, problem: Problem) -> Reply {
+        self.refused(problem);
+        let (epoch, position) = self.standing();
+        Reply { epoch, position, answer: Err(problem) }
+    }
+
     pub fn turned(&self, busy: Duration) {
         self.turns.observe(busy.as_secs_f64());
     }

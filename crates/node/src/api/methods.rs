@@ -62,7 +62,7 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
     let (epoch, position) = caller.desk.vitals.standing();
     match page {
         Some(Ok(page)) => responses::statement(account, reference, epoch, page),
-        Some(Err(problem)) => responses::unanswered(caller.desk.refuse(problem)),
+        Some(Err(problem)) => responses::unanswered(caller.desk.vitals.refusal(problem)),
         None => {
             let message =
                 "this node keeps no account statements; ask one that has `[statements]` in its config";

@@ -11,7 +11,7 @@ use tonic::{Status, Streaming};
 
 use super::{methods, responses};
 use crate::desk::Caller;
-use crate::inbox::{ReplyTo, Tagged};
+use crate::waiters::{ReplyTo, Tagged};
 
 pub struct SubmitStream {
     caller: Caller,

@@ -1,10 +1,12 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use epochal_api::ledger_client::LedgerClient;
 use epochal_api::problem::Code;
-use epochal_api::{GetLogRequest, SubmitRequest};
+use epochal_api::{GetBalanceRequest, GetLogRequest, SubmitRequest};
 use epochal_protocol::{LogPage, Receipt, codec};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use crate::solo::{BALANCE, Solo};
@@ -89,4 +91,23 @@ async fn following_the_log_waits_at_its_head_and_leaves_no_gaps() {
         let page: LogPage = codec::decode(&pages.message().await.unwrap().unwrap().page).unwrap();
         assert_eq!(page.excerpt.entries.iter().map(|entry| entry.position.0).collect::<Vec<_>>(), [tag + 1]);
     }
+}
+
+#[tokio::test]
+async fn callers_are_told_to_retry_while_the_replica_is_stuck() {
+    let solo = Solo::ready();
+    let (mut api, mut reader) = (grpc(&solo).await, grpc(&solo).await);
+    let call = SubmitRequest { request: solo.transfer(0, 1).bytes().clone(), tag: 7 };
+    let frozen = solo.freeze();
+    let mut stream =
+        api.submit_stream(futures_util::stream::iter([call.clone()])).await.unwrap().into_inner();
+    let answers = async { tokio::join!(stream.message(), reader.get_balance(GetBalanceRequest::default())) };
+    let (receipt, balance) =
+        timeout(Duration::from_secs(15), answers).await.expect("no call goes unanswered");
+    for problem in [receipt.unwrap().unwrap().problem, balance.unwrap().into_inner().problem] {
+        assert_eq!(problem.unwrap().code(), Code::Busy);
+    }
+    drop(frozen);
+    assert_eq!(api.submit(call).await.unwrap().into_inner().position, 1);
+    assert!(stream.message().await.unwrap().is_none(), "a call is answered once");
 }

@@ -142,6 +142,11 @@ impl Solo {
         self.overheard.lock().unwrap().push(event);
     }
 
+    /// The replica's thread stops at its next turn, as if on a disk, until this is dropped.
+    pub fn freeze(&self) -> impl Drop {
+        self.overheard.lock().unwrap()
+    }
+
     /// From account 0 to account 1.
     pub fn transfer(&self, sequence: u64, amount: u64) -> Request {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: Reference::ZERO };

@@ -1,0 +1,125 @@
+//! Those who wait for the replica's replies. They are kept off its thread, so that each is told to retry in
+//! time even while that thread, or the lane that it has asked, is stuck on a disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochal_protocol::Time;
+use epochal_replica::{Call, Event, Problem, Reply, Ticket};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::inbox::{Inbox, Input};
+use crate::limits;
+use crate::slots::Slots;
+use crate::vitals::Vitals;
+
+/// The replies of one turn of the replica, and its time.
+pub type Replies = (Time, Vec<(Ticket, Reply)>);
+
+/// Hanging up does not free the slots; only the replica's reply does.
+pub struct Waiter {
+    since: Instant,
+    has_submitted: bool,
+    slots: Arc<Slots>,
+    reply_to: ReplyTo,
+}
+
+pub enum ReplyTo {
+    Call(oneshot::Sender<Reply>),
+    Stream { replies: mpsc::UnboundedSender<Tagged>, tag: u64 },
+}
+
+/// A reply on its way to a stream. It keeps its slots until the caller has read it.
+pub struct Tagged {
+    pub tag: u64,
+    pub reply: Reply,
+    _slots: Arc<Slots>,
+}
+
+impl Waiter {
+    pub fn new(call: &Call, slots: Slots, reply_to: ReplyTo) -> Self {
+        let has_submitted = matches!(call, Call::Submit(_));
+        Self { since: Instant::now(), has_submitted, slots: Arc::new(slots), reply_to }
+    }
+
+    fn tell(self, reply: Reply) {
+        match self.reply_to {
+            ReplyTo::Call(caller) => _ = caller.send(reply),
+            ReplyTo::Stream { replies, tag } => _ = replies.send(Tagged { tag, reply, _slots: self.slots }),
+        }
+    }
+}
+
+pub struct Waiters {
+    inbox: Inbox,
+    vitals: Arc<Vitals>,
+    tickets: u64,
+    /// The oldest is first.
+    waiting: BTreeMap<Ticket, Waiter>,
+    /// Told to retry. The replica still has their calls, so these still count against their connections.
+    dismissed: BTreeMap<Ticket, Arc<Slots>>,
+}
+
+impl Waiters {
+    pub fn new(inbox: Inbox, vitals: Arc<Vitals>) -> Self {
+        Self { inbox, vitals, tickets: 0, waiting: BTreeMap::new(), dismissed: BTreeMap::new() }
+    }
+
+    /// Both channels are bounded by the slots that each call holds. It ends with the replica.
+    pub async fn attend(
+        mut self,
+        mut calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+        mut replies: mpsc::UnboundedReceiver<Replies>,
+    ) {
+        let (mut batch, mut alarm) = (Vec::new(), std::pin::pin!(sleep_until(Instant::now())));
+        loop {
+            tokio::select! {
+                1.. = calls.recv_many(&mut batch, usize::MAX) => self.pass_on(std::mem::take(&mut batch)),
+                replies = replies.recv() => match replies {
+                    Some(replies) => self.deliver(replies),
+                    None => return,
+                },
+                () = &mut alarm, if !self.waiting.is_empty() => alarm.as_mut().reset(self.dismiss_overdue()),
+            }
+        }
+    }
+
+    /// Wakes the replica once for all the calls that were handed in before this task got its turn.
+    fn pass_on(&mut self, calls: Vec<(Call, Waiter)>) {
+        let ticket = |(call, waiter)| {
+            self.tickets += 1;
+            self.waiting.insert(Ticket(self.tickets), waiter);
+            Input::Event(Event::Call { ticket: Ticket(self.tickets), call })
+        };
+        let inputs: Vec<_> = calls.into_iter().map(ticket).collect();
+        self.inbox.extend(inputs);
+    }
+
+    fn deliver(&mut self, (time, replies): Replies) {
+        let now = Instant::now();
+        for (ticket, reply) in replies {
+            let Some(waiter) = self.waiting.remove(&ticket) else {
+                self.dismissed.remove(&ticket);
+                continue;
+            };
+            self.vitals.replied(time, &reply, waiter.has_submitted.then(|| now - waiter.since));
+            waiter.tell(reply);
+        }
+    }
+
+    /// Says when the next could be overdue.
+    fn dismiss_overdue(&mut self) -> Instant {
+        let now = Instant::now();
+        while let Some(oldest) = self.waiting.first_entry() {
+            let due = oldest.get().since + limits::LONGEST_SILENCE;
+            if now < due {
+                return due;
+            }
+            let (ticket, waiter) = oldest.remove_entry();
+            self.dismissed.insert(ticket, waiter.slots.clone());
+            waiter.tell(self.vitals.refusal(Problem::Busy));
+        }
+        now + limits::LONGEST_SILENCE
+    }
+}
