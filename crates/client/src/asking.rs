@@ -1,16 +1,16 @@
 //! One call, put to one validator after another until an answer verifies or the deadline passes.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::Problem;
 use epochal_api::problem::Code;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::attempts::{Attempt, Attempts};
 use crate::connection::Connection;
 use crate::endpoint::{Endpoint, Fault};
 use crate::patience::Patience;
@@ -18,18 +18,26 @@ use crate::routes::{Routes, holds};
 use crate::setback::{Setback, retry_after};
 use crate::{Error, limits};
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Read,
+    /// Its silence may be the whole network's.
+    Submission,
+    /// A submission that passes over the usual validator. An old receipt comes back at once, so its wait says
+    /// nothing of how long others should.
+    Resend,
+}
+
 /// The progress of one call.
 pub struct Asking<'a> {
     routes: &'a Mutex<Routes>,
-    /// Only for a submission, whose silence may be the whole network's. Nothing excuses a silent read.
-    patience: Option<&'a Patience>,
-    /// Those now being waited for and since when, the earliest first.
-    waiting: Vec<(Arc<Endpoint>, Instant)>,
+    patience: &'a Patience,
+    kind: Kind,
     /// Those that have failed since all were last tried.
     failed: Vec<Arc<Endpoint>>,
     refusers: Vec<Arc<Endpoint>>,
-    refusal: Option<Problem>,
-    last_setback: Option<(Arc<Endpoint>, Setback)>,
+    refusal: Option<Box<Problem>>,
+    last_setback: Option<Box<(Arc<Endpoint>, Setback)>>,
     /// Whether the submission was already overtaken when last looked at.
     overtaken: bool,
     hedges: u32,
@@ -44,12 +52,13 @@ enum Next {
 }
 
 impl<'a> Asking<'a> {
-    pub fn new(routes: &'a Mutex<Routes>, patience: Option<&'a Patience>) -> Self {
+    pub fn new(routes: &'a Mutex<Routes>, patience: &'a Patience, kind: Kind) -> Self {
+        let usual = (kind == Kind::Resend).then(|| routes.lock().choose(&[], Instant::now())).flatten();
         Self {
             routes,
             patience,
-            waiting: Vec::new(),
-            failed: Vec::new(),
+            kind,
+            failed: usual.map(|connection| connection.endpoint.clone()).into_iter().collect(),
             refusers: Vec::new(),
             refusal: None,
             last_setback: None,
@@ -59,16 +68,13 @@ impl<'a> Asking<'a> {
         }
     }
 
-    /// Passes over the validator that would be asked first, unless all the others fail.
-    pub fn elsewhere(mut self) -> Self {
-        let first = self.routes.lock().choose(&[], Instant::now());
-        self.failed.extend(first.map(|connection| connection.endpoint.clone()));
-        self
+    pub fn retries(&self) -> u32 {
+        self.retries
     }
 
     /// Returns the first answer, and how often the call was repeated to get it.
     pub async fn run<T, F>(
-        mut self,
+        &mut self,
         deadline: Duration,
         attempt: impl Fn(Arc<Connection>) -> F,
     ) -> Result<(T, u32), Error>
@@ -76,97 +82,96 @@ impl<'a> Asking<'a> {
         F: Future<Output = Result<T, Setback>>,
     {
         let attempt = &attempt;
-        let launch = |connection: Arc<Connection>, pause: Duration| async move {
-            if !pause.is_zero() {
-                tokio::time::sleep(pause).await;
-            }
-            (attempt(connection.clone()).await, connection)
+        let launch = |connection: Arc<Connection>, since: Instant, pause: Duration| Attempt {
+            connection: connection.clone(),
+            since,
+            answer: Box::pin(async move {
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+                attempt(connection).await
+            }),
         };
         let start = Instant::now();
         let deadline = start + deadline.min(limits::MAX_DEADLINE);
-        let first = self.choose(start).ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
-        let mut attempts = FuturesUnordered::new();
-        attempts.push(launch(first, Duration::ZERO));
+        let mut attempts = Attempts::new();
+        let first = self.choose(attempts.all(), start);
+        let first = first.ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
+        attempts.add(launch(first, start, Duration::ZERO));
         let mut timer = pin!(sleep_until(deadline.min(start + limits::MIN_PATIENCE)));
         loop {
             tokio::select! {
                 biased;
-                Some((result, connection)) = attempts.next() => {
+                (result, ended) = poll_fn(|context| attempts.poll_next(context)) => {
                     let setback = match result {
-                        Ok(answer) => return Ok((answer, self.answered(&connection.endpoint))),
+                        Ok(answer) => return Ok((answer, self.answered(&ended, attempts.all()))),
                         Err(setback) => setback,
                     };
-                    let next = self.after(setback, connection)?;
-                    attempts.extend(next.map(|(connection, pause)| launch(connection, pause)));
+                    if let Some((connection, since, pause)) = self.after(setback, ended, attempts.all())? {
+                        attempts.add(launch(connection, since, pause));
+                    }
                 }
                 () = &mut timer => {
                     let now = Instant::now();
                     if now >= deadline {
                         return Err(self.give_up());
                     }
-                    if self.is_time_to_hedge(now) {
-                        if self.waiting.len() >= limits::MAX_ATTEMPTS {
-                            attempts.clear();
-                            self.failed.extend(self.waiting.drain(..).map(|(endpoint, _)| endpoint));
-                        }
-                        if let Some(connection) = self.choose(now) {
+                    if self.is_time_to_hedge(attempts.all(), now) {
+                        self.failed.extend(attempts.make_room(now).map(|left| left.connection.endpoint.clone()));
+                        if let Some(connection) = self.choose(attempts.all(), now) {
                             self.retries += 1;
-                            attempts.push(launch(connection, Duration::ZERO));
+                            attempts.add(launch(connection, now, Duration::ZERO));
                         }
                     }
-                    timer.as_mut().reset(deadline.min(now + limits::RECHECK));
+                    timer.as_mut().reset(deadline.min(now + rest(attempts.all(), now)));
                 }
             }
         }
     }
 
     /// Someone who is not being asked already, has not refused and, unless all have, has not failed.
-    fn choose(&mut self, now: Instant) -> Option<Arc<Connection>> {
-        let waiting = self.waiting.iter().map(|(endpoint, _)| endpoint);
+    fn choose<F>(&mut self, waiting: &[Attempt<F>], now: Instant) -> Option<Arc<Connection>> {
+        let waiting = waiting.iter().map(|attempt| &attempt.connection.endpoint);
         let except: Vec<_> = self.failed.iter().chain(waiting).chain(&self.refusers).cloned().collect();
         let mut routes = self.routes.lock();
-        let connection = routes.choose(&except, now).or_else(|| {
+        routes.choose(&except, now).or_else(|| {
             let failed = std::mem::take(&mut self.failed).len();
             routes.choose(&except[failed..], now)
-        })?;
-        self.waiting.push((connection.endpoint.clone(), now));
-        Some(connection)
+        })
     }
 
-    fn answered(&self, by: &Arc<Endpoint>) -> u32 {
-        let Some(patience) = self.patience else { return self.retries };
+    fn answered<F>(&self, by: &Attempt<F>, others: &[Attempt<F>]) -> u32 {
+        if self.kind == Kind::Read {
+            return self.retries;
+        }
         let now = Instant::now();
-        by.gave_receipt(now, self.waiting.last().is_some_and(|(last, _)| Arc::ptr_eq(last, by)));
-        for (endpoint, sent) in &self.waiting {
-            if Arc::ptr_eq(endpoint, by) {
-                patience.answered(*sent, now);
-                break;
-            }
-            self.routes.lock().avoid(endpoint, now);
+        let (earlier, later) = others.split_at(others.partition_point(|other| other.since < by.since));
+        by.connection.endpoint.gave_receipt(now, later.is_empty() && self.kind == Kind::Submission);
+        earlier.iter().for_each(|slow| self.routes.lock().avoid(&slow.connection.endpoint, now));
+        if self.kind == Kind::Submission {
+            self.patience.answered(by.since, now);
         }
         self.retries
     }
 
-    /// Whom to ask after a setback, and after what pause.
-    fn after(
+    /// Whom to ask after a setback, since when that counts as waiting, and after what pause.
+    fn after<F>(
         &mut self,
         setback: Setback,
-        connection: Arc<Connection>,
-    ) -> Result<Option<(Arc<Connection>, Duration)>, Error> {
+        Attempt { connection, since, .. }: Attempt<F>,
+        others: &[Attempt<F>],
+    ) -> Result<Option<(Arc<Connection>, Instant, Duration)>, Error> {
         let endpoint = connection.endpoint.clone();
         let next = self.judge(&setback, &endpoint)?;
         let no_quorum = setback.code() == Some(Code::NoQuorum);
         self.retries += 1;
         // A validator's reason says more than a dead one's silence.
-        if setback.code().is_some()
-            || self.last_setback.as_ref().is_none_or(|(_, last)| last.code().is_none())
-        {
-            self.last_setback = Some((endpoint.clone(), setback));
+        if setback.code().is_some() || self.last_setback.as_ref().is_none_or(|last| last.1.code().is_none()) {
+            self.last_setback = Some(Box::new((endpoint.clone(), setback)));
         }
         if let Next::Again(pause) = next {
-            return Ok(Some((connection, pause)));
+            return Ok(Some((connection, since, pause)));
         }
-        self.waiting.retain(|(waited, _)| !Arc::ptr_eq(waited, &endpoint));
         if !holds(&self.refusers, &endpoint) {
             self.failed.push(endpoint);
         }
@@ -178,10 +183,10 @@ impl<'a> Asking<'a> {
         if no_quorum && !self.may_resend(now) {
             return Ok(None);
         }
-        let Some(connection) = self.choose(now) else { return Ok(None) };
+        let Some(connection) = self.choose(others, now) else { return Ok(None) };
         let starts_over = self.failed.len() < failed;
         let is_hopeful = !starts_over && connection.endpoint.fault().is_none();
-        Ok(Some((connection, if is_hopeful { Duration::ZERO } else { self.pause() })))
+        Ok(Some((connection, now, if is_hopeful { Duration::ZERO } else { self.pause() })))
     }
 
     fn judge(&mut self, setback: &Setback, endpoint: &Arc<Endpoint>) -> Result<Next, Error> {
@@ -200,8 +205,8 @@ impl<'a> Asking<'a> {
         };
         Ok(match problem.code() {
             // The stream holds it back, in its place in the queue.
-            Code::Busy if self.patience.is_some() => {
-                endpoint.said_busy(Instant::now());
+            Code::Busy if self.kind != Kind::Read => {
+                endpoint.found_busy(Instant::now());
                 Next::Again(Duration::ZERO)
             }
             Code::Busy | Code::NotYet | Code::BeyondWindow => Next::Again(retry_after(problem)),
@@ -214,13 +219,13 @@ impl<'a> Asking<'a> {
             Code::NoStatements => {
                 self.refusers.push(endpoint.clone());
                 if self.refusers.len() >= self.routes.lock().endpoints().len() {
-                    self.refusal = Some(problem.clone());
+                    self.refusal = Some(problem.clone().into());
                 }
                 Next::Elsewhere
             }
             Code::Malformed | Code::BadSignature | Code::UnknownSender | Code::WrongKey | Code::NotFound => {
                 self.refusers.push(endpoint.clone());
-                self.refusal = Some(problem.clone());
+                self.refusal = Some(problem.clone().into());
                 Next::Elsewhere
             }
         })
@@ -238,40 +243,42 @@ impl<'a> Asking<'a> {
     }
 
     fn may_resend(&self, now: Instant) -> bool {
-        self.patience.is_none_or(|patience| patience.may_resend(now))
+        self.kind == Kind::Read || self.patience.may_resend(now)
     }
 
-    fn is_time_to_hedge(&mut self, now: Instant) -> bool {
-        let Some((endpoint, sent)) = self.waiting.last() else { return self.may_resend(now) };
-        let limit = self.patience.map_or(limits::MIN_PATIENCE, Patience::limit);
-        if now < *sent + (limit + limit * self.hedges / 2).min(limits::MAX_PATIENCE) {
+    fn is_time_to_hedge<F>(&mut self, waiting: &[Attempt<F>], now: Instant) -> bool {
+        let Some(Attempt { connection, since, .. }) = waiting.last() else { return self.may_resend(now) };
+        let endpoint = &connection.endpoint;
+        // A validator that is busy and still serving is working through a queue, and so are the others.
+        let is_queueing = endpoint.is_queueing(now);
+        let limit = match self.kind {
+            Kind::Read if is_queueing => limits::MAX_PATIENCE,
+            Kind::Read => limits::MIN_PATIENCE,
+            Kind::Submission | Kind::Resend => self.patience.limit(),
+        };
+        if now < *since + (limit + limit * self.hedges / 2).min(limits::MAX_PATIENCE) {
             return false;
         }
         // A call with nobody left to ask must not use up the scouts' turns.
         let known = self.routes.lock().endpoints().len();
-        if known < limits::MAX_ATTEMPTS && self.waiting.len() >= known {
+        if known < limits::MAX_ATTEMPTS && waiting.len() >= known {
             return false;
         }
-        if let Some(patience) = self.patience {
+        if self.kind != Kind::Read {
             // When a stall ends, some validators answer a little before the others. So look twice.
             let suspected = self.overtaken || endpoint.fault() == Some(Fault::Silent);
-            self.overtaken = patience.is_overtaken(*sent);
-            // A validator that is busy and still serving is working through a queue, and so are the others.
-            if suspected && self.overtaken && !endpoint.is_queueing(now) {
+            self.overtaken = self.patience.is_overtaken(*since);
+            let can_hedge =
+                waiting.len() >= limits::MAX_ATTEMPTS || waiting.len() + self.refusers.len() < known;
+            if suspected && self.overtaken && !is_queueing {
                 endpoint.shun_if_silent_since(now - limits::MIN_PATIENCE);
-            } else if !(self.can_hedge() && patience.claim_scout(now)) {
+            } else if !(can_hedge && self.patience.claim_scout(now)) {
                 return false;
             }
         }
         self.hedges += 1;
         self.overtaken = false;
         true
-    }
-
-    /// A call that already waits for everyone must not take a scout's turn from one that has somewhere to go.
-    fn can_hedge(&self) -> bool {
-        self.waiting.len() >= limits::MAX_ATTEMPTS
-            || self.waiting.len() + self.refusers.len() < self.routes.lock().endpoints().len()
     }
 
     fn give_up(&mut self) -> Error {
@@ -282,16 +289,22 @@ impl<'a> Asking<'a> {
                 validators: self.refusers.len(),
             };
         }
-        // A request that its stream held back was never refused itself, but the cause is the same.
-        let busy = self.waiting.iter().find(|(endpoint, sent)| endpoint.was_busy_since(*sent));
-        if let Some((endpoint, _)) = busy.filter(|_| self.patience.is_some()) {
-            return Error::Unknown { code: Some(Code::Busy), reason: format!("{} is busy", endpoint.url) };
-        }
-        match &self.last_setback {
+        match self.last_setback.as_deref() {
             Some((endpoint, setback)) => {
                 Error::Unknown { code: setback.code(), reason: format!("{} {setback}", endpoint.url) }
             }
             None => Error::Unknown { code: None, reason: "no validator answered".into() },
         }
+    }
+}
+
+/// How long until a call looks at its attempts again. A backlog of a million calls that each looked ten times
+/// a second would leave no time for their receipts, so those in a queue look less often as they wait.
+fn rest<F>(waiting: &[Attempt<F>], now: Instant) -> Duration {
+    match waiting.last() {
+        Some(last) if last.connection.endpoint.is_queueing(now) => {
+            ((now - last.since) / 2).max(limits::RECHECK_IN_QUEUE)
+        }
+        _ => limits::RECHECK,
     }
 }

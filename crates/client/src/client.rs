@@ -1,7 +1,7 @@
 //! The calls that a program makes, and what is verified before each returns.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_api::problem::Code;
@@ -17,10 +17,12 @@ use epochal_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::asking::Asking;
+use crate::asking::{Asking, Kind};
 use crate::connection::{Connection, Options};
 use crate::endpoint::Endpoint;
 use crate::network::now;
+use crate::patience::Patience;
+use crate::pending::Pending;
 use crate::routes::Routes;
 use crate::setback::Setback;
 use crate::{Error, Network, cross_check, limits};
@@ -37,6 +39,7 @@ struct Shared {
     /// The highest position verified. No read that starts now may be older.
     seen: AtomicU64,
     submissions: AtomicU64,
+    pending: Pending,
 }
 
 /// A request's entry, which is final. The ledger may still have refused it: see [`Saved::outcome`].
@@ -92,8 +95,8 @@ impl Client {
     pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
         let options = Arc::new(options);
         let routes = Mutex::new(Routes::new(options.clone()));
-        let client =
-            Self(Arc::new(Shared { network, options, routes, seen: 0.into(), submissions: 0.into() }));
+        let (seen, submissions, pending) = Default::default();
+        let client = Self(Arc::new(Shared { network, options, routes, seen, submissions, pending }));
         client.set_endpoints(endpoints);
         client
     }
@@ -121,29 +124,44 @@ impl Client {
     /// Sends the request, again and elsewhere if need be, until it holds a verified receipt. Any number may
     /// run at once. Sending a request that already has its entry returns the receipt of that entry.
     pub async fn submit(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        self.submit_by(Asking::new(&self.0.routes, Some(self.0.network.patience())), request, deadline).await
+        self.submit_as(Kind::Submission, request, deadline).await
     }
 
     /// As [`Self::submit`], but starting with another validator than the usual one.
     pub async fn resend_elsewhere(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        // An old receipt comes back at once, which says nothing of how long a new request waits.
-        self.submit_by(Asking::new(&self.0.routes, None).elsewhere(), request, deadline).await
+        self.submit_as(Kind::Resend, request, deadline).await
     }
 
-    async fn submit_by(
-        &self,
-        asking: Asking<'_>,
-        request: &Request,
-        deadline: Duration,
-    ) -> Result<Saved, Error> {
+    async fn submit_as(&self, kind: Kind, request: &Request, deadline: Duration) -> Result<Saved, Error> {
         self.keep_trust_fresh()?;
         let age = self.0.submissions.fetch_add(1, Relaxed);
-        let seen = self.seen();
+        let (seen, was_held_back) = (self.seen(), &AtomicBool::new(false));
         let attempt = |connection: Arc<Connection>| async move {
-            let answer = connection.submit(request, age).await?;
-            self.verify_receipt(answer, request.id(), seen, &connection).await
+            let stream = connection.stream()?;
+            let is_held_back = stream.is_holding_back();
+            was_held_back.fetch_or(is_held_back, Relaxed);
+            let answer = stream.submit(request.bytes().clone(), age).await?;
+            if is_held_back {
+                connection.endpoint.found_busy(Instant::now());
+            }
+            // Boxed, so that a million calls can wait without room for it.
+            Box::pin(self.verify_receipt(answer, request.id(), seen, &connection)).await
         };
-        let saved = Saved::new(asking.run(deadline, attempt).await?);
+        let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), kind);
+        let mut place = self.0.pending.join(request.id());
+        let answer = tokio::select! {
+            biased;
+            answer = asking.run(deadline, attempt) => answer,
+            receipt = place.overtaken() => Ok((*receipt, asking.retries() + 1)),
+        };
+        let saved = Saved::new(answer.map_err(|error| match error {
+            // It was never refused itself, but the cause is the same.
+            Error::Unknown { code: None, .. } if was_held_back.load(Relaxed) => {
+                Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
+            }
+            error => error,
+        })?);
+        place.share(&saved.receipt);
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             _ => Err(Error::SequenceTaken(Box::new(saved))),
@@ -312,7 +330,7 @@ impl Client {
         F: Future<Output = Result<T, Setback>>,
     {
         self.keep_trust_fresh()?;
-        Asking::new(&self.0.routes, None).run(deadline, attempt).await
+        Asking::new(&self.0.routes, self.0.network.patience(), Kind::Read).run(deadline, attempt).await
     }
 
     /// Nothing is sent once trust has failed, since no answer could be verified.
@@ -370,5 +388,5 @@ async fn ask_status(routes: &Mutex<Routes>, deadline: Duration) -> Result<Status
     let attempt = |connection: Arc<Connection>| async move {
         Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
     };
-    Ok(Asking::new(routes, None).run(deadline, attempt).await?.0)
+    Ok(Asking::new(routes, &Patience::default(), Kind::Read).run(deadline, attempt).await?.0)
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use epochal_api::ledger_client::LedgerClient;
-use epochal_api::{GetCheckpointsRequest, GetStatusRequest, ReceiptResponse};
-use epochal_protocol::{CertifiedCheckpoint, Epoch, Request, codec};
+use epochal_api::{GetCheckpointsRequest, GetStatusRequest};
+use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
@@ -61,13 +61,12 @@ impl Connection {
         self.api.clone().map_err(Setback::Final)
     }
 
-    /// Requests leave in order of `age`, the lowest first.
-    pub async fn submit(&self, request: &Request, age: u64) -> Result<ReceiptResponse, Setback> {
-        let stream = match &mut *self.stream.lock() {
+    /// It is opened on first use, and again after it breaks.
+    pub fn stream(&self) -> Result<Arc<SubmitStream>, Setback> {
+        Ok(match &mut *self.stream.lock() {
             Some(stream) if stream.is_open() => stream.clone(),
             slot => slot.insert(Arc::new(SubmitStream::open(self.api()?))).clone(),
-        };
-        stream.submit(request.bytes().clone(), age).await
+        })
     }
 
     /// A page of checkpoints, unverified, and the epoch that the validator says it is in.

@@ -77,15 +77,12 @@ impl Endpoint {
         }
     }
 
-    pub fn said_busy(&self, now: Instant) {
+    /// It has said so, or has answered a request that had to be held back for its sake.
+    pub fn found_busy(&self, now: Instant) {
         self.health.lock().last_busy = Some(now);
     }
 
-    pub fn was_busy_since(&self, then: Instant) -> bool {
-        self.health.lock().last_busy >= Some(then)
-    }
-
-    /// Whether it has lately both said that it is busy and given a receipt.
+    /// Whether it has lately both been busy and given a receipt.
     pub fn is_queueing(&self, now: Instant) -> bool {
         let lately = |time: Option<Instant>| time.is_some_and(|time| now < time + limits::MAX_PATIENCE);
         let health = self.health.lock();

@@ -19,6 +19,7 @@
 //! ```
 
 mod asking;
+mod attempts;
 mod client;
 mod connection;
 mod cross_check;
@@ -28,12 +29,14 @@ mod follower;
 mod limits;
 mod network;
 mod patience;
+mod pending;
 mod polls;
 mod routes;
 mod setback;
 mod signer;
 mod stream;
 pub mod trust_file;
+mod window;
 
 pub use client::{Client, Lines, Reading, Saved, Sequences, status};
 pub use connection::Options;

@@ -9,8 +9,12 @@ const fn ms(millis: u64) -> Duration {
 /// The least and the most that a call waits in silence before it also asks another validator.
 pub const MIN_PATIENCE: Duration = ms(500);
 pub const MAX_PATIENCE: Duration = ms(3_000);
+/// By this time an honest validator has answered a call, if only to say "retry".
+pub const LONGEST_SILENCE: Duration = ms(6_000);
 /// How often a submission that is out of patience looks for signs that others are being served.
 pub const RECHECK: Duration = ms(100);
+/// The same, at most, while its validator is working through a queue.
+pub const RECHECK_IN_QUEUE: Duration = ms(1_000);
 /// While nobody is being served, the gap between the submissions that try another validator anyway.
 pub const SCOUT_GAP: Duration = ms(50);
 /// Validators that one call waits for at once.
@@ -36,9 +40,11 @@ pub const AVOID_SLOW: Duration = ms(30_000);
 pub const MAX_CONNECTIONS: usize = 6;
 /// With calls waiting on all of those, the least time between connections to yet other validators.
 pub const OVERFLOW_GAP: Duration = ms(5_000);
-/// Unanswered submissions on one connection: at most, and at least once the validator has said it is busy.
+/// Unanswered submissions on one connection.
 pub const MAX_WINDOW: usize = 1 << 17;
-pub const MIN_WINDOW: usize = 4;
+/// For how long after the validator has said that it is busy their number grows slowly, and how slowly.
+pub const WARY: Duration = ms(3_000);
+pub const RECEIPTS_PER_TRY: usize = 12;
 /// One answer. A page of the log is the largest.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
 pub const CONNECT_TIMEOUT: Duration = ms(3_000);

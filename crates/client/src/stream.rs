@@ -17,8 +17,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::Api;
-use crate::limits;
 use crate::setback::{Setback, retry_after};
+use crate::window::Window;
 
 pub struct SubmitStream {
     outbox: Arc<Mutex<Outbox>>,
@@ -29,8 +29,7 @@ pub struct SubmitStream {
 struct Outbox {
     unsent: BTreeMap<u64, (Bytes, Reply)>,
     unanswered: BTreeMap<u64, Reply>,
-    /// How many may be unanswered. It shrinks to what a busy validator has taken, and grows with each receipt.
-    window: usize,
+    window: Window,
     /// Nothing leaves until then, or until a receipt shows that there is room.
     held_until: Option<Instant>,
     sending: Option<Waker>,
@@ -44,7 +43,7 @@ impl SubmitStream {
         let outbox = Arc::new(Mutex::new(Outbox {
             unsent: BTreeMap::new(),
             unanswered: BTreeMap::new(),
-            window: limits::MAX_WINDOW,
+            window: Window::new(),
             held_until: None,
             sending: None,
             broken: None,
@@ -61,6 +60,13 @@ impl SubmitStream {
         self.outbox.lock().broken.is_none()
     }
 
+    /// Whether a request handed in now would wait here, because the validator has said that it is busy.
+    pub fn is_holding_back(&self) -> bool {
+        let outbox = self.outbox.lock();
+        outbox.held_until.is_some() || outbox.unsent.len() + outbox.unanswered.len() >= outbox.window.size()
+    }
+
+    /// Requests leave in order of `age`, the lowest first.
     pub async fn submit(&self, request: Bytes, age: u64) -> Result<ReceiptResponse, Setback> {
         let (reply, answer) = oneshot::channel();
         self.outbox.lock().push(age, request, reply);
@@ -126,7 +132,7 @@ impl Outbox {
     }
 
     fn has_room(&self) -> bool {
-        self.held_until.is_none() && self.unanswered.len() < self.window
+        self.held_until.is_none() && self.unanswered.len() < self.window.size()
     }
 
     fn poll_next(&mut self, context: &Context) -> Poll<Option<SubmitRequest>> {
@@ -147,12 +153,13 @@ impl Outbox {
         let Some(reply) = self.unanswered.remove(&answer.tag) else { return };
         match &answer.problem {
             None => {
-                self.window = (self.window + 1).min(limits::MAX_WINDOW);
+                self.window.served(Instant::now());
                 self.release();
             }
             Some(problem) if problem.code() == Code::Busy => {
-                self.window = self.unanswered.len().max(limits::MIN_WINDOW);
-                self.held_until.get_or_insert_with(|| Instant::now() + retry_after(problem));
+                let now = Instant::now();
+                self.window.refused(self.unanswered.len(), now);
+                self.held_until.get_or_insert(now + retry_after(problem));
             }
             Some(_) => {}
         }

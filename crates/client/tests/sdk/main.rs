@@ -2,6 +2,7 @@
 
 mod failover;
 mod history;
+mod overload;
 mod validator;
 mod verifying;
 

@@ -67,6 +67,8 @@ pub enum Conduct {
     /// Passes submissions on, and never answers them.
     Mute,
     Says(Code),
+    /// Sits on each submission for as long as an honest validator may, and then says that it is busy.
+    Stuck,
     /// Changes the entry in each receipt.
     Forges,
     /// Holds this many submissions at once, and is busy for the rest.
@@ -157,6 +159,10 @@ impl Service {
         match conduct {
             Conduct::Drops => return std::future::pending().await,
             Conduct::Says(code) => return self.refuse(code, tag),
+            Conduct::Stuck => {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                return self.refuse(Code::Busy, tag);
+            }
             Conduct::Holds(most) if self.0.held.load(Relaxed) >= most => return self.refuse(Code::Busy, tag),
             _ => {}
         }

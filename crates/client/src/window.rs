@@ -1,0 +1,49 @@
+//! How many submissions one connection may have unanswered.
+//!
+//! A refusal costs both ends about as much as a receipt. So the window shrinks to what a busy validator has
+//! taken, and for a while then tries for one more place only after several receipts.
+
+use tokio::time::Instant;
+
+use crate::limits;
+
+pub struct Window {
+    size: usize,
+    /// Until when it grows slowly, and the receipts since it last did.
+    wary: Option<(Instant, usize)>,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        Self { size: limits::MAX_WINDOW, wary: None }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn refused(&mut self, taken: usize, now: Instant) {
+        *self = Self { size: taken.max(1), wary: Some((now + limits::WARY, 0)) };
+    }
+
+    pub fn served(&mut self, now: Instant) {
+        if let Some((_, receipts)) = self.wary.as_mut().filter(|(until, _)| now < *until) {
+            *receipts += 1;
+            if *receipts < self.size.min(limits::RECEIPTS_PER_TRY) {
+                return;
+            }
+            *receipts = 0;
+        }
+        self.size = (self.size + 1).min(limits::MAX_WINDOW);
+    }
+}
+
+#[test]
+fn it_creeps_after_a_refusal_and_doubles_once_that_is_past() {
+    let (mut window, now) = (Window::new(), Instant::now());
+    window.refused(100, now);
+    (0..limits::RECEIPTS_PER_TRY).for_each(|_| window.served(now));
+    assert_eq!(window.size(), 101);
+    (0..101).for_each(|_| window.served(now + limits::WARY));
+    assert_eq!(window.size(), 202);
+}

@@ -1,0 +1,75 @@
+//! Validators that are slow or full must get less from a client, not more, and their "retry" must be heard.
+
+use std::time::Duration;
+
+use epochal_client::{Code, Error};
+use futures_util::future::join_all;
+
+use crate::validator::Conduct;
+use crate::{DEADLINE, Scene, until};
+
+fn is_put_off<T>(answer: &Result<T, Error>) -> bool {
+    matches!(answer, Err(Error::Unknown { code: Some(Code::Busy), .. }))
+}
+
+#[tokio::test]
+async fn a_call_that_goes_from_one_slow_validator_to_the_next_still_hears_a_retry() {
+    let scene = Scene::new(8);
+    scene.validators.iter().for_each(|validator| validator.behave(Conduct::Stuck));
+    let answer = scene.client(0).submit(&scene.request(), Duration::from_secs(7)).await;
+    assert!(scene.submissions().iter().sum::<usize>() > 3, "{:?}", scene.submissions());
+    assert!(is_put_off(&answer), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_request_that_never_left_because_of_an_earlier_busy_reports_that() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Holds(4));
+    scene.chain.lock().stalled = true;
+    let client = scene.client(0);
+    let submit = |deadline| {
+        let (client, request) = (client.clone(), scene.request());
+        tokio::spawn(async move { client.submit(&request, deadline).await })
+    };
+    let _taken: Vec<_> = (0..4).map(|_| submit(DEADLINE)).collect();
+    until(|| scene.submissions()[0] == 4).await;
+    assert!(is_put_off(&submit(Duration::from_secs(1)).await.unwrap()));
+
+    let answer = submit(Duration::from_secs(1)).await.unwrap();
+    assert_eq!(scene.submissions()[0], 5);
+    assert!(is_put_off(&answer), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_full_validator_refuses_few_requests_for_each_that_it_settles() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Holds(16));
+    let (client, mut submissions) = (scene.client(0), Vec::new());
+    scene.chain.lock().stalled = true;
+    for sent in 1..=1000 {
+        let (client, request) = (client.clone(), scene.request());
+        submissions.push(tokio::spawn(async move { client.submit(&request, DEADLINE).await.unwrap() }));
+        until(|| sent > 17 || scene.submissions()[0] >= sent).await;
+    }
+    // Its refusal has been heard once a new call is put off.
+    assert!(is_put_off(&client.submit(&scene.request(), Duration::from_millis(300)).await));
+    let before = scene.submissions()[0];
+    scene.chain.lock().stalled = false;
+    join_all(submissions).await;
+    assert!(scene.submissions()[0] - before < 1200, "{} after {before}", scene.submissions()[0]);
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_resend_ends_the_first_call_too() {
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Drops);
+    let (client, request) = (scene.client(0), scene.request());
+    let resend = async {
+        until(|| scene.submissions()[0] == 1).await;
+        let saved = client.resend_elsewhere(&request, DEADLINE).await.unwrap();
+        scene.validators[1].behave(Conduct::Drops);
+        saved
+    };
+    let (first, again) = tokio::join!(client.submit(&request, DEADLINE), resend);
+    assert_eq!(first.unwrap().receipt, again.receipt);
+}
