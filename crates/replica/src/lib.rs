@@ -49,6 +49,7 @@ mod recovery;
 mod relays;
 mod replay;
 mod replica;
+mod reputation;
 mod roll_call;
 mod spreading;
 mod status;
