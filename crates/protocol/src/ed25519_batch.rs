@@ -2,7 +2,7 @@
 //!
 //! The equation is ZIP-215's: with `h` each signature's challenge and `z` a random 128-bit weight,
 //! `8 (Σ z R + Σ z h A − (Σ z s) B) = 0`. Libraries decompress each key `A` afresh in every batch, which is a
-//! sixth of the work. The same clients sign in block after block, so this keeps their points.
+//! seventh of the work. The same clients sign in block after block, so this keeps their points.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -63,15 +63,6 @@ impl Proposal {
 
     /// Checks the leader's signature and the header's shape, but not the justify.
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, Invalid> {
-        let leader = committee.leader(self.header.view);
-        self.verify_from(committee, leader)
-    }
-
-    pub fn verify_from(
-        self,
-        committee: &Committee,
-        leader: crate::SeatIndex,
-    ) -> Result<Verified<Self>, Invalid> {
         let header = &self.header;
         require(header.epoch == committee.epoch(), Invalid::Epoch)?;
         let justified = header.justify.rank();
@@ -88,7 +79,7 @@ impl Proposal {
             (s.total.div_ceil(2)..s.total).contains(&s.needed) && usize::from(s.total) <= limits::MAX_STRIPES
         };
         require(header.striping.as_ref().is_none_or(sane), Invalid::Shape("impossible stripes"))?;
-        let leader = committee[leader].voting_key.ed25519;
+        let leader = committee[committee.leader(header.view)].voting_key.ed25519;
         require(self.is_signed_by(committee.network(), leader), Invalid::Signature)?;
         Ok(Verified(self))
     }

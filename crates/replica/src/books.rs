@@ -129,10 +129,6 @@ impl Replica {
         if self.ordering.chain.statement(commit.block) != Some(commit.statement) {
             return Err(Fatal::Diverged(commit.statement.position));
         }
-        let ordering = &mut self.ordering;
-        for link in ordering.chain.ancestry(commit.block).filter(|_| self.tuning.reputation) {
-            ordering.reputation.committed(link.header());
-        }
         let books = self.books.as_mut().expect("anchored");
         let mut executions = Vec::new();
         while let Some((at, execution)) =

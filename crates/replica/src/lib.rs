@@ -49,7 +49,6 @@ mod recovery;
 mod relays;
 mod replay;
 mod replica;
-mod reputation;
 mod roll_call;
 mod spreading;
 mod status;

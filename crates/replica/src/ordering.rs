@@ -14,7 +14,6 @@ use crate::leading::Term;
 use crate::outbox::stage;
 use crate::peers::Absence;
 use crate::replica::Fatal;
-use crate::reputation::Reputation;
 use crate::{Message, Milestone, Replica, limits};
 
 /// The longest round that timeouts and terms allow for. A leader that is slow on purpose can stretch them no further.
@@ -28,7 +27,6 @@ pub(crate) struct Ordering {
     pub chain: Chain,
     pub pacemaker: Pacemaker,
     pub portion: Portion,
-    pub reputation: Reputation,
     /// While we lead.
     pub term: Option<Term>,
     /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
@@ -59,7 +57,6 @@ impl Ordering {
             chain,
             pacemaker: Pacemaker::new(safety.view(), now),
             portion: Portion::default(),
-            reputation: Reputation::default(),
             term: None,
             baton: Votes::default(),
             confirmations: Confirmations::default(),
@@ -73,11 +70,7 @@ impl Ordering {
 
 impl Replica {
     pub(crate) fn leader_of(&self, view: View) -> PublicKey {
-        self.committee[self.leading_seat(view)].node_key
-    }
-
-    pub(crate) fn leading_seat(&self, view: View) -> SeatIndex {
-        self.ordering.reputation.leader(&self.committee, view)
+        self.committee[self.committee.leader(view)].node_key
     }
 
     pub(crate) fn patience(&self) -> Patience {
@@ -93,9 +86,7 @@ impl Replica {
     }
 
     pub(crate) fn absence_of_leader(&self, view: View) -> Option<Absence> {
-        let absence =
-            self.peers.absence(&self.leader_of(view), self.committee.epoch(), self.out.now, self.wait());
-        absence.filter(|_| self.tuning.early_timeouts)
+        self.peers.absence(&self.leader_of(view), self.committee.epoch(), self.out.now, self.wait())
     }
 
     pub(crate) fn on_certificate(&mut self, certificate: Opening) -> Result<(), Invalid> {
@@ -232,7 +223,7 @@ impl Replica {
             return;
         }
         let pacemaker = &self.ordering.pacemaker;
-        let leader = self.leading_seat(view);
+        let leader = self.committee.leader(view);
         let absence = match self.safety.seat() == Some(leader) {
             // With nobody to hand over to, it would only race through its own views.
             true if self.committee.seats().len() == 1 => None,

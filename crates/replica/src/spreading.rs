@@ -197,8 +197,7 @@ impl Replica {
             return Ok(None);
         }
         if !self.arrivals.blocks.contains_key(&at) {
-            let proposal =
-                proposal.clone().verify_from(&self.committee, self.leading_seat(proposal.header.view))?;
+            let proposal = proposal.clone().verify(&self.committee)?;
             self.learn_from(&proposal.header.justify)?;
             if self.is_offer(at, &proposal) || self.is_wanted(at) {
                 self.verify_qc(&proposal.header.justify)?;
@@ -235,7 +234,10 @@ impl Replica {
         }
         let first = *self.arrivals.offered.entry(proposal.header.rank()).or_insert(at);
         if let Some(rival) = self.proposal_at(first).filter(|_| first != at).cloned() {
-            self.accuse(self.leading_seat(*view), Offence::TwoBlocks(Box::new([rival, proposal.clone()])));
+            self.accuse(
+                self.committee.leader(*view),
+                Offence::TwoBlocks(Box::new([rival, proposal.clone()])),
+            );
         }
         first == at
     }

@@ -92,7 +92,7 @@ impl Replica {
             epoch: self.committee.epoch(),
             checkpoint: self.committee.checkpoint(),
             view: self.safety.view(),
-            leader: self.committee[self.leading_seat(self.safety.view())].member,
+            leader: self.committee[self.committee.leader(self.safety.view())].member,
             height: self.ordering.chain.root().height,
             position: self.position(),
             time: ledger.map(|ledger| ledger.tip().statement.time).unwrap_or_default(),

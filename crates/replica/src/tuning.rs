@@ -34,10 +34,6 @@ pub struct Tuning {
     pub backfill_bytes_per_s: u64,
     /// How far ahead of our clock a block's time may be.
     pub clock_drift_ms: u64,
-    /// Whether a leader that is known to be down is timed out at once.
-    pub early_timeouts: bool,
-    /// Whether only recent voters lead. Unlike the rest, all validators must agree on it.
-    pub reputation: bool,
     pub copy: CopyTuning,
 }
 
@@ -65,8 +61,6 @@ impl Default for Tuning {
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,
             clock_drift_ms: 2000,
-            early_timeouts: true,
-            reputation: false,
             copy: CopyTuning::default(),
         }
     }

@@ -28,10 +28,6 @@ pub struct Trial {
     /// Calls a close just before the fault.
     #[arg(long)]
     close: bool,
-    #[arg(long)]
-    reputation: bool,
-    #[arg(long)]
-    no_early_timeouts: bool,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -51,12 +47,7 @@ impl Trial {
         let stakes: Vec<_> = (0..self.validators).map(|_| chance.within(10..=30)).collect();
         let mut world = World::new(Plan {
             seed,
-            tuning: Tuning {
-                term_ms: self.term_ms,
-                reputation: self.reputation,
-                early_timeouts: !self.no_early_timeouts,
-                ..Tuning::default()
-            },
+            tuning: Tuning { term_ms: self.term_ms, ..Tuning::default() },
             weather: Weather::clear(ms(self.hop_ms)),
             load: None,
             audit: 0,
