@@ -10,9 +10,8 @@ use epochal_api::{
     GetStatusRequest, ReceiptResponse, StatusResponse,
 };
 use epochal_protocol::{
-    Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, Line, LogPage, Outcome, Position,
-    Posting, Receipt, Reference, Request, RequestId, Seal, Sender, Sequence, Statement, codec, lines_of,
-    state_tree,
+    Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, Line, LogPage, Position, Posting,
+    Receipt, Reference, Request, RequestId, Seal, Sender, Sequence, Statement, codec, lines_of, state_tree,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -25,7 +24,7 @@ use crate::patience::Patience;
 use crate::pending::Pending;
 use crate::routes::Routes;
 use crate::setback::Setback;
-use crate::{Error, Network, cross_check, limits};
+use crate::{Error, Network, Saved, cross_check, limits};
 
 /// Cheap to clone; clones share connections and the high-water mark. It connects on first use, prefers its
 /// first endpoint, and uses the others while that one fails.
@@ -40,16 +39,6 @@ struct Shared {
     seen: AtomicU64,
     submissions: AtomicU64,
     pending: Pending,
-}
-
-/// A request's entry, which is final. The ledger may still have refused it: see [`Saved::outcome`].
-#[derive(Clone, Debug)]
-pub struct Saved {
-    pub entry: Entry,
-    /// The proof, for anyone who trusts the same checkpoints.
-    pub receipt: Receipt,
-    /// How often the request was sent or asked for again.
-    pub retries: u32,
 }
 
 /// An account as it stood after the entry at `position`.
@@ -78,16 +67,6 @@ pub struct Sequences {
     pub floor: Sequence,
     /// One above the highest used.
     pub next: Sequence,
-}
-
-impl Saved {
-    fn new((receipt, retries): (Receipt, u32)) -> Self {
-        Self { entry: receipt.entry.clone(), receipt, retries }
-    }
-
-    pub fn outcome(&self) -> &Outcome {
-        self.entry.request().expect("only a request's entry is saved").1
-    }
 }
 
 impl Client {

@@ -8,10 +8,9 @@ use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
-use tonic::service::Interceptor;
-use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
+use crate::bearer::{Api, Bearer};
 use crate::endpoint::Endpoint;
 use crate::setback::Setback;
 use crate::stream::SubmitStream;
@@ -24,20 +23,6 @@ pub struct Options {
     pub token: Option<String>,
     /// PEM certificates to accept for `https://` endpoints, in place of the system's.
     pub ca_pem: Option<Vec<u8>>,
-}
-
-pub type Api = LedgerClient<InterceptedService<Channel, Bearer>>;
-
-#[derive(Clone)]
-pub struct Bearer(Option<AsciiMetadataValue>);
-
-impl Interceptor for Bearer {
-    fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
-        if let Some(token) = &self.0 {
-            request.metadata_mut().insert("authorization", token.clone());
-        }
-        Ok(request)
-    }
 }
 
 pub struct Connection {

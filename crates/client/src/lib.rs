@@ -6,7 +6,7 @@
 //! # use epochal_client::{Client, Network, Options, Signer};
 //! # use epochal_protocol::*;
 //! # async fn pay(digest: Hash, key: SecretKey, transfer: Transfer) -> Result<(), Box<dyn std::error::Error>> {
-//! let endpoints = vec!["http://127.0.0.1:7100".to_string(), "http://127.0.0.1:7101".to_string()];
+//! let endpoints = vec!["http://127.0.0.1:7200".to_string(), "http://127.0.0.1:7201".to_string()];
 //! let network = Network::discover(digest, &endpoints).await?;
 //! let client = Client::new(network.clone(), endpoints, Options::default());
 //! let signer = Signer::new(network.id(), key, Sender::Client(ClientId(0)), Sequence(0));
@@ -20,6 +20,7 @@
 
 mod asking;
 mod attempts;
+mod bearer;
 mod client;
 mod connection;
 mod cross_check;
@@ -32,17 +33,19 @@ mod patience;
 mod pending;
 mod polls;
 mod routes;
+mod saved;
 mod setback;
 mod signer;
 mod stream;
 pub mod trust_file;
 mod window;
 
-pub use client::{Client, Lines, Reading, Saved, Sequences, status};
+pub use client::{Client, Lines, Reading, Sequences, status};
 pub use connection::Options;
 pub use epochal_api::StatusResponse;
 pub use epochal_api::problem::Code;
 pub use error::Error;
 pub use follower::Follower;
 pub use network::{Network, now};
+pub use saved::Saved;
 pub use signer::Signer;

@@ -21,10 +21,6 @@ impl Signer {
         Self { network, key, sender, next: Mutex::new(next) }
     }
 
-    pub fn next_sequence(&self) -> Sequence {
-        *self.next.lock()
-    }
-
     /// An operation that no ledger could accept uses no sequence.
     pub fn sign(&self, operation: &Operation) -> Result<Request, Malformed> {
         let mut next = self.next.lock();

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::connection::Api;
+use crate::bearer::Api;
 use crate::setback::{Setback, retry_after};
 use crate::window::Window;
 

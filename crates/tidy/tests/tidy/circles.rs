@@ -9,14 +9,8 @@ use syn::{Item, UseTree, Visibility};
 use crate::workspace::{crates, root, sources};
 
 /// Needs that are left out of account, as crate, module and what it needs. A replica and a simulated world
-/// are each one struct of many parts, whose methods stand beside the part that they concern. The
-/// rest are still to be broken.
-const EXCUSED: &[(&str, &str, &str)] = &[
-    ("replica", "*", "replica"),
-    ("sim", "*", "world"),
-    ("client", "error", "client"),
-    ("client", "stream", "connection"),
-];
+/// are each one struct of many parts, whose methods stand beside the part that they concern.
+const EXCUSED: &[(&str, &str, &str)] = &[("replica", "*", "replica"), ("sim", "*", "world")];
 
 type Words = Vec<String>;
 

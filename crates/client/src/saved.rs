@@ -1,0 +1,23 @@
+//! What a submission ends in.
+
+use epochal_protocol::{Entry, Outcome, Receipt};
+
+/// A request's entry, which is final. The ledger may still have refused it: see [`Saved::outcome`].
+#[derive(Clone, Debug)]
+pub struct Saved {
+    pub entry: Entry,
+    /// The proof, for anyone who trusts the same checkpoints.
+    pub receipt: Receipt,
+    /// How often the request was sent or asked for again.
+    pub retries: u32,
+}
+
+impl Saved {
+    pub(crate) fn new((receipt, retries): (Receipt, u32)) -> Self {
+        Self { entry: receipt.entry.clone(), receipt, retries }
+    }
+
+    pub fn outcome(&self) -> &Outcome {
+        self.entry.request().expect("only a request's entry is saved").1
+    }
+}
