@@ -31,7 +31,8 @@ looks twice, 100 ms apart, before it blames one.
 
 **Not explained.** In the third stall nothing committed for 9.3 s, at a load average of 320. After 4 s validators answer
 "no quorum", and the SDK takes each such request elsewhere, outside the rule above. That would account for the resends, but
-whether they or the load prolonged the stall was not found out.
+whether they or the load prolonged the stall was not found out. [Journal 030](030-terms-and-failed-leaders.md) later found a
+fault in the back-off that stalls in just this way.
 
 **Wrong guess.** That any receipt is a sign of progress. An earlier stall had 20,089 resends where its neighbours had about
 3,000, and receipts kept arriving in it. A request that already has its entry is answered at once, even while nothing

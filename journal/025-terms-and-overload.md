@@ -9,8 +9,9 @@ state. Single runs.
 A leader's last round of blocks is committed only by the next leader's first two, and that first block was the largest of
 the term, since it took all that had queued meanwhile.
 
-**Options.** Longer terms do nothing for a p99 until they pass 40 s, and let a censor sit as long. Letting a leader commit
-all of its own blocks before it goes makes those who arrive meanwhile wait four rounds rather than three. Neither was built.
+**Options.** Longer terms let a censor sit as long. We argued that they do nothing for a p99 until they pass 40 s, which was
+wrong: [journal 030](030-terms-and-failed-leaders.md) measured a small gain at 4 s. Letting a leader commit all of its own blocks
+before it goes makes those who arrive meanwhile wait four rounds rather than three. That was not built.
 
 **Choice** (faecedb). The first block is empty, and the second follows at once. Votes on a `last` block also go to the next
 leader, which saves a hop. Seconds with a change then had a p99 of about 650 to 830 ms. Over a run with a handover, and a second
