@@ -22,6 +22,9 @@ the table of callers, and a wake-up for each reply, off the replica's thread. Th
 seconds, and remembers for each request whether it was held back. The Python SDK waits 15 s for each attempt and holds
 nothing back, so it needed no change.
 
+**Checked** with reads of 6 ms, so that the stall outlasts the run: 14,290 silent drops before, and none after. The checker
+reports the stall itself in both, and rightly. A large block can still hold the replica's thread for as long as its pages take.
+
 ## Overload
 
 **Problem.** Three times the best rate, with resends and reads on top, was worse than [journal 025](025-terms-and-overload.md)
@@ -42,3 +45,27 @@ lane 5%.
 
 Also, a congested node refused everything until its queue had drained. It now keeps a second's worth. These went in
 together, so their shares are not known.
+
+**Measured** with 50 validators that shared 32 cores with the clients, 74,253 offered for 10 s, and the storm. One run each, the
+second on a noisier host and before the fourth and the fifth of those changes:
+
+| | Settled a second meanwhile | Backlog cleared after | Retries | The clients' cores | Largest, MiB |
+|---|---|---|---|---|---|
+| Before | 8,352 | 57 s | 1,172,822 | 6.8 | 186 |
+| After | 9,128 | 40 s | 307,200 | 1.9 | 158 |
+
+So the backlog no longer feeds itself, but the rate during the overload hardly moved. The clients were also 0.6 s late in
+sending. `bench/overload` now gives them cores of their own, and [the figures](../docs/performance.md#overload) for all of the
+changes are from that: 46 to 62% of the best rate, against a target of 80%. There is no figure for the old code on those terms.
+
+**What is left.** In the overload the validators' cores went 58% to the workers, which check signatures, 17% to the replica's
+thread, 13% to the API, and 2% to the read lane. So look-ups no longer matter, and shedding every read and resend would not
+reach the target. The first five seconds settle about half of what later ones do, probably because a node refuses nothing
+until its queue has waited a second. Refusing sooner was not tried, nor was holding reads back.
+
+## Slow leaders in a row
+
+In the simulator, with 12 equal seats and the real timers, one, two and three `slow` liars who lead one after another made
+longest waits of 0.46, 0.88 and 1.3 s. A leader that slows down by degrees keeps its turn for over 3 s, though, and nothing
+carries over from one turn to the next, so two of those must pass 5 s. That was not run, and is not fixed: the overtime that they
+take is what an honest leader needs when processors are short, and voters cannot tell the two apart.
