@@ -3,7 +3,7 @@
 //! Pings go only to the next few leaders and to one other peer, so their number grows with the committee,
 //! not with its square. They are how a dead leader is known to be dead before its turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ use rand::RngExt;
 use crate::{Action, Message, Peer, Replica, Whereabouts};
 
 const PING_PERIOD: Duration = Duration::from_millis(400);
+/// The first ping to a peer meets the rush in which everyone connects, and would make a neighbour seem distant.
+/// So a few more follow, to a few peers at a time.
+const SOUNDINGS: u8 = 3;
+const SOUNDING_PERIOD: Duration = Duration::from_millis(50);
+const SOUNDED_AT_ONCE: usize = 6;
 const LEADERS_WATCHED: u64 = 5;
 /// How long a peer is not listened to after it has made us verify something false.
 const SHUN: Duration = Duration::from_secs(1);
@@ -36,6 +41,9 @@ pub(crate) struct Peers {
     known: BTreeMap<PublicKey, Acquaintance>,
     round_trip: Duration,
     next_ping: Time,
+    /// Peers that are owed further pings, in turn, with how many.
+    soundings: VecDeque<(PublicKey, u8)>,
+    next_sounding: Time,
     /// Whether we were able to lead when we last looked.
     could_lead: bool,
 }
@@ -85,6 +93,8 @@ impl Peers {
             known: BTreeMap::new(),
             round_trip: Duration::ZERO,
             next_ping: Time(0),
+            soundings: VecDeque::new(),
+            next_sounding: Time(0),
             could_lead: false,
         }
     }
@@ -208,6 +218,9 @@ impl Replica {
 
     pub(crate) fn on_connected(&mut self, peer: PublicKey) {
         let known = self.peers.known.entry(peer).or_default();
+        if known.round_trip.is_none() && self.peers.soundings.iter().all(|(owed, _)| *owed != peer) {
+            self.peers.soundings.push_back((peer, SOUNDINGS));
+        }
         (known.link, known.silent_since, known.cannot_lead) = (Link::Up, None, None);
         self.ping(vec![peer]);
         self.challenge(vec![peer]);
@@ -220,6 +233,7 @@ impl Replica {
         if !std::mem::replace(&mut self.peers.could_lead, can_lead) && can_lead {
             self.out.send_all(self.connected_seats(), Message::Pong(None, self.whereabouts()));
         }
+        self.take_soundings();
         if !self.out.every(PING_PERIOD, &mut self.peers.next_ping) {
             return;
         }
@@ -240,6 +254,15 @@ impl Replica {
         round_trips.sort();
         let far = round_trips.get(round_trips.len() * 2 / 3).copied();
         self.peers.round_trip = far.unwrap_or_default().min(MAX_ROUND_TRIP);
+    }
+
+    fn take_soundings(&mut self) {
+        let Peers { soundings, next_sounding, .. } = &mut self.peers;
+        if !soundings.is_empty() && self.out.every(SOUNDING_PERIOD, next_sounding) {
+            let due: Vec<_> = soundings.drain(..soundings.len().min(SOUNDED_AT_ONCE)).collect();
+            soundings.extend(due.iter().filter(|(_, left)| *left > 1).map(|&(peer, left)| (peer, left - 1)));
+            self.ping(due.into_iter().map(|(peer, _)| peer).collect());
+        }
     }
 
     pub(crate) fn ping(&mut self, peers: Vec<PublicKey>) {
