@@ -118,7 +118,7 @@ impl Replica {
             && admission.checking.is_empty()
             && (admission.unchecked.len() >= limits::CHECK_BATCH || self.out.due(admission.next_check))
         {
-            admission.next_check = self.out.now + pace / 4;
+            admission.next_check = self.out.now + pace / 3;
             let requests;
             (admission.checking, requests) =
                 admission.unchecked.drain(..admission.unchecked.len().min(limits::CHECK_BATCH)).unzip();

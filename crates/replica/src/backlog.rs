@@ -102,6 +102,10 @@ impl Backlog {
         *self = Self { jobs, costly_job, costly_turn, ..Self::default() };
     }
 
+    pub fn is_checking(&self) -> bool {
+        self.unchecked > 0 || self.jobs > 0
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty() || !self.ready_costly.is_empty()
     }

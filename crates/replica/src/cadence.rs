@@ -11,8 +11,10 @@ use crate::{Tuning, limits};
 
 /// What checking, syncing and handling add to a healthy round.
 const HEALTHY: Duration = Duration::from_millis(40);
-/// At this delay, blocks follow one another a whole delay apart. Below it the gap falls with the square.
-const SATURATED: Duration = Duration::from_millis(160);
+/// At this delay, blocks follow one another a whole delay apart. The gap goes with the square of the delay, up
+/// to so many delays: processors that have had a rest answer far sooner than those that are never idle.
+const SATURATED: Duration = Duration::from_millis(32);
+const MOST_DELAYS: f64 = 1.5;
 const SLOWEST_PACE: Duration = Duration::from_millis(400);
 /// It takes this many full blocks in flight to keep every stage busy.
 const FULL_BLOCKS: u64 = 6;
@@ -51,8 +53,8 @@ impl Cadence {
 
     /// The time from one block to the next.
     pub fn pace(&self, least: Duration, round_trip: Duration) -> Duration {
-        let delay = self.round.saturating_sub(travel(round_trip)).min(SLOWEST_PACE);
-        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED).min(1.0)))
+        let delay = self.round.saturating_sub(travel(round_trip));
+        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED).min(MOST_DELAYS)).min(SLOWEST_PACE))
     }
 
     /// How many blocks may be in flight while there is enough to fill them.
@@ -87,7 +89,7 @@ mod tests {
 
     #[test]
     fn queueing_slows_the_pace_and_distance_does_not() {
-        assert_eq!([pace_ms(30, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 40, 400]);
-        assert_eq!(pace_ms(150, 80), 10);
+        assert_eq!([pace_ms(15, 0), pace_ms(32, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 32, 120, 400]);
+        assert_eq!(pace_ms(135, 80), 10);
     }
 }

@@ -132,6 +132,8 @@ impl Replica {
             // A block that leaves just after a QC carries it at once, so the QCs set the beat.
             (true, _) if certified > term.justified => pace,
             (true, _) => 2 * pace,
+            // An empty block would commit a little sooner, and cost as much as the one that is about to be ready.
+            (false, true) if self.backlog.is_checking() && !self.is_closed() => 2 * pace,
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(self.tuning.heartbeat_ms),
         };
@@ -139,10 +141,10 @@ impl Replica {
     }
 
     fn propose(&mut self) {
-        // All that the last leader left uncommitted waits for the first block's QC, so it travels light.
+        // After a timeout, all that is uncommitted waits for the first block's QC, so it travels light.
         let first = self.ordering.term.as_ref().is_some_and(|term| term.proposed_at.is_none());
-        let light =
-            first && cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip()) > 1;
+        let window = cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip());
+        let light = first && window > 1 && matches!(self.safety.opening(), Opening::Tc(_));
         let room = self.room_for_block().saturating_mul(BYTES_PER_PAGE).min(self.ordering.portion.bytes());
         let payload =
             if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload(room) };
