@@ -11,6 +11,7 @@ use epochal_protocol::{Entry, Excerpt, Position, PublicKey, Qc, Request, Seal, S
 
 use crate::errand::Errand;
 use crate::replica::Fatal;
+use crate::spreading::Arrival;
 use crate::{Committed, Message, Milestone, Replica, limits};
 
 /// How long peers may go on saying that they lack the entries before the state is copied instead.
@@ -75,8 +76,12 @@ impl Replica {
         let chain = &self.ordering.chain;
         let behind = sealed.block.height.0.saturating_sub(chain.root().height.0);
         let stuck = self.arrivals.fetch.as_ref().is_some_and(|fetch| fetch.is_failing());
+        // After a power loss of all, the blocks on our own disks may be the only form in which the entries exist.
+        let mut unlinked = self.arrivals.trail(sealed.block).take_while(|at| !chain.holds(*at));
+        let lacks_one = unlinked.any(|at| self.arrivals.blocks.get(&at).is_none_or(Arrival::is_incomplete));
+        drop(unlinked);
         behind > 0
-            && !chain.holds(sealed.block)
+            && lacks_one
             && (behind > self.tuning.far_blocks || (stuck && self.out.due(committed_at + self.wait() / 2)))
     }
 

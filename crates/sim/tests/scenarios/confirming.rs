@@ -100,6 +100,31 @@ fn a_confirmed_transfer_outlives_a_power_loss_of_all_and_the_only_holder_of_its_
     Ok(())
 }
 
+/// A confirmation syncs the signing record and not the log, so the record can know of commits that the log has
+/// lost. If all took that for being far behind, they would wait for entries that none of them has.
+#[test]
+fn after_a_power_loss_of_all_the_blocks_at_hand_are_executed_rather_than_replayed() -> Verdict {
+    let mut plan = Plan { load: Some(ms(1)), ..Plan::calm(&[10; 4]) };
+    let tuning = &mut plan.tuning;
+    (tuning.confirm, tuning.far_blocks, tuning.window, tuning.pace_us) =
+        (Confirm::Always, 0, Some(4), Some(2000));
+    let mut world = running(plan)?;
+    for pause in 20..60 {
+        world.run_for(ms(pause))?;
+        // With no more blocks to vote for, only the leader syncs its log. It stays down.
+        world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Block(_))));
+        world.run_for(ms(30))?;
+        let absent = leader(&world, 0);
+        world.crash_everyone(Crash::PowerLoss);
+        world.heal_network();
+        (0..4).filter(|&id| id != absent).try_for_each(|id| world.start(id))?;
+        settle(&mut world, None)?;
+        world.start(absent)?;
+        settle(&mut world, Some(absent))?;
+    }
+    Ok(())
+}
+
 /// The leader sleeps through the others' timeouts, and then makes a QC of the votes that were waiting for it.
 #[test]
 fn a_qc_that_comes_after_the_timeouts_is_not_confirmed() -> Verdict {
