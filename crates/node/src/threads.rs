@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use epochal_replica::{Event, Job, Lane, Task};
+use epochal_replica::{Event, Job, Lane, Task, Worked};
 use epochal_storage::{Store, StoreError};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::inbox::{Inbox, Input};
 use crate::queue::Queue;
@@ -16,7 +17,7 @@ use crate::{Error, Result, limits};
 /// Dropping it lets them finish what they were given, and waits for that.
 pub struct Threads {
     inbox: Inbox,
-    jobs: Arc<Queue<Job>>,
+    jobs: Arc<Queue<(Job, Instant)>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
     /// Nothing is ever queued here. It is closed to wake the thread.
     stop_archiving: Arc<Queue<()>>,
@@ -35,8 +36,8 @@ impl Threads {
         for _ in 0..workers {
             let jobs = threads.jobs.clone();
             threads.spawn("worker".into(), move |inbox| {
-                while let Some(job) = jobs.take() {
-                    inbox.push(Input::Event(Event::Worked(job.run())));
+                while let Some((job, given)) = jobs.take() {
+                    inbox.push(Input::Event(Event::Worked(run_job(job, given))));
                 }
                 Ok(())
             })?;
@@ -55,7 +56,7 @@ impl Threads {
     }
 
     pub fn work(&self, job: Job) {
-        self.jobs.push(job);
+        self.jobs.push((job, Instant::now()));
     }
 
     /// Hands each lane its tasks together, so that they share one sync.
@@ -84,6 +85,15 @@ impl Threads {
         self.running.push(thread.map_err(Error::System)?);
         Ok(())
     }
+}
+
+/// Whatever of the time since the job was given this thread did not spend on it, the job waited.
+fn run_job(job: Job, given: Instant) -> Worked {
+    let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let before = spent();
+    let mut worked = job.run();
+    worked.waited = given.elapsed().saturating_sub(spent().saturating_sub(before));
+    worked
 }
 
 fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Result<()> {

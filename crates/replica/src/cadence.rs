@@ -1,6 +1,7 @@
 //! How often to propose. Small, frequent blocks give the shortest waits while there are processors to
 //! spare. When there are not, what each block costs in itself crowds out the transfers, and rounds fill with
-//! queueing. So every node times the rounds that it sees, and a leader slows down as they lengthen.
+//! queueing. So every node times the rounds that it sees and its own waits for a processor, and a leader slows
+//! down as they lengthen.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +12,11 @@ use crate::{Tuning, limits};
 
 /// What checking, syncing and handling add to a healthy round.
 const HEALTHY: Duration = Duration::from_millis(40);
-/// At this delay, blocks follow one another a whole delay apart. The gap goes with the square of the delay, up
-/// to so many delays: processors that have had a rest answer far sooner than those that are never idle.
-const SATURATED: Duration = Duration::from_millis(32);
+/// At this delay, blocks follow one another a whole delay apart. Below it the gap falls with the square.
+const SATURATED: Duration = Duration::from_millis(160);
+/// Where checking a block has to wait for a processor, the gap is this many such waits, up to so many delays.
+/// Processors that have had a rest answer far sooner than those that are never idle.
+const WAITS_APART: u32 = 10;
 const MOST_DELAYS: f64 = 1.5;
 const SLOWEST_PACE: Duration = Duration::from_millis(400);
 /// It takes this many full blocks in flight to keep every stage busy.
@@ -28,6 +31,8 @@ pub(crate) struct Cadence {
     sighted: VecDeque<(BlockRef, Time)>,
     /// A running mean of the time from the first sight of a block to the sight of its QC.
     round: Duration,
+    /// A running mean of the time that checking a block has spent without a processor.
+    starved: Duration,
 }
 
 /// A round is three hops: to the relays, to everyone, and back.
@@ -47,6 +52,15 @@ impl Cadence {
         }
     }
 
+    pub fn checked(&mut self, waited: Duration) {
+        self.starved = (7 * self.starved + waited.min(LONGEST_ROUND)) / 8;
+    }
+
+    /// Whether a confirmation would come well before the next block's votes, and there is time to spare for it.
+    pub fn favours_confirming(&self, least: Duration) -> bool {
+        WAITS_APART * self.starved <= 2 * least && self.round >= 3 * least / 2
+    }
+
     pub fn round(&self) -> Duration {
         self.round
     }
@@ -54,7 +68,9 @@ impl Cadence {
     /// The time from one block to the next.
     pub fn pace(&self, least: Duration, round_trip: Duration) -> Duration {
         let delay = self.round.saturating_sub(travel(round_trip));
-        least.max(delay.mul_f64(delay.div_duration_f64(SATURATED).min(MOST_DELAYS)).min(SLOWEST_PACE))
+        let queued = delay.mul_f64(delay.div_duration_f64(SATURATED).min(1.0));
+        let starved = (WAITS_APART * self.starved).min(delay.mul_f64(MOST_DELAYS));
+        least.max(queued.max(starved).min(SLOWEST_PACE))
     }
 
     /// How many blocks may be in flight while there is enough to fill them.
@@ -77,19 +93,37 @@ mod tests {
 
     use super::*;
 
-    fn pace_ms(round_ms: u64, round_trip_ms: u64) -> u128 {
+    const LEAST: Duration = Duration::from_millis(10);
+
+    fn settled(round_ms: u64, starved_ms: u64) -> Cadence {
         let mut cadence = Cadence::default();
-        for height in 0..100 {
+        for height in 0..200 {
             let block = BlockRef { height: Height(height), id: BlockId::ZERO };
             cadence.sighted(block, Time(0));
             cadence.certified(block, Time(1000 * round_ms + 100));
+            cadence.checked(Duration::from_micros(1000 * starved_ms + 10));
         }
-        cadence.pace(Duration::from_millis(10), Duration::from_millis(round_trip_ms)).as_millis()
+        cadence
+    }
+
+    fn pace_ms(round_ms: u64, starved_ms: u64, round_trip_ms: u64) -> u128 {
+        settled(round_ms, starved_ms).pace(LEAST, Duration::from_millis(round_trip_ms)).as_millis()
     }
 
     #[test]
     fn queueing_slows_the_pace_and_distance_does_not() {
-        assert_eq!([pace_ms(15, 0), pace_ms(32, 0), pace_ms(80, 0), pace_ms(5000, 0)], [10, 32, 120, 400]);
-        assert_eq!(pace_ms(135, 80), 10);
+        assert_eq!([pace_ms(30, 0, 0), pace_ms(80, 0, 0), pace_ms(5000, 0, 0)], [10, 40, 400]);
+        assert_eq!(pace_ms(150, 0, 80), 10);
+    }
+
+    #[test]
+    fn a_want_of_processors_slows_it_further_but_never_far_beyond_the_round() {
+        assert_eq!([pace_ms(30, 3, 0), pace_ms(30, 50, 0)], [30, 45]);
+    }
+
+    #[test]
+    fn confirmations_are_for_long_rounds_with_processors_to_spare() {
+        let favours = |round_ms, starved_ms| settled(round_ms, starved_ms).favours_confirming(LEAST);
+        assert_eq!([favours(30, 1), favours(8, 1), favours(30, 5)], [true, false, false]);
     }
 }

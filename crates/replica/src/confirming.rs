@@ -1,6 +1,6 @@
 //! The short way to a commit. A QC is normally carried to the voters by a later block, whose votes commit it.
 //! The final blocks of a term have no such successor, and would wait two rounds for the next leader's. So their
-//! leader sends each QC alone, and asks the voters to confirm it.
+//! leader sends each QC alone, and asks the voters to confirm it. It does the same for other blocks where that pays.
 
 use epochal_consensus::{Counted, Votes};
 use epochal_protocol::{Ballot, BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
@@ -35,6 +35,10 @@ impl Replica {
         let wanted = match self.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => !self.is_leading(),
+            Confirm::Gainful => {
+                !self.is_leading()
+                    || self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
+            }
             Confirm::Always => true,
         };
         let statement = self.ordering.chain.statement(block);

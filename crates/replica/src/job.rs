@@ -1,6 +1,7 @@
 //! Work that needs no state, and so can be done on another core.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_protocol::{
@@ -35,7 +36,11 @@ pub(crate) enum Checker {
 }
 
 #[derive(Debug)]
-pub struct Worked(pub(crate) Finding);
+pub struct Worked {
+    pub(crate) finding: Finding,
+    /// How long the job spent without a processor, if whoever ran it can tell.
+    pub waited: Duration,
+}
 
 #[derive(Debug)]
 pub(crate) enum Finding {
@@ -74,7 +79,7 @@ impl Job {
             true => Verdict::Valid(payload),
             false => Verdict::Invalid,
         };
-        Worked(match self.work {
+        let finding = match self.work {
             Work::Payload(at, payload) => Finding::Payload(at, judge(payload)),
             Work::Stripes(at, header, held) => {
                 Finding::Payload(at, stripes::rebuild(&header, &held).map_or(Verdict::Garbled, judge))
@@ -87,6 +92,7 @@ impl Job {
                 Finding::Excerpt(from, (starts && excerpt.verify(&statement).is_ok()).then_some(excerpt))
             }
             Work::Copy(job) => Finding::Copy(job.run()),
-        })
+        };
+        Worked { finding, waited: Duration::ZERO }
     }
 }

@@ -27,7 +27,7 @@ use crate::recovery::Recovery;
 use crate::replay::Replay;
 use crate::roll_call::Attendance;
 use crate::spreading::Arrivals;
-use crate::{Action, Event, Message, Peer, Recovered, Stored, Task, Tuning};
+use crate::{Action, Event, Message, Peer, Recovered, Stored, Task, Tuning, Worked};
 
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
@@ -167,7 +167,7 @@ impl Replica {
                 self.copier().into_iter().for_each(|copier| copier.disconnected(now, peer));
             }
             Event::Call { ticket, call } => self.on_call(ticket, call),
-            Event::Worked(worked) => self.on_worked(worked.0),
+            Event::Worked(worked) => self.on_worked(worked),
             Event::Stored(stored) => self.on_stored(stored),
             Event::Resign => self.resign(),
         }
@@ -293,9 +293,12 @@ impl Replica {
         Ok(())
     }
 
-    fn on_worked(&mut self, finding: Finding) {
+    fn on_worked(&mut self, Worked { finding, waited }: Worked) {
         match finding {
-            Finding::Payload(block, verdict) => self.arrivals.judged(block, verdict),
+            Finding::Payload(block, verdict) => {
+                self.cadence.checked(waited);
+                self.arrivals.judged(block, verdict);
+            }
             Finding::Requests(Checker::Admission, checked) => self.on_checked(checked),
             Finding::Requests(Checker::Backlog { costly }, checked) => self.backlog.checked(costly, checked),
             Finding::Excerpt(from, excerpt) => self.on_excerpt(from, excerpt),

@@ -43,6 +43,8 @@ pub enum Confirm {
     Never,
     /// Those that are certified once it has proposed its last.
     Ending,
+    /// Those, and any other while rounds are long and processors are to spare.
+    Gainful,
     Always,
 }
 
@@ -56,7 +58,7 @@ impl Default for Tuning {
             window: None,
             direct_bytes: 1 << 20,
             relay_bytes: 512 << 10,
-            confirm: Confirm::Ending,
+            confirm: Confirm::Gainful,
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 8 << 20,
@@ -69,6 +71,6 @@ impl Default for Tuning {
 impl Tuning {
     /// Every block costs each validator a pairing, and its leader a message to and from each seat.
     pub(crate) fn pace(&self, seats: usize) -> Duration {
-        Duration::from_micros(self.pace_us.unwrap_or(8000 + 80 * seats as u64))
+        Duration::from_micros(self.pace_us.unwrap_or(8000 + 40 * seats as u64))
     }
 }

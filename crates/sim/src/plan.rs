@@ -76,7 +76,11 @@ impl Plan {
                 window: chance.one_of([None, Some(1), Some(2), Some(4), Some(16)]),
                 direct_bytes: if striped { 0 } else { chance.one_of([0, 1500, 1 << 20]) },
                 relay_bytes: 1000,
-                confirm: Chance::new(seed, "confirm").one_of([Confirm::Ending, Confirm::Always]),
+                confirm: Chance::new(seed, "confirm").one_of([
+                    Confirm::Ending,
+                    Confirm::Gainful,
+                    Confirm::Always,
+                ]),
                 grace_ms: chance.one_of([20, 150, 500]),
                 far_blocks: chance.one_of([2, 8, 32]),
                 clock_drift_ms: chance.one_of([100, 2000]),
