@@ -18,6 +18,9 @@ use crate::{Answer, Message, Problem, Replica, Ticket, limits};
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 /// Dead leaders that are looked past in choosing where to forward.
 const LEADERS_SKIPPED: u64 = 8;
+/// In a larger committee it is the number of messages that holds a leader up, so requests wait to share a
+/// packet with the next vote.
+const FEW_SEATS: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
@@ -29,11 +32,17 @@ pub(crate) struct Admission {
     pub holding: Holding,
     /// The term whose leader has what has been sent.
     sent_to: Option<(Epoch, View)>,
+    /// Until then, only a vote or a new leader makes us forward.
+    next_forward: Time,
     next_review: Time,
     review_all: bool,
 }
 
 impl Admission {
+    pub fn voted(&mut self) {
+        self.next_forward = Time(0);
+    }
+
     /// Looks at every held request at the next step, because entries were committed without receipts.
     pub fn review_all(&mut self) {
         (self.review_all, self.next_review) = (true, Time(0));
@@ -158,6 +167,8 @@ impl Replica {
         let (term, leader) = self.next_leader();
         if self.admission.sent_to.replace(term) != Some(term) {
             self.admission.holding.recall();
+        } else if !self.out.due(self.admission.next_forward) {
+            return;
         }
         let (base, now) =
             ((limits::FORWARDED / self.committee.seats().len()).max(limits::CHECK_BATCH), self.out.now);
@@ -173,6 +184,9 @@ impl Replica {
                 return;
             }
             self.deliver(leader, Message::Forward(Payload::new(&batch)));
+            if self.committee.seats().len() > FEW_SEATS {
+                self.admission.next_forward = now + 3 * self.pace() / 2;
+            }
         }
     }
 

@@ -206,6 +206,7 @@ impl Replica {
             self.deliver(next, Message::Vote(vote.clone()));
         }
         self.deliver(leader, Message::Vote(vote));
+        self.admission.voted();
     }
 
     /// Times out when the view is hopeless, and keeps saying so.
