@@ -16,7 +16,8 @@
 //!    QC and have timed out neither in its view nor in a later one. A QC of confirmations commits it too.
 //! 4. **Time out** only in your own view, reporting the rank of your highest QC. Enter a view only on a
 //!    TC or a `last` QC of the view before, or on a QC of that view.
-//! 5. **Record first.** No signature leaves before the record of it is on disk.
+//! 5. **Record first.** No signature leaves before the record of it is on disk. The record of a view's first
+//!    proposal stands for the rest, since a leader that restarts proposes no more in that view.
 //!
 //! [`Safety`] is these rules, and the only owner of the voting key. The rest is about progress, and can
 //! cost time but never agreement.

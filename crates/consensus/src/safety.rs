@@ -72,6 +72,8 @@ impl Safety {
         let mut safety = Self::begin(committee, node_key, keyring);
         if record.epoch == safety.committee.epoch() {
             safety.said = record.said;
+            // The record of one proposal stands for any that followed it in its view.
+            safety.said.proposal.iter_mut().for_each(|rank| rank.height = Height(u64::MAX));
             for certificate in record.certificates {
                 safety.observe_recorded(certificate);
             }
@@ -201,11 +203,24 @@ impl Safety {
 
     /// A leader signs at most one block at each height of its view.
     pub fn propose(&mut self, header: Header) -> Result<Pledge, Abstain> {
+        let proposal = self.sign_block(header)?;
+        Ok(self.pledge(Signed::Proposal(proposal)))
+    }
+
+    /// Rule 5. Once a pledge has given up one proposal of this view, the rest need not wait for the disk: after a
+    /// restart, that record forbids the whole view.
+    pub fn propose_after(&mut self, redeemed: &Proposal, header: Header) -> Result<Proposal, Abstain> {
+        let term = |header: &Header| (header.epoch, header.view);
+        unless(term(&redeemed.header) == term(&header), Abstain::OtherView)?;
+        self.sign_block(header)
+    }
+
+    fn sign_block(&mut self, header: Header) -> Result<Proposal, Abstain> {
         self.is_open(&header)?;
         unless(self.said.proposal < Some(header.rank()), Abstain::AlreadySigned)?;
         let proposal = Proposal::sign(self.committee.network(), header, self.key()?.1);
         self.said.proposal = Some(proposal.header.rank());
-        Ok(self.pledge(Signed::Proposal(proposal)))
+        Ok(proposal)
     }
 
     /// Rule 4. Asked again in the same view, it gives the same timeout.

@@ -34,6 +34,8 @@ pub(crate) struct Term {
     over: bool,
     /// Blocks whose signature is waiting for the disk.
     unsigned: VecDeque<Draft>,
+    /// Our latest proposal that has left. Once there is one, a stall of our disk holds up no other.
+    published: Option<Proposal>,
     votes: Votes,
 }
 
@@ -103,6 +105,7 @@ impl Replica {
             awaited: VecDeque::new(),
             over: false,
             unsigned: VecDeque::new(),
+            published: None,
             votes: Votes::default(),
         });
         self.queue_answers();
@@ -180,23 +183,27 @@ impl Replica {
         if term.over {
             self.backlog.clear();
         }
-        match self.safety.propose(header) {
-            Ok(pledge) => {
-                term.votes.open(term.tip);
-                self.ordering.confirmations.open(view, term.tip);
-                term.unsigned.push_back(Draft { payload, stripes, relays });
-                self.out.pledge(pledge);
+        term.votes.open(term.tip);
+        self.ordering.confirmations.open(view, term.tip);
+        let earlier = term.published.take_if(|_| term.unsigned.is_empty());
+        term.unsigned.push_back(Draft { payload, stripes, relays });
+        let signed = match earlier {
+            Some(earlier) => {
+                self.safety.propose_after(&earlier, header).map(|proposal| self.publish(proposal))
             }
-            Err(_) => self.time_out(),
+            None => self.safety.propose(header).map(|pledge| self.out.pledge(pledge)),
+        };
+        if signed.is_err() {
+            self.time_out();
         }
     }
 
     /// Sends a block whose proposal is on record, and then treats it like anyone else's.
     pub(crate) fn publish(&mut self, proposal: Proposal) {
         let term = self.ordering.term.as_mut().filter(|_| proposal.header.view == self.safety.view());
-        let Some(Draft { payload, stripes, relays }) = term.and_then(|term| term.unsigned.pop_front()) else {
-            return;
-        };
+        let Some(term) = term else { return };
+        let Some(Draft { payload, stripes, relays }) = term.unsigned.pop_front() else { return };
+        term.published = Some(proposal.clone());
         let block = Block { proposal, payload };
         stage("published", block.header().height);
         match stripes {

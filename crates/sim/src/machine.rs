@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_consensus::Signed;
 use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
-use epochal_replica::{Action, Event, Lane, Peer, Replica, Setup, Status, Stored, Task, Tuning};
+use epochal_replica::{Action, Event, Lane, Message, Peer, Replica, Setup, Status, Stored, Task, Tuning};
 use epochal_storage::{FaultyDisk, Store};
 
 use crate::MachineId;
@@ -241,7 +241,28 @@ impl World {
         Ok(())
     }
 
+    /// A proposal that follows the first of its view does not pass the disk, and is first seen as it leaves.
+    fn hear_proposal(&mut self, id: MachineId, action: &Action) -> Verdict {
+        let Machine { memory, node_key, process, data, keys, corrupted, .. } = &mut self.machines[id];
+        let is_honest = process.as_ref().is_some_and(|process| process.attacker.is_none());
+        let proposal = match action {
+            Action::Send { message: Message::Block(block), .. } if is_honest => &block.proposal,
+            Action::Send { message: Message::Stripe(stripe), .. } if is_honest => &stripe.proposal,
+            Action::Store(Task::Append(_, block)) => &block.proposal,
+            _ => return Ok(()),
+        };
+        if self.witness.header(proposal.header.id()).is_some() {
+            return Ok(());
+        }
+        let signed = Signed::Proposal(proposal.clone());
+        self.witness.hear(&signed, *node_key, memory, &self.history)?;
+        let audited = !*corrupted && self.chance.percent(self.plan.audit);
+        let survivors = audited.then(|| (data.synced_copy(), keys.synced_copy()));
+        survivors.map_or(Ok(()), |disks| self.audit(id, &[signed], disks))
+    }
+
     fn act(&mut self, id: MachineId, action: Action) -> Verdict {
+        self.hear_proposal(id, &action).map_err(|wrong| wrong.at(id))?;
         let machine = &mut self.machines[id];
         let process = machine.process.as_mut().expect("running");
         match action {

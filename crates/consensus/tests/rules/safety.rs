@@ -1,4 +1,4 @@
-use epochal_consensus::{Abstain, Pledge};
+use epochal_consensus::{Abstain, Pledge, Signed};
 use epochal_protocol::*;
 
 use crate::stage::{Stage, checkpoint, secret};
@@ -160,6 +160,21 @@ fn one_block_for_a_height_and_one_checkpoint_for_an_epoch_even_across_a_restart(
     assert_eq!(stage.safety.propose(rival_header).err(), Some(Abstain::AlreadySigned));
     assert_eq!(stage.safety.sign_checkpoint(&rival_close).err(), Some(Abstain::AlreadySigned));
     assert!(stage.safety.sign_checkpoint(&close).is_ok());
+}
+
+#[test]
+fn blocks_that_followed_the_recorded_one_have_no_rivals_after_a_restart() {
+    let mut stage = Stage::new();
+    let first = stage.header(1, stage.chain.root(), &stage.root());
+    let [second, rival] = [(); 2].map(|()| stage.header(1, first.reference(), &stage.root()));
+    let pledge = stage.safety.propose(first).unwrap();
+    let Signed::Proposal(first) = stage.redeem(pledge) else { panic!("a proposal was pledged") };
+    assert!(stage.safety.propose_after(&first, second).is_ok());
+    assert_eq!(stage.safety.propose_after(&first, rival.clone()).err(), Some(Abstain::AlreadySigned));
+
+    stage.restart();
+    assert_eq!(stage.safety.propose(rival.clone()).err(), Some(Abstain::AlreadySigned));
+    assert_eq!(stage.safety.propose_after(&first, rival).err(), Some(Abstain::AlreadySigned));
 }
 
 #[test]
