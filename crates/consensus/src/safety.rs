@@ -212,6 +212,7 @@ impl Safety {
     pub fn propose_after(&mut self, redeemed: &Proposal, header: Header) -> Result<Proposal, Abstain> {
         let term = |header: &Header| (header.epoch, header.view);
         unless(term(&redeemed.header) == term(&header), Abstain::OtherView)?;
+        unless(self.said.proposal.is_some_and(|rank| rank.view == header.view), Abstain::OtherView)?;
         self.sign_block(header)
     }
 

@@ -37,7 +37,8 @@ impl Replica {
             Confirm::Ending => !self.is_leading(),
             Confirm::Gainful => {
                 !self.is_leading()
-                    || self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
+                    || !self.backlog.has_plenty()
+                        && self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
             }
             Confirm::Always => true,
         };

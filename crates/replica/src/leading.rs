@@ -32,8 +32,8 @@ pub(crate) struct Term {
     awaited: VecDeque<Height>,
     /// Whether the `last` block has been proposed.
     over: bool,
-    /// Blocks whose signature is waiting for the disk.
-    unsigned: VecDeque<Draft>,
+    /// The term's first block, while its signature waits for the disk.
+    unsigned: Option<Draft>,
     /// Our latest proposal that has left. Once there is one, a stall of our disk holds up no other.
     published: Option<Proposal>,
     votes: Votes,
@@ -104,7 +104,7 @@ impl Replica {
             light: false,
             awaited: VecDeque::new(),
             over: false,
-            unsigned: VecDeque::new(),
+            unsigned: None,
             published: None,
             votes: Votes::default(),
         });
@@ -113,7 +113,7 @@ impl Replica {
 
     /// When the next block is due, unless the window is full.
     fn next_proposal(&self) -> Option<Time> {
-        let term = self.ordering.term.as_ref().filter(|term| !term.over)?;
+        let term = self.ordering.term.as_ref().filter(|term| !term.over && term.unsigned.is_none())?;
         let Some(previous) = term.proposed_at else { return Some(self.out.now) };
         let (seats, high_qc) = (self.committee.seats().len(), self.safety.high_qc());
         let own = high_qc.ballot.view == self.safety.view();
@@ -185,9 +185,8 @@ impl Replica {
         }
         term.votes.open(term.tip);
         self.ordering.confirmations.open(view, term.tip);
-        let earlier = term.published.take_if(|_| term.unsigned.is_empty());
-        term.unsigned.push_back(Draft { payload, stripes, relays });
-        let signed = match earlier {
+        term.unsigned = Some(Draft { payload, stripes, relays });
+        let signed = match term.published.take() {
             Some(earlier) => {
                 self.safety.propose_after(&earlier, header).map(|proposal| self.publish(proposal))
             }
@@ -202,7 +201,7 @@ impl Replica {
     pub(crate) fn publish(&mut self, proposal: Proposal) {
         let term = self.ordering.term.as_mut().filter(|_| proposal.header.view == self.safety.view());
         let Some(term) = term else { return };
-        let Some(Draft { payload, stripes, relays }) = term.unsigned.pop_front() else { return };
+        let Some(Draft { payload, stripes, relays }) = term.unsigned.take() else { return };
         term.published = Some(proposal.clone());
         let block = Block { proposal, payload };
         stage("published", block.header().height);

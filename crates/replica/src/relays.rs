@@ -23,8 +23,10 @@ impl Replica {
         let mut relays = self.lately_alive();
         relays.shuffle(&mut self.entropy);
         let round_trip = self.peers.round_trip();
-        // Each relay costs every peer a message, and within a site the links are fast.
-        let burst = self.tuning.relay_bytes.max(1) * if round_trip < ONE_SITE { 4 } else { 1 };
+        // Each relay costs every peer a message. Within a site the links are fast, and it is processors that a
+        // backlog waits for.
+        let within_site = if self.backlog.has_plenty() { 8 } else { 4 };
+        let burst = self.tuning.relay_bytes.max(1) * if round_trip < ONE_SITE { within_site } else { 1 };
         let wanted = (everyone * 3 / 2).div_ceil(burst).clamp(2 * MIN_RELAYS, MAX_STRIPES);
         // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
         if let Some(rest) = relays.get_mut(wanted / 6..) {

@@ -21,7 +21,7 @@ pub struct Tuning {
     pub window: Option<u64>,
     /// A block is striped if sending it to everyone would take more bytes than this.
     pub direct_bytes: usize,
-    /// A striped block gets enough relays that each sends about this many bytes, or four times as many
+    /// A striped block gets enough relays that each sends about this many bytes, or several times as many
     /// within one site.
     pub relay_bytes: usize,
     /// Which of its blocks a leader has confirmed. Each costs every validator a second pairing.
