@@ -25,7 +25,7 @@ const ALWAYS_REPLAYED: u64 = 500_000;
 /// and the least share of its full rate to which it does.
 pub const PROBE: Duration = Duration::from_millis(40);
 pub const HARMLESS_DELAY: Duration = Duration::from_millis(12);
-pub const SLOWEST_SHARE: f64 = 0.125;
+pub const SLOWEST_SHARE: f64 = 0.2;
 
 /// How often a copier logs its progress.
 pub const REPORT: Duration = Duration::from_secs(5);

@@ -61,7 +61,7 @@ mod tests {
     fn late_pings_slow_a_copy_but_never_stop_it_and_prompt_ones_restore_it() {
         let mut pace = Pace::new(80);
         (0..200).for_each(|_| pace.delayed(Duration::from_secs(1)));
-        assert!((100..=102).contains(&chunks_in_ten_seconds(&mut pace, Time(1_000_000))));
+        assert!((160..=162).contains(&chunks_in_ten_seconds(&mut pace, Time(1_000_000))));
         (0..200).for_each(|_| pace.delayed(Duration::from_millis(1)));
         assert!((800..=805).contains(&chunks_in_ten_seconds(&mut pace, Time(20_000_000))));
     }
