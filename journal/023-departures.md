@@ -12,6 +12,7 @@ Each change was attacked by argument and in the models before it was built (jour
 | A node that is behind fetches blocks | Beyond a few blocks it fetches entries, and executes them | See below |
 | Block time never decreases | It strictly increases, and entries carry it | So that entries alone show where blocks ended |
 | The record holds the view and the high QC | Also the highest commit certificate | A node that loses power in the middle of a replay must remember where it was going |
+| Only a later block's votes commit | So do confirmations, and only a view's first proposal is recorded | [Journal 026](026-confirmations.md) |
 | Governors sign one request together | Each approves on the log | Every request then has one signature, and governors need not meet |
 
 **Entries, not blocks.** To replay an old epoch's blocks is to take a retired committee's word, which Trust forbids

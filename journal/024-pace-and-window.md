@@ -42,4 +42,5 @@ replica's thread went on first touches of fresh memory. A node now fills its cac
 not move (22.4 against 22.7 µs) and the memory doubled (134 against 270 MiB).
 
 **Not tried.** Syncing a block while its signatures are checked, and recording a term once rather than each proposal.
-Each would save 2 to 4 ms of a round, and each bends rule 5.
+Each would save 2 to 4 ms of a round, and each bends rule 5. The second came later ([026](026-confirmations.md)), and so did a
+better rule for the pace ([032](032-pace-under-shortage.md)).
