@@ -120,6 +120,10 @@ pub fn open_ledger(volume: &Volume, pages: &Arc<Pages>, tip: &Tip) -> Result<Opt
 /// The cache is empty as yet, so the effects are gathered in its memory. The state is at most twice that size,
 /// so a pass over the file costs no more than a few times what was gathered for it.
 fn redo(volume: &Volume, state: &mut StateFile, log: &LogEnd, span: Range<Position>) -> Result<bool> {
+    // An early pass takes words back to old values, so no band may go on claiming more than the oldest.
+    if state.marks() != Some(Marks::all_at(span.start)) {
+        state.set_redo_from(Some(span.start))?;
+    }
     let mut patches = Patches::default();
     let whole = effects_between(&*volume.disk, &log.segments, span, |_, effects| {
         patches.add(effects);

@@ -19,18 +19,24 @@ const PER_BLOCK: u64 = 60;
 struct Busy {
     store: Store,
     ledger: Ledger,
+    /// Transfers are among this many accounts.
+    among: u64,
 }
 
 fn founded() -> (FaultyDisk, Checkpoint) {
+    founded_with(ACCOUNTS)
+}
+
+fn founded_with(accounts: u64) -> (FaultyDisk, Checkpoint) {
     let (disk, mut genesis) = (FaultyDisk::new(1), genesis());
-    genesis.accounts[0].count = ACCOUNTS;
+    genesis.accounts[0].count = accounts;
     let checkpoint = Store::found(Arc::new(disk.clone()), &genesis, std::iter::empty()).unwrap();
     (disk, checkpoint)
 }
 
 /// Most are transfers between far-flung accounts. The rest open accounts, beyond the end of the file.
-fn request(n: u64) -> Request {
-    let (client, scatter) = (n % u64::from(CLIENTS), |n: u64| n * 2_654_435_761 % ACCOUNTS);
+fn request(n: u64, among: u64) -> Request {
+    let (client, scatter) = (n % u64::from(CLIENTS), |n: u64| n * 2_654_435_761 % among);
     let from = AccountId(scatter(2 * n) / u64::from(CLIENTS + 1) * u64::from(CLIENTS) + client);
     let transfer =
         Transfer { from, to: AccountId(scatter(2 * n + 1)), amount: 1, reference: Reference::ZERO };
@@ -54,7 +60,8 @@ impl Busy {
     fn open(disk: &FaultyDisk, cache_bytes: usize) -> Result<Self, StoreError> {
         let options = Options { cache_bytes, segment_bytes: 100 << 10, ..Options::default() };
         let (store, recovered) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
-        Ok(Self { store, ledger: recovered.state.expect("the state was taken for damaged").ledger })
+        let ledger = recovered.state.expect("the state was taken for damaged").ledger;
+        Ok(Self { store, ledger, among: ACCOUNTS })
     }
 
     fn position(&self) -> u64 {
@@ -62,7 +69,8 @@ impl Busy {
     }
 
     fn commit(&mut self) -> Result<(), StoreError> {
-        let requests: Vec<_> = (self.position()..).take(PER_BLOCK as usize).map(request).collect();
+        let requests: Vec<_> =
+            (self.position()..).take(PER_BLOCK as usize).map(|n| request(n, self.among)).collect();
         let execution = self.ledger.execute(Epoch(1), Time(2 + self.position()), &requests).unwrap();
         assert_eq!(execution.entries.len(), requests.len());
         self.ledger.commit().unwrap();
@@ -136,6 +144,38 @@ fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
         disk.lose_power();
     }
     assert!(2 * reached > 2 * ACCOUNTS / RECORDS_PER_PAGE, "{reached} transfers are not two rounds");
+}
+
+/// Such a start redoes all bands from the oldest mark, in passes, so for a while it takes words back.
+#[test]
+fn a_start_with_a_larger_cache_may_be_cut_short_and_the_old_cache_put_back() {
+    let (accounts, small, larger) = (1 << 13, 64 << 10, 192 << 10);
+    let (disk, _) = founded_with(accounts);
+    let mut node = Busy { among: accounts, ..Busy::open(&disk, small).unwrap() };
+    for second in 0..200 {
+        node.commit().unwrap();
+        let state = node.ledger.state();
+        while let Some(mut flush) = state.flush(Time(second * 1_000_000)) {
+            // As when some page stays dirty for a whole lap.
+            flush.redo_from = None;
+            let flushed = |stored| {
+                if let Stored::Flushed(done) = stored {
+                    state.flushed(done);
+                }
+            };
+            node.store.run(Lane::Background, vec![Task::Flush(flush)], flushed).unwrap();
+        }
+    }
+    for writes in 0.. {
+        let disk = disk.copy(writes);
+        disk.fail_after(writes);
+        let was_cut_short = Busy::open(&disk, larger).is_err();
+        disk.lose_power();
+        Busy::open(&disk, small).unwrap().assert_whole();
+        if !was_cut_short {
+            break;
+        }
+    }
 }
 
 #[test]
