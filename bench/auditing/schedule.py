@@ -12,7 +12,7 @@ CLIENTS = 40
 BALANCE = 1000
 LIES = """equivocate withhold censor forge-reads corrupt-chunks stale-keys slow bad-stripes bad-requests
 wrong-statements wrong-times silent-relay spoil-votes rogue-keys answer-and-vanish flood drop-requests
-early-blocks late-qc""".split()
+early-blocks late-qc false-confirmations hide-commits""".split()
 
 
 class Schedule:
@@ -25,6 +25,9 @@ class Schedule:
         self.flags += draw.choice([[], ["--segment-kib", "512"], ["--segment-kib", "512", "--keep-segments", "2"]])
         self.flags += draw.choice([[], ["--tune", "direct_bytes=4096"]])
         self.flags += draw.choice([[], ["--tune", "copy.far_entries=3000"]])
+        self.flags += draw.choice([[], ["--tune", 'confirm="always"']])
+        # A million accounts are eight times this, so their writes are deferred.
+        self.flags += draw.choice([[], ["--cache-mib", "4"]])
 
         founders = list(range(len(self.stakes)))
         self.validators = list(founders)
