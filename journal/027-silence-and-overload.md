@@ -55,13 +55,49 @@ second on a noisier host and before the fourth and the fifth of those changes:
 | After | 9,128 | 40 s | 307,200 | 1.9 | 158 |
 
 So the backlog no longer feeds itself, but the rate during the overload hardly moved. The clients were also 0.6 s late in
-sending. `bench/overload` now gives them cores of their own, and [the figures](../docs/performance.md#overload) for all of the
-changes are from that: 46 to 62% of the best rate, against a target of 80%. There is no figure for the old code on those terms.
+sending. `bench/overload` now gives them cores of their own, and the figures for all of the
+changes are from that: 46 to 62% of the best five seconds, against a target of 80%. There is no figure for the old code on those terms.
 
-**What is left.** In the overload the validators' cores went 58% to the workers, which check signatures, 17% to the replica's
+**What was left.** In the overload the validators' cores went 58% to the workers, which check signatures, 17% to the replica's
 thread, 13% to the API, and 2% to the read lane. So look-ups no longer matter, and shedding every read and resend would not
 reach the target. The first five seconds settle about half of what later ones do, probably because a node refuses nothing
-until its queue has waited a second. Refusing sooner was not tried, nor was holding reads back.
+until its queue has waited a second.
+
+## Refusing sooner
+
+**Problem.** That second was counted from the front of the requests not yet forwarded, and each node may forward 1,024 or more.
+Among 50 validators that is over two seconds of its share, so it took in several seconds' worth before it refused any.
+
+**Options**, one 10 s overload each, with 14 validators on six cores and the portable verifier:
+
+| | Offered | Settled a second | Unchanged |
+|---|---|---|---|
+| Blocks of 128 KiB, for a shorter pipeline | 30,000 | 12,466 | 13,652 |
+| Hold a second's worth at the recent rate, from the first moment | 30,000 | 13,113 | 13,652 |
+| A fixed 1,280 at each node | 51,000 | 16,364 | 13,583 |
+| The same with no storm, as a bound on what shedding reads and resends could gain | 51,000 | 18,955 | |
+
+**Choice** (`replica/src/appetite.rs`, 721592a). A fixed number suits one size and speed of network. So a node lets as many wait
+for a block as it has lately had placed in half a second and two rounds, with a floor. It refuses only once that has been exceeded
+for a quarter of a second and a round, never while nothing is being placed, and never a client with a small share.
+
+**Measured** against the commit before, in turn, with 20 validators on eight cores that settled 21,020 when offered 22,000 steadily:
+
+| | Before | After |
+|---|---|---|
+| Settled a second, of 57,000 offered with the storm | 12,566, 12,689, 13,575 | 13,068, 13,940, 17,715 |
+| Largest, MiB | 150, 125, 126 | 116, 118, 121 |
+| p99 at 3,000 a second, ms | 59, 53 | 61, 57 |
+| Longest wait in a burst from 1,500 to 14,000, ms | 932, 628 | 640, 792 |
+| Longest wait in `faults-20`, ms | 3,348 | 3,342 |
+
+The gain is real but modest, and the runs vary as much. [With 50 validators](../docs/performance.md#overload) it is 15,036 to
+15,907 against 12,581 to 13,277, with other changes in between. A burst on 150 validators was not run.
+
+**What is left.** In a trace, each change of leader left the processors short of work for a few tenths of a second. Reads and
+resends do not yield to settling, refusals are still made on the replica's thread, and the retry-after is still 200 ms. None of
+those was tried. Memory creeps under a steady load too, from 86 to 100 MiB in the last 50 s of a minute, but twice as fast in
+an overload, and what grows is still not known.
 
 ## Slow leaders in a row
 
