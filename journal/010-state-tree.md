@@ -46,4 +46,4 @@ state is larger than the cache, nearly every cold account costs a page read and 
 **A minute was too short.** Twelve validators with 2 GB each, at 10,000 a second, filled the disk that they shared with
 scattered 4 KiB writes: 140 MB/s, and 30% of the processors' time spent waiting. Three newcomers on that disk copied at
 10 MB/s. With a lap of five minutes they copied at 56 MB/s, which was then all that the disk would take (one run each, with
-other work on the machine). The price is five times as many effects to redo after a crash, which has not been timed.
+other work on the machine). The price is five times as many effects to redo after a crash, which [journal 022](022-large-state.md) times.

@@ -27,13 +27,36 @@ would throw away a second cache from everyone whose `cache_mib` is too small. Ol
 of memory, twice. Each uniform transfer in a tentative block pins two pages, 58 times its own size, and a leader drained its
 backlog in blocks of 512 KiB. It now sizes them to the room in its cache (5bc930d), and the same run peaked at 308 MiB.
 
-**Open.** [docs/sizing.md](../docs/sizing.md) has the figures.
-- With 8 GB each, that run failed, and again when it was repeated to watch the disk. In the second the disk took about
-  17,000 writes a second while the validators settled almost nothing, so other work was filling it. That need not be the
-  whole cause: with 150,000 transfers waiting and being retried, the rate stayed far below what was offered.
-- Memory rose all through the soak, more and more slowly. Connections that clients leave open after a failover explain the
-  large steps, by their timing, but not the last 20 MiB.
-- Pages are asked for when a block is executed. Asking when it arrives would hide the wait behind its signatures.
-- A start writes every page that it redoes before the node votes. It could keep them as dirty pages of the cache instead.
+With 8 GB each it still failed, for another reason: [journal 028](028-deferred-writes.md).
 
-**Wrong guesses.** That direct I/O was needed (journal 005). That bounding the dirty pages bounded the cache.
+**Memory rose all through the soak.** We ran it with its faults at three times the pace, and one validator under `heaptrack`. Nothing
+leaked: the live heap was 79 MB from the sixth minute, and 89 after one step. Several bounded things are slow to fill: the effects
+kept for copiers (15 MB, of which 8 were counted), chunks read from the archive (12), a table for Reed-Solomon that is made on first
+use (8, the step), and clients' connections. But the process held 162 MiB, and was still growing. The archive sent and read back
+segments in buffers of 8 and 4 MiB, and once glibc has had such a buffer back, it serves all that size from heaps that it seldom
+trims. Anonymous MiB, the most in a minute; one validator each in one run, and for the last row four in another:
+
+| | Minute 7 | Minute 13 |
+|---|---|---|
+| glibc | 117 | 164 |
+| glibc, one arena | 99 | 109 |
+| glibc, its threshold for `mmap` fixed at 128 KiB | 82 | 101 |
+| jemalloc | 111 | 134 |
+| mimalloc; and without huge pages | 174; 130 | 220; 157 |
+| **glibc, buffers of 1 MiB, and effects without spare room** (aba3901) | 90 to 94 | |
+
+Small buffers need no `unsafe` and no setting, and do not put a system call on every block as a low threshold would. S3 takes no
+part under 5 MiB, so a node that archives there will keep more. What is left is high-water marks: a stall adds a few MiB, and
+only some of it comes back. When a build starved that last run of processor time, its validators reached 131 to 145 MiB.
+
+**The redo** visited the file once for each million words, and wrote every page that it touched. A lap at 30,000 transfers a
+second is up to 27 million words, so that would have been as many passes. It now gathers words by chunk, in the memory that the
+cache will have, and a lap also ends after 30 million records (9be90b0). The old redo was never timed at that size.
+
+**Open.** [docs/sizing.md](../docs/sizing.md) has the figures.
+- After a whole lap at that rate, four validators on one disk took 16.6 s to give receipts again, which the lab calls a stall. A
+  start writes the pages that it redoes, and then reads them back to fill the cache. It should hand them over as dirty pages.
+- Pages are asked for when a block is executed. Asking when it arrives would hide the wait behind its signatures.
+
+**Wrong guesses.** That direct I/O was needed (journal 005). That bounding the dirty pages bounded the cache. That the soak had
+found a leak.

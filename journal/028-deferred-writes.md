@@ -18,7 +18,7 @@ The run needs 24,000 scattered writes a second, one for each account touched. No
 
 | | |
 |---|---|
-| Write each page as it leaves the cache (9be90b0) | 1,606 a second; 31,583 never settled; receipts 7.5 s after a restart |
+| Write each page as it leaves the cache (9be90b0, measured before a rebase) | 1,606 a second; 31,583 never settled; receipts 7.5 s after a restart |
 | **Keep its changed words, and write whole stretches later** | All 2,990 offered; median wait 30 ms; 2.6 s |
 | Append pages to a log of their own, with a map | Not built. It needs spare space, a cleaner, and a map that survives a crash |
 | Bridge the gaps between the cache's dirty pages | Not built. They are 13,000 among two million, so there is nothing to bridge |
@@ -28,7 +28,9 @@ for every second page of the state. By then a stretch of the file is worth one l
 already in the log, so nothing new has to survive a crash but a position for each of 32 bands. All of it is inside `storage`.
 [state.md](../docs/state.md#when-the-state-is-over-twice-the-cache) has the rules.
 
-**What it costs.** As many bytes are written as before, and about as many again are read. A hot set that fits the cache, in a
+**What it costs.** About as many bytes are written as before, and as many again are read. One ledger alone is no faster, since
+it waits for its reads: 29,640 and 34,840 Zipf transfers a second at 12 GB, against 34,640 on another machine before. With 1 GB
+it writes 1.7 times the bytes, because the cache used to absorb many of them. A hot set that fits the cache, in a
 state that does not, is written more often than once a lap. Pruning waits for a round. A node whose state grows past twice
 its cache defers nothing until it is restarted.
 
