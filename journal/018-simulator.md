@@ -53,3 +53,7 @@ remembered and the ledger rightly did not.
   that one among them, and asks for 5,000.
 - With the limit cut to 10 s as an experiment, most slow seeds were clients that kept choosing silent nodes. Most
   retries now go to the node that last answered. The limit has always been 30 s.
+
+**A second pass over 101,400 seeds**, at 91ccfca, found two stalls of a bare quorum. In seed 5395 too few had signed to choose relays
+among them, so the leader chose among all, half of whom were silent. In seed 65529 a copier began at a commit that only one server
+had heard of. That server went, and the others could commit no further without the copier's vote. Each now has a script.

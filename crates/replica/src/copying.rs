@@ -1,10 +1,10 @@
 //! When a replica gives up its state for a copy, how it goes on from the copy, and serving others' copies.
 
 use epochal_ledger::Damage;
-use epochal_protocol::{PublicKey, Seal};
+use epochal_protocol::{Invalid, PublicKey, Seal};
 
 use crate::books::Books;
-use crate::copy::{Copier, CopyAction, CopyMessage, CopyProgress, CopyStored};
+use crate::copy::{Answer, Copier, CopyAction, CopyMessage, CopyProgress, CopyStored};
 use crate::job::Work;
 use crate::{Message, Milestone, RecoveredState, Replica, Task};
 
@@ -69,7 +69,28 @@ impl Replica {
         if let Copying::Yes(copier) = &mut self.copying { Some(copier) } else { None }
     }
 
-    pub(crate) fn on_copy_message(&mut self, from: PublicKey, message: CopyMessage) {
+    pub(crate) fn on_copy_message(&mut self, from: PublicKey, message: CopyMessage) -> Result<(), Invalid> {
+        // The copy can need a commit that only its first server had heard of. If the network is also waiting for
+        // our vote, the others will hear of it from nobody but us.
+        match &message {
+            CopyMessage::Answer {
+                answer: Answer::Effects { seal, .. } | Answer::Chunk { seal, .. }, ..
+            } => {
+                if let Seal::Commit(qc) = seal
+                    && qc.ballot.epoch == self.committee.epoch()
+                    && self.copier().is_some()
+                {
+                    self.learn_from(qc)?;
+                }
+            }
+            CopyMessage::Answer { answer: Answer::NotNow, .. } if self.copier().is_some() => {
+                self.safety
+                    .seal()
+                    .into_iter()
+                    .for_each(|seal| self.out.send(from, Message::certificate(seal)));
+            }
+            _ => {}
+        }
         match (message, &mut self.copying) {
             (CopyMessage::Ask { id, at_least, want }, _) => {
                 let refusal = self.copy_server.asked(from, id, at_least, want);
@@ -80,6 +101,7 @@ impl Replica {
             }
             (CopyMessage::Answer { .. }, _) => {}
         }
+        Ok(())
     }
 
     pub(crate) fn on_copy_stored(&mut self, stored: CopyStored) {

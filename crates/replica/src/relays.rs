@@ -44,7 +44,7 @@ impl Replica {
         if relays.len() < MIN_RELAYS { Vec::new() } else { relays }
     }
 
-    /// The connected signers of the latest certificate.
+    /// The connected signers of the latest certificate. If they are too few, every seat that answers its pings.
     fn lately_alive(&self) -> Vec<PublicKey> {
         let high_qc = self.safety.high_qc();
         let signers: Vec<_> = match self.safety.opening() {
@@ -55,6 +55,12 @@ impl Replica {
         };
         let signers = signers.into_iter().map(|seat| self.committee[seat].node_key);
         let alive: Vec<_> = signers.filter(|key| self.peers.is_connected(key)).collect();
-        if alive.len() < MIN_RELAYS { self.connected_seats() } else { alive }
+        if alive.len() >= MIN_RELAYS {
+            return alive;
+        }
+        let (epoch, now, wait) = (self.committee.epoch(), self.out.now, self.wait());
+        let mut seats = self.connected_seats();
+        seats.retain(|seat| self.peers.absence(seat, epoch, now, wait).is_none());
+        seats
     }
 }

@@ -288,7 +288,7 @@ impl Replica {
                 self.serve_entries(from, first, through, under)
             }
             Message::Entries { from: first, under, excerpt } => self.on_entries(from, first, under, excerpt),
-            Message::Copy(message) => self.on_copy_message(from, message),
+            Message::Copy(message) => self.on_copy_message(from, message)?,
         }
         Ok(())
     }

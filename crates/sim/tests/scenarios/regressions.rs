@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_replica::{Message, Role, Tuning};
+use epochal_replica::{CopyAnswer, CopyMessage, Message, Role, Tuning};
 use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -91,4 +91,49 @@ fn a_backlog_does_not_stall_validators_that_are_short_of_processors() -> Verdict
         world.run_until("more is committed", seconds(5), |world| world.history.position() > before)?;
     }
     Ok(())
+}
+
+/// Too few have signed lately to choose relays among them, and half of the others are gone without a word.
+#[test]
+fn a_bare_quorum_makes_no_relays_of_the_silent() -> Verdict {
+    let mut plan = Plan::calm(&[10, 10, 10, 10, 2, 2, 2]);
+    plan.tuning.direct_bytes = 0;
+    let mut world = running(plan)?;
+    world.partition(&[4, 5, 6], false);
+    world.run_for(seconds(5))?;
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::FetchBlocks { .. })));
+    settle(&mut world, Some(0)).map(drop)
+}
+
+/// The copy begins at a commit that only m0 knows of. Then m0 dies, and the others need the copier's vote.
+#[test]
+fn a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[10; 4]) })?;
+    world.crash(3, Crash::Kill);
+    world.wipe(3);
+    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
+    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    let before = world.history.position();
+    world.lose_messages(Box::new(move |from, _, message| match message {
+        Message::Block(block) => {
+            block.header().justify.ballot.commits.is_some_and(|commit| commit.statement.position > before)
+        }
+        Message::Certificate(_) | Message::Confirm(_) | Message::Timeout { .. } => from == 0,
+        _ => false,
+    }));
+    let payment = world.pay(Some(0));
+    wait(&mut world, "the transfer is saved", |world| world.saved(payment).is_some())?;
+
+    world.lose_messages(Box::new(|from, _, message| match message {
+        Message::Copy(CopyMessage::Answer { answer, .. }) => {
+            from != 0 || !matches!(answer, CopyAnswer::Effects { .. })
+        }
+        _ => from == 0,
+    }));
+    assert!([1, 2].iter().all(|&id| world.status(id).expect("running").position == before));
+    world.start(3)?;
+    world.run_for(seconds(4))?;
+    world.crash(0, Crash::Kill);
+    world.heal_network();
+    settle(&mut world, Some(1)).map(drop)
 }
