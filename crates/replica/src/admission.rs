@@ -2,6 +2,7 @@
 //! has an entry. There is no gossip: the request is in one place, and its client can send it elsewhere.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use epochal_ledger::{Execution, Skip};
 use epochal_protocol::log_tree::RangeProof;
@@ -10,11 +11,11 @@ use epochal_protocol::{
     View,
 };
 
-use crate::appetite::{Conditions, REVIEW_PERIOD};
 use crate::holding::{Holding, Review};
 use crate::job::{Checker, Work};
 use crate::{Answer, Message, Problem, Replica, Ticket, limits};
 
+const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 /// Dead leaders that are looked past in choosing where to forward.
 const LEADERS_SKIPPED: u64 = 8;
 /// In a larger committee it is the number of messages that holds a leader up, so requests wait to share a
@@ -51,7 +52,6 @@ impl Admission {
 impl Replica {
     /// The cheap checks come first: a resend or a stranger costs no signature check.
     pub(crate) fn submit(&mut self, ticket: Ticket, request: Request) {
-        let conditions = Conditions { seats: self.committee.seats().len(), round: self.cadence.round() };
         if matches!(request.id().sender, Sender::Node(_)) {
             self.reply(
                 ticket,
@@ -63,7 +63,7 @@ impl Replica {
             if let Some(ousted) = held.wait(ticket, self.out.now) {
                 self.reply(ousted, Err(self.why_slow()));
             }
-        } else if self.admission.holding.reserve(&request, conditions, self.out.now) {
+        } else if self.admission.holding.reserve(&request, self.out.now) {
             let judged_at = self.position();
             self.admission.unchecked.push_back(((ticket, judged_at), request));
         } else {

@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 
-use crate::appetite::{Appetite, Conditions};
 use crate::{Ticket, limits};
 
 /// Each request that a sender already has here puts its next this much further back in the queue.
 const STEP_BACK: Duration = Duration::from_micros(50);
+/// A queue whose front has waited this long is congested, and takes only from those who have little in it.
+const CONGESTED: Duration = Duration::from_millis(1000);
+/// Even then it keeps as many as it places in this many reviews, or it would drain before it took any more.
+const REVIEWS_OF_BACKLOG: usize = 4;
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
 /// A client that has waited this long is told to retry. Its request is still held.
@@ -29,9 +32,8 @@ pub(crate) struct Holding {
     queue: BTreeSet<(Time, RequestId)>,
     /// How many are with the leader.
     sent: usize,
-    /// How many are in blocks.
-    placed: usize,
-    appetite: Appetite,
+    /// How many were placed since the last review, and between the two before.
+    placed: [usize; 2],
 }
 
 #[derive(Debug)]
@@ -71,12 +73,14 @@ impl Holding {
         self.count
     }
 
-    /// Makes room for a request, unless its sender has its share of a queue that is long or slow.
-    pub fn reserve(&mut self, request: &Request, conditions: Conditions, now: Time) -> bool {
+    /// Makes room for a request, unless its sender has its share of a queue that is long or slow. A queue
+    /// that is slow only because nothing commits will drain at once when something does.
+    pub fn reserve(&mut self, request: &Request, now: Time) -> bool {
         let sender = request.id().sender;
         let share = self.shares.get(&sender).copied().unwrap_or(0);
         let halves = (2 * self.count / limits::HELD_REQUESTS).max(2 * self.bytes / limits::HELD_BYTES);
-        let is_slow = self.appetite.is_sated(self.count - self.placed, conditions, now);
+        let is_long = (1..=self.count / REVIEWS_OF_BACKLOG).contains(&self.placed[1]);
+        let is_slow = is_long && self.queue.first().is_some_and(|(turn, _)| now - *turn >= CONGESTED);
         let fits = halves < 2 && ((halves == 0 && !is_slow) || 2 * share * self.shares.len() <= self.count);
         if fits {
             self.shares.insert(sender, share + 1);
@@ -125,8 +129,7 @@ impl Holding {
 
     pub fn placed(&mut self, entries: &[Entry]) {
         for (request, _) in entries.iter().filter_map(Entry::request) {
-            let is_ours = self.set_stage(request.id(), Stage::Placed);
-            self.appetite.placed(is_ours.into());
+            self.placed[0] += usize::from(self.set_stage(request.id(), Stage::Placed));
         }
     }
 
@@ -148,14 +151,15 @@ impl Holding {
     /// The next for the leader. Beyond `base`, as many may be on their way as have lately been placed,
     /// so the allowance doubles for as long as the leader keeps up.
     pub fn send_next(&mut self, base: usize, now: Time) -> Option<Request> {
-        let &(_, id) = self.queue.first().filter(|_| self.sent < base + self.appetite.latest())?;
+        let &(_, id) =
+            self.queue.first().filter(|_| self.sent < base + self.placed[0].max(self.placed[1]))?;
         self.set_stage(id, Stage::Sent(now));
         Some(Request::clone(&self.held[&id].request))
     }
 
     /// With `all`, every request counts as overdue.
     pub fn review(&mut self, now: Time, all: bool) -> Review {
-        self.appetite.review();
+        self.placed = [0, self.placed[0]];
         let mut review = Review::default();
         for held in self.held.values_mut() {
             let waited = held.waiters.extract_if(.., |(_, since)| now - *since >= CLIENT_PATIENCE);
@@ -177,7 +181,7 @@ impl Holding {
         match stage {
             Stage::Queued => _ = self.queue.insert((turn, id)),
             Stage::Sent(_) => self.sent += 1,
-            Stage::Placed => self.placed += 1,
+            Stage::Placed => {}
         }
         true
     }
@@ -186,7 +190,7 @@ impl Holding {
         match stage {
             Stage::Queued => _ = self.queue.remove(&(turn, id)),
             Stage::Sent(_) => self.sent -= 1,
-            Stage::Placed => self.placed -= 1,
+            Stage::Placed => {}
         }
     }
 }
@@ -200,14 +204,11 @@ mod tests {
 
     use super::*;
 
-    const CROWD: Conditions = Conditions { seats: 1024, round: Duration::ZERO };
-    const LATER: Time = Time(2_000_000);
-
     fn offer(holding: &mut Holding, client: u32, sequence: u64, now: Time) -> bool {
         let id = RequestId { sender: Sender::Client(ClientId(client)), sequence: Sequence(sequence) };
         let request =
             Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[1; 32]), id, &Operation::Void).unwrap();
-        let fits = holding.reserve(&request, CROWD, now);
+        let fits = holding.reserve(&request, now);
         if fits {
             let checked =
                 Request::verify_each(vec![request], NetworkId::ZERO, &mut Entropy::seed_from_u64(0));
@@ -252,14 +253,16 @@ mod tests {
     fn a_congested_queue_takes_more_before_it_has_drained() {
         let mut holding = Holding::default();
         (0..100).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
-        let mut queued = send_all(&mut holding, 100).into_iter();
-        holding.placed(&[queued.next().unwrap()]);
-        assert!(offer(&mut holding, 0, 100, Time(0)));
-        let mut place = |count| {
-            holding.placed(&queued.by_ref().take(count).collect::<Vec<_>>());
-            offer(&mut holding, 0, 101, LATER)
+        let later = Time(0) + 2 * CONGESTED;
+        let mut settle = |count| {
+            holding.placed = [0, 0];
+            let sent = send_all(&mut holding, count);
+            holding.placed(&sent);
+            sent.iter().for_each(|entry| drop(holding.remove(entry.request().unwrap().0.id())));
+            holding.review(later, false);
+            offer(&mut holding, 0, 100, later)
         };
-        assert_eq!([place(25), place(25), place(25)], [false, false, true]);
+        assert_eq!([settle(15), settle(15), settle(15)], [false, false, true]);
     }
 
     #[test]
@@ -271,8 +274,9 @@ mod tests {
         assert_eq!(sent[1].request().unwrap().0.id().sender, Sender::Client(ClientId(1)));
 
         holding.placed(&sent);
-        assert!(offer(&mut holding, 0, 100, Time(0)));
-        assert!(!offer(&mut holding, 0, 101, LATER));
-        assert!(offer(&mut holding, 1, 1, LATER) && offer(&mut holding, 2, 0, LATER));
+        let later = Time(0) + 2 * CONGESTED;
+        holding.review(later, false);
+        assert!(!offer(&mut holding, 0, 100, later));
+        assert!(offer(&mut holding, 1, 1, later) && offer(&mut holding, 2, 0, later));
     }
 }

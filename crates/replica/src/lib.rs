@@ -21,7 +21,6 @@
 
 mod accusation;
 mod admission;
-mod appetite;
 mod backfill;
 mod backlog;
 mod books;

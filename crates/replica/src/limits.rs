@@ -6,8 +6,6 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// Requests that a node holds for its clients, and their bytes.
 pub(crate) const HELD_REQUESTS: usize = 32 << 10;
 pub(crate) const HELD_BYTES: usize = 16 << 20;
-/// Requests that all nodes together let wait for a block, however few they have lately seen placed.
-pub(crate) const ALWAYS_WELCOME: usize = 8 << 10;
 /// Calls that wait on one held request.
 pub(crate) const WAITERS: usize = 4;
 /// Signatures in one job, so that no job holds a worker for long.
