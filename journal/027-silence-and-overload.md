@@ -77,7 +77,7 @@ Among 50 validators that is over two seconds of its share, so it took in several
 | A fixed 1,280 at each node | 51,000 | 16,364 | 13,583 |
 | The same with no storm, as a bound on what shedding reads and resends could gain | 51,000 | 18,955 | |
 
-**Choice** (`replica/src/appetite.rs`, 721592a). A fixed number suits one size and speed of network. So a node lets as many wait
+**Built** (721592a). A fixed number suits one size and speed of network. So a node lets as many wait
 for a block as it has lately had placed in half a second and two rounds, with a floor. It refuses only once that has been exceeded
 for a quarter of a second and a round, never while nothing is being placed, and never a client with a small share.
 
@@ -91,8 +91,13 @@ for a quarter of a second and a round, never while nothing is being placed, and 
 | Longest wait in a burst from 1,500 to 14,000, ms | 932, 628 | 640, 792 |
 | Longest wait in `faults-20`, ms | 3,348 | 3,342 |
 
-The gain is real but modest, and the runs vary as much. [With 50 validators](../docs/performance.md#overload) it is 15,036 to
-15,907 against 12,581 to 13,277, with other changes in between. A burst on 150 validators was not run.
+The gain is real but modest, and the runs vary as much. With 50 validators it is 15,036 to 15,907 against 12,581 to 13,277, with
+other changes in between.
+
+**It lost, and was taken out** (9049e14). On 150 validators, in a burst of 80,000 a second that the network can absorb, the longest
+wait was 12.8 and 31.6 s with it. Without it, on the same two seeds, it was 1.9 and 2.2 s. We take it that the largest clients are
+refused as the burst begins, and that their retries then lose to their own new requests. Waits matter more than the rate under
+an overload.
 
 **What is left.** In a trace, each change of leader left the processors short of work for a few tenths of a second. Reads and
 resends do not yield to settling, refusals are still made on the replica's thread, and the retry-after is still 200 ms. None of

@@ -48,4 +48,4 @@ field, which was 6.5% of a crowded machine. For a few dozen stripes the same val
 **What a transfer costs.** With 2 GB, execution made six passes over each record, and by each pass the last had pushed it out of the
 processor's caches. It now works in strides of a few hundred, and prefetches. `transfer_cost` went from 5.8 to 4.6 µs with 64 million
 uniform accounts, side by side. **Wrong guess:** huge pages, which changed nothing (5.33 against 5.37 µs), perhaps because the
-machine is virtual. Executing on a second thread was not built, since 48 validators now hold 100,000 a second without it.
+machine is virtual. Executing on a second thread was not built, since 48 validators now hold 100,000 a second without it, for 15 s.
