@@ -61,3 +61,23 @@ Each fix has a test that was seen to fail without it.
 | The newcomer is started | Right. Unstarted, it is never ready, even with no liar |
 | A larger state for `corrupt-chunks` | Right. With the small one the test fails with "nobody lied" |
 | The late QC comes from a distance | Stricter, and the old case was kept. But it passed without its fix, because the first liar handed over to the second. It now tries one liar alone too, and fails without the fix |
+
+## The third check, after confirmations and deferred writes
+
+A third reader went through all that had changed since 35d48ea in signing, committing, recovery, storage and verification.
+
+7. *A start that was cut short could cost the state* (by reading, then in a test). With a cache large enough not to defer,
+   a start redoes every band from the oldest mark, in passes, and an early pass takes words back to old values. After a
+   crash there, a start with the old cache believed the bands' marks, missed the logged root, and gave the state up. The
+   marks are now lowered first (ad9d501).
+
+*The record can be ahead of the log*, since a confirmation syncs only the record. dda8619 had already mended the one place
+that assumed otherwise, and the harm was worse than the stall that it was written for. Without it, a quorum that comes back
+by degrees after a power loss waits for entries, hears that a blocking set lacks them, and gives up its states. With it,
+those who voted for the highest sealed block never replay, and every quorum has an honest one. 2,500 seeds of that script
+passed, and 60 are kept.
+
+| Change to a script | Verdict |
+|---|---|
+| The filter in `confirmations_alone_save_transfers_and_close_an_epoch` | As strict as it claims. No ordinary QC commits an entry first; it fails with confirmations off, with them lost, and with them lost only from the close on |
+| A set-up assertion in `a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them` was moved earlier | As strict. Without its fix the script still fails, at its last step |
