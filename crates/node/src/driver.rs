@@ -37,26 +37,15 @@ impl Machine for Replica {
 }
 
 pub struct Driver {
-    clock: Clock,
-    inbox: Inbox,
-    peers: Arc<Peers>,
-    threads: Threads,
-    vitals: Arc<Vitals>,
-    replies: UnboundedSender<Replies>,
+    pub clock: Clock,
+    pub inbox: Inbox,
+    pub peers: Arc<Peers>,
+    pub threads: Threads,
+    pub vitals: Arc<Vitals>,
+    pub replies: UnboundedSender<Replies>,
 }
 
 impl Driver {
-    pub fn new(
-        clock: Clock,
-        inbox: Inbox,
-        peers: Arc<Peers>,
-        threads: Threads,
-        vitals: Arc<Vitals>,
-        replies: UnboundedSender<Replies>,
-    ) -> Self {
-        Self { clock, inbox, peers, threads, vitals, replies }
-    }
-
     pub fn run(mut self, mut machine: impl Machine) -> Result<()> {
         let (mut inputs, mut credits) = (Vec::new(), Vec::new());
         loop {

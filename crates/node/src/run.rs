@@ -94,7 +94,7 @@ pub fn run_with<M: Machine>(
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
-    let outcome = Driver::new(clock, inbox, peers, threads, vitals, replies).run(machine);
+    let outcome = Driver { clock, inbox, peers, threads, vitals, replies }.run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(conflict)) => home.keep_conflict(&conflict),
         other => other,

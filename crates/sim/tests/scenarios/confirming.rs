@@ -78,8 +78,7 @@ fn without_confirmations_later_blocks_still_commit() -> Verdict {
 #[test]
 fn a_confirmed_transfer_outlives_a_power_loss_of_all_and_the_only_holder_of_its_certificate() -> Verdict {
     let mut world = running(Plan { load: None, ..confirming() })?;
-    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
-    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
     let before = world.history.position();
     world.lose_messages(Box::new(move |_, _, message| match message {
         Message::Certificate(Opening::Qc(qc)) => qc.ballot.is_confirmation(),
@@ -90,14 +89,7 @@ fn a_confirmed_transfer_outlives_a_power_loss_of_all_and_the_only_holder_of_its_
     assert!((1..SEATS).all(|id| world.status(id).expect("running").position == before));
 
     world.crash_everyone(Crash::PowerLoss);
-    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
-    (1..SEATS).try_for_each(|id| world.start(id))?;
-    let errand = world.look_up(payment, Some(1));
-    world.run_for(seconds(1))?;
-    world.heal_network();
-    wait(&mut world, "m1 finds the receipt", |world| world.is_finished(errand))?;
-    assert_eq!(world.coverage.count("client told NotFound"), 0);
-    Ok(())
+    never_denied_once_restarted(&mut world, 1..SEATS, payment)
 }
 
 /// A confirmation syncs the signing record and not the log, so the record can know of commits that the log has

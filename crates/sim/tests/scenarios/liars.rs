@@ -155,8 +155,7 @@ fn a_roll_call_waits_for_an_answer_that_the_validators_have_heard() -> Verdict {
     world.lose_messages(Box::new(|from, to, message| {
         (from, to) == (3, 0) && matches!(message, Message::Answer(_))
     }));
-    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
-    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
     hand_over(&mut world)?;
     let [old, new] = [1, 2].map(|epoch| world.history.seats(Epoch(epoch))[3].voting_key);
     assert_ne!(old, new);

@@ -36,13 +36,10 @@ fn a_receipt_found_while_the_state_is_given_up_still_reports_its_position() -> V
 #[test]
 fn a_restarted_node_does_not_deny_a_receipt_whose_certificate_died_with_the_leader() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
-    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
-    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
     let before = world.history.position();
     world.lose_messages(Box::new(move |_, _, message| match message {
-        Message::Block(block) => {
-            block.header().justify.ballot.commits.is_some_and(|commit| commit.statement.position > before)
-        }
+        Message::Block(block) => tells_of_commit_past(block, before),
         other => matches!(other, Message::Certificate(_)),
     }));
     let payment = world.pay(Some(0));
@@ -51,14 +48,7 @@ fn a_restarted_node_does_not_deny_a_receipt_whose_certificate_died_with_the_lead
 
     (0..4).for_each(|id| world.crash(id, Crash::Kill));
     world.heal_network();
-    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
-    (1..4).try_for_each(|id| world.start(id))?;
-    let errand = world.look_up(payment, Some(1));
-    world.run_for(seconds(1))?;
-    world.heal_network();
-    wait(&mut world, "m1 finds the receipt", |world| world.is_finished(errand))?;
-    assert_eq!(world.coverage.count("client told NotFound"), 0);
-    Ok(())
+    never_denied_once_restarted(&mut world, 1..4, payment)
 }
 
 #[test]
@@ -111,13 +101,10 @@ fn a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict
     let mut world = running(Plan { load: None, ..Plan::calm(&[10; 4]) })?;
     world.crash(3, Crash::Kill);
     world.wipe(3);
-    wait(&mut world, "m1 leads", |world| leader(world, 0) == 1)?;
-    wait(&mut world, "m0 leads", |world| leader(world, 0) == 0)?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
     let before = world.history.position();
     world.lose_messages(Box::new(move |from, _, message| match message {
-        Message::Block(block) => {
-            block.header().justify.ballot.commits.is_some_and(|commit| commit.statement.position > before)
-        }
+        Message::Block(block) => tells_of_commit_past(block, before),
         Message::Certificate(_) | Message::Confirm(_) | Message::Timeout { .. } => from == 0,
         _ => false,
     }));

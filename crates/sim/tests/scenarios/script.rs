@@ -1,7 +1,9 @@
 //! The lines that most scripts share.
 
-use epochal_protocol::{Entry, Epoch};
-use epochal_replica::Role;
+use std::ops::Range;
+
+use epochal_protocol::{Block, Entry, Epoch, Position, RequestId};
+use epochal_replica::{Message, Role};
 use epochal_sim::{MachineId, Plan, Verdict, World, seconds};
 
 /// Long enough for anything that a script waits for, unless it is stuck.
@@ -77,4 +79,30 @@ pub fn leader(world: &World, observer: MachineId) -> MachineId {
 /// Each machine's stake in the latest committee.
 pub fn stakes(world: &World) -> Vec<u64> {
     world.machines().map(|id| world.stake(id)).collect()
+}
+
+/// So that a whole term of m0's lies ahead.
+pub fn wait_for_a_fresh_term_of_m0(world: &mut World) -> Verdict {
+    wait(world, "m1 leads", |world| leader(world, 0) == 1)?;
+    wait(world, "m0 leads", |world| leader(world, 0) == 0)
+}
+
+pub fn tells_of_commit_past(block: &Block, position: Position) -> bool {
+    block.header().justify.ballot.commits.is_some_and(|commit| commit.statement.position > position)
+}
+
+/// Starts these machines, and asks m1 for the payment's receipt while they can commit nothing for a second.
+pub fn never_denied_once_restarted(
+    world: &mut World,
+    mut ids: Range<MachineId>,
+    payment: RequestId,
+) -> Verdict {
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Vote(_))));
+    ids.try_for_each(|id| world.start(id))?;
+    let errand = world.look_up(payment, Some(1));
+    world.run_for(seconds(1))?;
+    world.heal_network();
+    wait(world, "m1 finds the receipt", |world| world.is_finished(errand))?;
+    assert_eq!(world.coverage.count("client told NotFound"), 0);
+    Ok(())
 }
