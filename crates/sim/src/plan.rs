@@ -58,9 +58,6 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         let chance = &mut Chance::new(seed, "plan");
         let seats = chance.one_of([1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7, 7, 8, 10]);
-        // Stripes take seven seats, so some runs are sure to have both.
-        let striped = Chance::new(seed, "stripes").percent(20);
-        let seats = if striped { seats.max(7) } else { seats };
         let heaviest = chance.one_of([10, 10, 20, 100]);
         let timeout_ms = chance.one_of([60, 120, 250]);
         Self {
@@ -74,7 +71,7 @@ impl Plan {
                 heartbeat_ms: timeout_ms * 2 / 3,
                 pace_us: Some(chance.one_of([5_000, 15_000, 30_000])),
                 window: chance.one_of([None, Some(1), Some(2), Some(4), Some(16)]),
-                direct_bytes: if striped { 0 } else { chance.one_of([0, 1500, 1 << 20]) },
+                direct_bytes: chance.one_of([0, 1500, 1 << 20]),
                 relay_bytes: 1000,
                 confirm: Chance::new(seed, "confirm").one_of([
                     Confirm::Ending,

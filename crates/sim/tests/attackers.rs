@@ -22,7 +22,9 @@ fn attacked_in(mut plan: Plan, attacks: &[Attack]) -> Verdict<World> {
         plan.accounts = 400_000;
     }
     (plan.tuning.direct_bytes, plan.tuning.window) = (1500, Some(4));
-    plan.tuning.confirm = epochal_replica::Confirm::Always;
+    if attacks.iter().any(|attack| matches!(attack, Attack::FalseConfirmations | Attack::HideCommits)) {
+        plan.tuning.confirm = epochal_replica::Confirm::Always;
+    }
     let mut world = World::new(plan)?;
     world.run_for(ms(300))?;
     LIARS.iter().for_each(|&id| world.attack(id, attacks));
