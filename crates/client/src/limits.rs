@@ -38,6 +38,8 @@ pub const AVOID_SLOW: Duration = ms(30_000);
 
 /// Connections that one client keeps open.
 pub const MAX_CONNECTIONS: usize = 6;
+/// One that has been unused for this long is closed, the next time that the client uses another.
+pub const SPARE_CONNECTION: Duration = ms(10_000);
 /// With calls waiting on all of those, the least time between connections to yet other validators.
 pub const OVERFLOW_GAP: Duration = ms(5_000);
 /// Unanswered submissions on one connection.

@@ -14,12 +14,27 @@ pub struct Routes {
     /// validator that fails spread evenly over the others.
     endpoints: Vec<Arc<Endpoint>>,
     /// The most recently used comes last.
-    open: Vec<Arc<Connection>>,
+    open: Vec<Open>,
     avoided: Vec<(Arc<Endpoint>, Instant)>,
     /// When a connection last pushed out one that calls were waiting on, and which they keep alive.
     last_overflow: Option<Instant>,
     options: Arc<Options>,
     order: RandomState,
+}
+
+struct Open {
+    connection: Arc<Connection>,
+    chosen: Instant,
+}
+
+impl Open {
+    fn leads_to(&self, endpoint: &Arc<Endpoint>) -> bool {
+        Arc::ptr_eq(&self.connection.endpoint, endpoint)
+    }
+
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.connection) == 1
+    }
 }
 
 impl Routes {
@@ -44,7 +59,7 @@ impl Routes {
             (Some(Arc::as_ptr(endpoint)) != home, self.order.hash_one(&endpoint.url))
         });
         endpoints.dedup_by(|a, b| Arc::ptr_eq(a, b));
-        self.open.retain(|connection| holds(&endpoints, &connection.endpoint));
+        self.open.retain(|open| holds(&endpoints, &open.connection.endpoint));
         self.endpoints = endpoints;
     }
 
@@ -54,13 +69,13 @@ impl Routes {
     pub fn choose(&mut self, except: &[Arc<Endpoint>], now: Instant) -> Option<Arc<Connection>> {
         self.avoided.retain(|(_, until)| now < *until);
         let has_room = self.open.len() < limits::MAX_CONNECTIONS;
-        let may_replace = self.open.iter().any(is_idle)
+        let may_replace = self.open.iter().any(Open::is_idle)
             || self.last_overflow.is_none_or(|last| last + limits::OVERFLOW_GAP <= now);
         let mut fallback = None;
         for endpoint in self.endpoints.iter().filter(|endpoint| !holds(except, endpoint)) {
             let standing =
                 (endpoint.fault(), self.avoided.iter().any(|(slow, _)| Arc::ptr_eq(slow, endpoint)));
-            let is_at_hand = has_room || self.open.iter().any(|open| Arc::ptr_eq(&open.endpoint, endpoint));
+            let is_at_hand = has_room || self.open.iter().any(|open| open.leads_to(endpoint));
             if standing == (None, false) && (is_at_hand || may_replace) {
                 return Some(self.connect(endpoint.clone(), now));
             }
@@ -82,22 +97,20 @@ impl Routes {
     }
 
     fn connect(&mut self, endpoint: Arc<Endpoint>, now: Instant) -> Arc<Connection> {
-        let connection = match self.open.iter().rposition(|open| Arc::ptr_eq(&open.endpoint, &endpoint)) {
-            Some(index) => self.open.remove(index),
+        let connection = match self.open.iter().rposition(|open| open.leads_to(&endpoint)) {
+            Some(index) => self.open.remove(index).connection,
             None => Arc::new(Connection::new(endpoint, &self.options)),
         };
+        // Otherwise each failover would leave a socket behind, until every validator held one for most clients.
+        self.open.retain(|open| now < open.chosen + limits::SPARE_CONNECTION || !open.is_idle());
         if self.open.len() == limits::MAX_CONNECTIONS {
-            let idle = self.open.iter().position(is_idle);
+            let idle = self.open.iter().position(Open::is_idle);
             self.last_overflow = if idle.is_some() { self.last_overflow } else { Some(now) };
             self.open.remove(idle.unwrap_or(0));
         }
-        self.open.push(connection.clone());
+        self.open.push(Open { connection: connection.clone(), chosen: now });
         connection
     }
-}
-
-fn is_idle(connection: &Arc<Connection>) -> bool {
-    Arc::strong_count(connection) == 1
 }
 
 pub fn holds(endpoints: &[Arc<Endpoint>], endpoint: &Arc<Endpoint>) -> bool {
@@ -122,5 +135,22 @@ mod tests {
         let now = Instant::now();
         assert_eq!(hedge_until_refused(now), limits::MAX_CONNECTIONS + 1);
         assert_eq!(hedge_until_refused(now + limits::OVERFLOW_GAP), limits::MAX_CONNECTIONS + 2);
+    }
+
+    #[tokio::test]
+    async fn a_connection_left_by_a_failover_is_closed_unless_a_call_waits_on_it() {
+        let mut routes = Routes::new(Arc::default());
+        let endpoint = |port| Arc::new(Endpoint::new(format!("http://127.0.0.1:{port}")));
+        routes.set_endpoints((1..=3).map(endpoint).collect());
+        let (all, now) = (routes.endpoints().to_vec(), Instant::now());
+        let [home, spare, awaited] =
+            [0, 1, 2].map(|failed| Arc::downgrade(&routes.choose(&all[..failed], now).unwrap()));
+        let _call = awaited.upgrade();
+        let open = || [&home, &spare, &awaited].map(|connection| connection.strong_count());
+
+        routes.choose(&[], now + limits::SPARE_CONNECTION / 2);
+        assert_eq!(open(), [1, 1, 2]);
+        routes.choose(&[], now + 2 * limits::SPARE_CONNECTION);
+        assert_eq!(open(), [1, 0, 2]);
     }
 }
