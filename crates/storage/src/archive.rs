@@ -12,10 +12,11 @@ use epochal_protocol::{Epoch, Position};
 
 use crate::catalog::{Segment, Stage};
 use crate::error::Result;
+use crate::fetched::Fetched;
 use crate::frame::{self, Frames};
 use crate::names::{INDEX, MANIFEST, SegmentName};
 use crate::survey::survey;
-use crate::volume::{Fetched, Volume};
+use crate::volume::Volume;
 use crate::{Archive, DiskFile, StoreError, checkpoints, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
@@ -164,8 +165,6 @@ pub struct Remote {
 }
 
 impl Remote {
-    const MAX_HELD: usize = 24;
-
     /// For a reader that proves what it finds by other means.
     pub fn unchecked(archive: Arc<dyn Archive>, name: String, size: u64) -> Self {
         Self { archive, name, size, hashes: None, held: Arc::default() }
@@ -188,15 +187,11 @@ impl DiskFile for Remote {
     fn read_at(&self, mut offset: u64, mut into: &mut [u8]) -> io::Result<()> {
         while !into.is_empty() && offset < self.size {
             let start = offset - offset % CHUNK_BYTES;
-            let key = (self.name.clone(), start);
-            let held = self.held.lock().extract_if(.., |(held, _)| *held == key).next();
-            let chunk =
-                held.map_or_else(|| self.fetch(start).map_err(io::Error::other), |(_, chunk)| Ok(chunk))?;
+            let held = self.held.take(&self.name, start);
+            let chunk = held.map_or_else(|| self.fetch(start).map_err(io::Error::other), Ok)?;
             let copied = io::Read::read(&mut &chunk[(offset - start) as usize..], into)?;
             (offset, into) = (offset + copied as u64, &mut into[copied..]);
-            let mut held = self.held.lock();
-            held.insert(0, (key, chunk));
-            held.truncate(Self::MAX_HELD);
+            self.held.keep(&self.name, start, chunk);
         }
         into.fill(0);
         Ok(())

@@ -15,6 +15,7 @@ mod disk;
 mod error;
 #[cfg(feature = "faulty")]
 mod faulty;
+mod fetched;
 mod folder;
 mod frame;
 mod history;

@@ -167,7 +167,11 @@ impl Store {
         };
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
         summary::summarise(&self.volume)?;
-        archiver.step(&self.volume, archive)
+        let has_more = archiver.step(&self.volume, archive)?;
+        if !has_more {
+            self.volume.fetched.age();
+        }
+        Ok(has_more)
     }
 
     /// The lowest gap in the history.

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::catalog::Catalog;
 use crate::checkpoints::Checkpoints;
 use crate::error::Result;
+use crate::fetched::Fetched;
 use crate::names::{Kind, SegmentName};
 use crate::{Archive, Disk, DiskFile, disk};
 
@@ -45,9 +46,6 @@ pub struct Volume {
     pub fetched: Arc<Fetched>,
     next_number: AtomicU64,
 }
-
-/// The chunks last read from the archive, by object and offset. The newest is first.
-pub type Fetched = Mutex<Vec<((String, u64), Vec<u8>)>>;
 
 pub struct SegmentFile {
     pub name: SegmentName,
