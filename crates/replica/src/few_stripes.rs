@@ -12,6 +12,12 @@ use reed_solomon_simd::rate::{HighRate, HighRateDecoder, HighRateEncoder, Rate};
 pub(crate) struct FewStripes(DefaultEngine);
 
 impl FewStripes {
+    /// Builds the library's 8 MiB of tables. They would otherwise be built by the first block that needs
+    /// stripes, which may come hours later and in the middle of a fault.
+    pub fn prepare() {
+        DefaultEngine::new();
+    }
+
     pub fn encoder(pieces: usize, parity: usize, len: usize) -> Option<HighRateEncoder<Self>> {
         HighRate::encoder(pieces, parity, len, Self(DefaultEngine::new()), None).ok()
     }

@@ -16,6 +16,7 @@ use crate::cadence::Cadence;
 use crate::copy::CopyServer;
 use crate::copying::Copying;
 use crate::fetching::Counter;
+use crate::few_stripes::FewStripes;
 use crate::handover::Handover;
 use crate::history::History;
 use crate::job::{Checker, Finding, Job, Work};
@@ -86,6 +87,7 @@ pub(crate) enum Fatal {
 
 impl Replica {
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
+        FewStripes::prepare();
         let Recovered { signing, state, checkpoints, gap } = recovered;
         let kept = checkpoints.as_ref().map(|(latest, _)| &**latest);
         let recorded = signing.as_ref().map(|(keyring, _)| keyring.checkpoint());

@@ -1,7 +1,7 @@
 //! What a block did to the state: the new value of each 8-byte word that changed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Domain, Hash};
 
@@ -52,6 +52,12 @@ impl Effects {
     /// The size of the encoding.
     pub fn bytes(&self) -> usize {
         self.0.len()
+    }
+
+    /// A copy that lies in the spare room of `slab`.
+    pub fn copy_into(&self, slab: &mut BytesMut) -> Self {
+        slab.extend_from_slice(&self.0);
+        Self(slab.split().freeze())
     }
 
     /// Each word's page, byte offset in that page, and new value, ascending.

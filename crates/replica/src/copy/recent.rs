@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::BytesMut;
 use epochal_ledger::{Effects, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Hash, Seal};
@@ -9,10 +10,17 @@ use epochal_protocol::{Hash, Seal};
 use super::limits::MAX_ANSWER_BYTES;
 use super::message::Answer;
 
+/// Small effects are packed together. They outlive all that was allocated around them, so each by itself
+/// would keep a page of the heap from being given back.
+const SLAB_BYTES: usize = 64 << 10;
+const MAX_PACKED_BYTES: usize = SLAB_BYTES / 16;
+
 pub struct Recent {
     /// The running hash before the oldest block.
     start: Hash,
     blocks: VecDeque<Block>,
+    /// What is left of the newest slab.
+    slab: BytesMut,
     bytes: usize,
     max_bytes: usize,
     unmarked_bytes: usize,
@@ -34,7 +42,7 @@ impl Block {
 
 impl Recent {
     pub fn new(start: Hash, max_bytes: usize) -> Self {
-        Self { start, blocks: VecDeque::new(), bytes: 0, max_bytes, unmarked_bytes: 0 }
+        Self { start, blocks: VecDeque::new(), slab: BytesMut::new(), bytes: 0, max_bytes, unmarked_bytes: 0 }
     }
 
     pub fn begin_at(&mut self, start: Hash) {
@@ -42,11 +50,11 @@ impl Recent {
     }
 
     /// Notes a committed block, with the running hash after it.
-    pub fn push(&mut self, effects: Effects, hash: Hash) {
+    pub fn push(&mut self, effects: &Effects, hash: Hash) {
         if effects.is_empty() {
             return;
         }
-        let block = Block { effects, hash, mark: None };
+        let block = Block { effects: self.pack(effects), hash, mark: None };
         self.bytes += block.bytes();
         self.unmarked_bytes += block.bytes();
         self.blocks.push_back(block);
@@ -54,6 +62,16 @@ impl Recent {
             self.start = oldest.hash;
             self.bytes -= oldest.bytes();
         }
+    }
+
+    fn pack(&mut self, effects: &Effects) -> Effects {
+        if effects.bytes() > MAX_PACKED_BYTES {
+            return effects.clone();
+        }
+        if effects.bytes() > self.slab.capacity() {
+            self.slab = BytesMut::with_capacity(SLAB_BYTES);
+        }
+        effects.copy_into(&mut self.slab)
     }
 
     /// Notes the seal on the tip, now and then.

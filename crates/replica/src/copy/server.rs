@@ -56,7 +56,7 @@ impl CopyServer {
 
     /// Notes a committed block's effects, and the running hash after them.
     pub fn committed(&mut self, effects: &Effects, effects_hash: Hash) {
-        self.recent.push(effects.clone(), effects_hash);
+        self.recent.push(effects, effects_hash);
     }
 
     pub fn asked(&mut self, peer: PublicKey, id: u64, at_least: Position, want: Want) -> Option<CopyAction> {
