@@ -38,9 +38,7 @@ impl Lobby {
         from: IpAddr,
         task: impl FnOnce(Pass) -> F,
     ) {
-        if self.guests.len() >= limits::LOBBY {
-            self.guests.retain(|(_, pass, task)| !pass.is_granted() && !task.is_finished());
-        }
+        self.guests.retain(|(_, pass, task)| !pass.is_granted() && !task.is_finished());
         if self.guests.len() >= limits::LOBBY {
             self.evict();
         }
@@ -101,5 +99,12 @@ mod tests {
         slow.await.unwrap_err();
         assert_eq!(start.elapsed(), limits::HANDSHAKE);
         assert!(tokio::time::timeout(10 * limits::HANDSHAKE, known).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn nothing_is_kept_of_those_who_were_let_in() {
+        let mut lobby = Lobby::default();
+        let _known: Vec<_> = (0..10).map(|_| guest(&mut lobby, [10, 0, 0, 1], true)).collect();
+        assert_eq!(lobby.guests.len(), 1);
     }
 }

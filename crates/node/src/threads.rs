@@ -12,15 +12,15 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::inbox::{Inbox, Input};
 use crate::queue::Queue;
-use crate::{Error, Result, limits};
+use crate::{Error, Result, heap, limits};
 
 /// Dropping it lets them finish what they were given, and waits for that.
 pub struct Threads {
     inbox: Inbox,
     jobs: Arc<Queue<(Job, Instant)>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
-    /// Nothing is ever queued here. It is closed to wake the thread.
-    stop_archiving: Arc<Queue<()>>,
+    /// Nothing is ever queued here. It is closed to wake the threads that rest between rounds.
+    stop: Arc<Queue<()>>,
     running: Vec<JoinHandle<()>>,
 }
 
@@ -30,7 +30,7 @@ impl Threads {
             inbox,
             jobs: Arc::default(),
             lanes: BTreeMap::new(),
-            stop_archiving: Arc::default(),
+            stop: Arc::default(),
             running: Vec::new(),
         };
         for _ in 0..workers {
@@ -49,9 +49,17 @@ impl Threads {
             threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, inbox))?;
         }
         if store.has_archive() {
-            let stop = threads.stop_archiving.clone();
+            let stop = threads.stop.clone();
             threads.spawn("archive".into(), move |_| run_archive(&store, &stop))?;
         }
+        let stop = threads.stop.clone();
+        threads.spawn("heap".into(), move |_| {
+            while !stop.is_closed() {
+                heap::trim();
+                stop.take_all(Some(Instant::now() + limits::HEAP_TRIM));
+            }
+            Ok(())
+        })?;
         Ok(threads)
     }
 
@@ -127,7 +135,7 @@ fn run_archive(store: &Store, stop: &Queue<()>) -> Result<()> {
 impl Drop for Threads {
     fn drop(&mut self) {
         self.jobs.close();
-        self.stop_archiving.close();
+        self.stop.close();
         self.lanes.values().for_each(|tasks| tasks.close());
         self.running.drain(..).for_each(|thread| _ = thread.join());
     }

@@ -110,6 +110,10 @@ impl Greeter {
         true
     }
 
+    pub fn forget(&self, peer: &PublicKey) {
+        self.greeted.lock().remove(peer);
+    }
+
     async fn say_hello(&self, stream: &mut Stream, channel: Channel) -> io::Result<Stamp> {
         let stamp = Stamp { process: self.process, serial: self.serial.fetch_add(1, Relaxed) };
         let hello = Hello::new(self.network, channel, stamp);

@@ -133,6 +133,7 @@ impl Peers {
 
         let mut known = self.known.lock();
         for (key, unwanted) in known.extract_if(.., |key, _| !wanted.contains_key(key)) {
+            self.greeter.forget(&key);
             if unwanted.is_connected() {
                 self.announce(key, Arrival::Disconnected);
             }
