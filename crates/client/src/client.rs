@@ -113,13 +113,13 @@ impl Client {
 
     async fn submit_as(&self, kind: Kind, request: &Request, deadline: Duration) -> Result<Saved, Error> {
         self.keep_trust_fresh()?;
-        let age = self.0.submissions.fetch_add(1, Relaxed);
+        let (age, since) = (self.0.submissions.fetch_add(1, Relaxed), Instant::now());
         let (seen, was_held_back) = (self.seen(), &AtomicBool::new(false));
         let attempt = |connection: Arc<Connection>| async move {
             let stream = connection.stream()?;
             let is_held_back = stream.is_holding_back();
             was_held_back.fetch_or(is_held_back, Relaxed);
-            let answer = stream.submit(request.bytes().clone(), age).await?;
+            let answer = stream.submit(request.bytes().clone(), age, since).await?;
             if is_held_back {
                 connection.endpoint.found_busy(Instant::now());
             }

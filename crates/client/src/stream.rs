@@ -27,7 +27,7 @@ pub struct SubmitStream {
 
 /// Holds only what some caller is waiting for. A request's age is its tag.
 struct Outbox {
-    unsent: BTreeMap<u64, (Bytes, Reply)>,
+    unsent: BTreeMap<u64, (Bytes, Instant, Reply)>,
     unanswered: BTreeMap<u64, Reply>,
     window: Window,
     /// Nothing leaves until then, or until a receipt shows that there is room.
@@ -66,10 +66,10 @@ impl SubmitStream {
         outbox.held_until.is_some() || outbox.unsent.len() + outbox.unanswered.len() >= outbox.window.size()
     }
 
-    /// Requests leave in order of `age`, the lowest first.
-    pub async fn submit(&self, request: Bytes, age: u64) -> Result<ReceiptResponse, Setback> {
+    /// Requests leave in order of `age`, the lowest first. Each says how long it has waited `since`.
+    pub async fn submit(&self, request: Bytes, age: u64, since: Instant) -> Result<ReceiptResponse, Setback> {
         let (reply, answer) = oneshot::channel();
-        self.outbox.lock().push(age, request, reply);
+        self.outbox.lock().push(age, request, since, reply);
         let _withdraw = Withdraw { outbox: &self.outbox, age };
         answer.await.map_err(|_| self.outbox.lock().broken.clone().unwrap_or_else(hung_up))
     }
@@ -124,9 +124,9 @@ async fn exchange(mut api: Api, outbox: &Arc<Mutex<Outbox>>) -> Result<(), tonic
 }
 
 impl Outbox {
-    fn push(&mut self, age: u64, request: Bytes, reply: Reply) {
+    fn push(&mut self, age: u64, request: Bytes, since: Instant, reply: Reply) {
         if self.broken.is_none() {
-            self.unsent.insert(age, (request, reply));
+            self.unsent.insert(age, (request, since, reply));
             self.wake();
         }
     }
@@ -140,10 +140,11 @@ impl Outbox {
             return Poll::Ready(None);
         }
         if self.has_room()
-            && let Some((tag, (request, reply))) = self.unsent.pop_first()
+            && let Some((tag, (request, since, reply))) = self.unsent.pop_first()
         {
             self.unanswered.insert(tag, reply);
-            return Poll::Ready(Some(SubmitRequest { request, tag }));
+            let waited_ms = since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+            return Poll::Ready(Some(SubmitRequest { request, tag, waited_ms }));
         }
         self.sending = Some(context.waker().clone());
         Poll::Pending

@@ -139,6 +139,13 @@ impl Ledger {
         window.map_or(Ok(false), |window| window.is_used(id.sequence, &mut Committed(&mut self.state)))
     }
 
+    /// The same, counting the tentative executions.
+    pub fn is_used_tentatively(&mut self, id: RequestId) -> Result<bool, Damage> {
+        let Version { registry, .. } = self.tentative.back().unwrap_or(&self.committed);
+        let Some(slot) = registry.window_of(id.sender) else { return Ok(false) };
+        Window::read(&self.state.get(slot)?).is_used(id.sequence, &mut self.state)
+    }
+
     /// Nothing for a node, or a sender that is unknown.
     pub fn sequences(&mut self, sender: Sender) -> Result<Option<Sequences>, Damage> {
         Ok(self.window(sender)?.map(Window::sequences))

@@ -86,13 +86,13 @@ impl Liar {
     pub fn handle(&mut self, replica: &mut Replica, now: Time, event: Event) {
         self.now = now;
         match &event {
-            Event::Call { call: Call::Submit(_), .. }
+            Event::Call { call: Call::Submit(..), .. }
                 if self.tells(Lie::DropRequests) || self.has_vanished() =>
             {
                 self.told += 1;
                 return self.swallowed.push(event);
             }
-            Event::Message { message: Message::Forward(_) | Message::Answer(_), .. }
+            Event::Message { message: Message::Forward { .. } | Message::Answer(_), .. }
                 if self.tells(Lie::Censor) =>
             {
                 self.told += 1;

@@ -33,7 +33,9 @@ impl Liar {
             {
                 Vec::new()
             }
-            (Lie::BadRequests, Message::Forward(payload)) => vec![Message::Forward(with_forgery(&payload)?)],
+            (Lie::BadRequests, Message::Forward { requests, waited_ms }) => {
+                vec![Message::Forward { requests: with_forgery(&requests)?, waited_ms }]
+            }
             (Lie::WrongStatements, Message::Vote(vote)) => vec![self.vote(misstate(vote.ballot)?)?],
             (Lie::WrongStatements, Message::Certificate(Opening::Qc(qc))) => {
                 let qc = Qc { ballot: misstate(qc.ballot)?, quorum: qc.quorum.clone() };
@@ -53,7 +55,10 @@ impl Liar {
             }
             (Lie::RogueKeys, Message::Answer(answer)) => {
                 let answer = self.rogue_answer(&answer)?;
-                vec![Message::Forward(Payload::new([&answer])), Message::Answer(answer)]
+                vec![
+                    Message::Forward { requests: Payload::new([&answer]), waited_ms: 0 },
+                    Message::Answer(answer),
+                ]
             }
             _ => return None,
         };

@@ -77,7 +77,7 @@ impl Caller {
     /// Says `Busy` at once if the connection has too much in flight.
     pub fn hand_in(&self, call: Call, reply_to: ReplyTo) -> Option<Reply> {
         let bytes = match &call {
-            Call::Submit(request) => request.bytes().len(),
+            Call::Submit(request, _) => request.bytes().len(),
             Call::Log { limit, .. } => limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES),
             // These must fit in a connection's own slots, or a flood would keep clients from the next epoch.
             Call::Checkpoints { .. } | Call::Status => limits::OWN_SLOTS / 4 * limits::SLOT_BYTES,

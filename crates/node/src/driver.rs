@@ -61,6 +61,9 @@ impl Driver {
                         return outcome.inspect(|()| self.threads.store(vec![Task::Sync]));
                     }
                 };
+                if let Event::Worked(worked) = &event {
+                    self.vitals.strain.job_waited(worked.waited);
+                }
                 machine.handle(now, event);
             }
             let actions = machine.advance(now);

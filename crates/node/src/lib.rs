@@ -36,6 +36,7 @@ mod queue;
 mod run;
 mod slots;
 mod statements;
+mod strain;
 mod threads;
 mod vitals;
 mod waiters;

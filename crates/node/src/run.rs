@@ -49,8 +49,7 @@ pub fn run_with<M: Machine>(
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 
-    let (peer_runtime, client_runtime) =
-        (runtime("peers", 1)?, runtime("clients", config.cores().div_ceil(4))?);
+    let peer_runtime = runtime("peers", 1).build().map_err(Error::System)?;
     let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
     let (data, keys) = home.disks()?;
     let options = Options {
@@ -67,6 +66,7 @@ pub fn run_with<M: Machine>(
 
     let (inbox, vitals, network) =
         (Inbox::default(), Arc::new(Vitals::new(epoch, position)), trusted.checkpoint.network);
+    let client_runtime = client_runtime(config.cores().div_ceil(4), vitals.clone())?;
     // Bulk links run beside the clients, so that copying a state never delays a vote.
     let runtimes = [peer_runtime.handle().clone(), client_runtime.handle().clone()];
     let peers = Peers::new(&config, &node_key, network, runtimes, deliver_to(inbox.clone()));
@@ -145,10 +145,16 @@ async fn resign(signalled: impl Future<Output = ()>, inbox: Inbox, vitals: Arc<V
     inbox.push(Input::Stop(Ok(())));
 }
 
-fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+fn runtime(name: &str, threads: usize) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(limits::NAME_LOOKUPS).thread_name(name);
-    builder.enable_all().build().map_err(Error::System)
+    builder.enable_all();
+    builder
+}
+
+fn client_runtime(threads: usize, vitals: Arc<Vitals>) -> Result<Runtime> {
+    let rest = move || vitals.strain.rest().into_iter().for_each(std::thread::sleep);
+    runtime("clients", threads).on_thread_park(rest).build().map_err(Error::System)
 }
 
 fn within<T>(runtime: &Runtime, make: impl FnOnce() -> T) -> T {

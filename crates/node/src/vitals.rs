@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 
 use crate::codes::code_of;
 use crate::pulse::Pulse;
+use crate::strain::Strain;
 
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -23,6 +24,7 @@ pub struct Vitals {
     /// SIGTERM has come.
     pub stopping: AtomicBool,
     pub pulse: Mutex<Pulse>,
+    pub strain: Strain,
     pub clients: Gauge,
     pub unauthorized: Counter,
     waits: Histogram,
@@ -38,6 +40,7 @@ impl Vitals {
             position: position.0.into(),
             stopping: false.into(),
             pulse: Mutex::default(),
+            strain: Strain::default(),
             clients: Gauge::default(),
             unauthorized: Counter::default(),
             waits: Histogram::new(exponential_buckets(0.005, 2.0, 12)),

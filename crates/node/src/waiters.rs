@@ -39,7 +39,7 @@ pub struct Tagged {
 
 impl Waiter {
     pub fn new(call: &Call, slots: Slots, reply_to: ReplyTo) -> Self {
-        let has_submitted = matches!(call, Call::Submit(_));
+        let has_submitted = matches!(call, Call::Submit(..));
         Self { since: Instant::now(), has_submitted, slots: Arc::new(slots), reply_to }
     }
 
@@ -82,6 +82,8 @@ impl Waiters {
                 },
                 () = &mut alarm, if !self.waiting.is_empty() => alarm.as_mut().reset(self.dismiss_overdue()),
             }
+            let longest = self.waiting.first_key_value().map(|(_, oldest)| oldest.since.elapsed());
+            self.vitals.strain.caller_has_waited(longest.unwrap_or_default());
         }
     }
 

@@ -11,11 +11,11 @@ use epochal_protocol::{
     View,
 };
 
-use crate::holding::{Holding, Review};
+use crate::appetite::REVIEW_PERIOD;
+use crate::holding::{Caller, Holding, Review};
 use crate::job::{Checker, Work};
 use crate::{Answer, Message, Problem, Replica, Ticket, limits};
 
-const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 /// Dead leaders that are looked past in choosing where to forward.
 const LEADERS_SKIPPED: u64 = 8;
 /// In a larger committee it is the number of messages that holds a leader up, so requests wait to share a
@@ -24,10 +24,10 @@ const FEW_SEATS: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
-    /// With each ticket, where the ledger stood when it was found to have room for the request.
-    unchecked: VecDeque<((Ticket, Position), Request)>,
+    /// With each caller, where the ledger stood when it was found to have room for the request.
+    unchecked: VecDeque<((Caller, Position), Request)>,
     /// Whose requests are with the job that is running.
-    checking: Vec<(Ticket, Position)>,
+    checking: Vec<(Caller, Position)>,
     next_check: Time,
     pub holding: Holding,
     /// The term whose leader has what has been sent.
@@ -51,7 +51,10 @@ impl Admission {
 
 impl Replica {
     /// The cheap checks come first: a resend or a stranger costs no signature check.
-    pub(crate) fn submit(&mut self, ticket: Ticket, request: Request) {
+    pub(crate) fn submit(&mut self, ticket: Ticket, request: Request, waited: Duration) {
+        let now = self.out.now;
+        let first = Time(now.0.saturating_sub(waited.min(limits::LONGEST_WAIT).as_micros() as u64));
+        let floor = limits::FORWARDED / self.committee.seats().len();
         if matches!(request.id().sender, Sender::Node(_)) {
             self.reply(
                 ticket,
@@ -60,12 +63,12 @@ impl Replica {
         } else if let Some(skip) = self.standing(&request) {
             self.explain(ticket, request.id(), skip);
         } else if let Some(held) = self.admission.holding.same_as(&request) {
-            if let Some(ousted) = held.wait(ticket, self.out.now) {
+            if let Some(ousted) = held.wait(ticket, now) {
                 self.reply(ousted, Err(self.why_slow()));
             }
-        } else if self.admission.holding.reserve(&request, self.out.now) {
+        } else if self.admission.holding.reserve(&request, first, floor, now) {
             let judged_at = self.position();
-            self.admission.unchecked.push_back(((ticket, judged_at), request));
+            self.admission.unchecked.push_back(((Caller { ticket, first }, judged_at), request));
         } else {
             self.reply(ticket, Err(self.why_slow()));
         }
@@ -95,14 +98,14 @@ impl Replica {
 
     pub(crate) fn on_checked(&mut self, checked: Vec<Result<Verified<Request>, Request>>) {
         let now = self.out.now;
-        for ((ticket, judged_at), request) in
+        for ((caller, judged_at), request) in
             std::mem::take(&mut self.admission.checking).into_iter().zip(checked)
         {
             let request = match request {
                 Ok(request) => request,
                 Err(forged) => {
                     self.admission.holding.release(&forged);
-                    self.reply(ticket, Err(Problem::BadSignature));
+                    self.reply(caller.ticket, Err(Problem::BadSignature));
                     continue;
                 }
             };
@@ -112,8 +115,8 @@ impl Replica {
                 && let Some(skip) = self.standing(&request)
             {
                 self.admission.holding.release(&request);
-                self.explain(ticket, id, skip);
-            } else if let Some(ousted) = self.admission.holding.insert(request, ticket, now) {
+                self.explain(caller.ticket, id, skip);
+            } else if let Some(ousted) = self.admission.holding.insert(request, caller, now) {
                 self.reply(ousted, Err(self.why_slow()));
             }
         }
@@ -172,18 +175,20 @@ impl Replica {
         }
         let (base, now) =
             ((limits::FORWARDED / self.committee.seats().len()).max(limits::CHECK_BATCH), self.out.now);
+        let allowance = self.admission.holding.allowance(base, self.cadence.round());
         loop {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < limits::FORWARD_BYTES
-                && let Some(request) = self.admission.holding.send_next(base, now)
+                && let run @ [_, ..] = &self.admission.holding.send_run(allowance, now)[..]
             {
-                bytes += request.bytes().len();
-                batch.push(request);
+                bytes += run.iter().map(|request| request.bytes().len()).sum::<usize>();
+                batch.extend_from_slice(run);
             }
             if batch.is_empty() {
                 return;
             }
-            self.deliver(leader, Message::Forward(Payload::new(&batch)));
+            let waited_ms = self.admission.holding.mean_wait(now).as_millis() as u32;
+            self.deliver(leader, Message::Forward { requests: Payload::new(&batch), waited_ms });
             if self.committee.seats().len() > FEW_SEATS {
                 self.admission.next_forward = now + 3 * self.pace() / 2;
             }

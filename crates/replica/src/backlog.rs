@@ -1,4 +1,5 @@
-//! The requests that wait for a leader's next block. Peers take turns, so none can starve the rest.
+//! The requests that wait for a leader's next block. Peers take turns at half of it, so none can
+//! starve the rest. The other half goes to those whose clients have waited longest, so that waits even out.
 //!
 //! Nothing here is precious: whoever forwarded a request holds it until it has an entry.
 
@@ -6,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use epochal_protocol::{Payload, PublicKey, Request, Time, Verified};
+use epochal_ledger::Damage;
+use epochal_protocol::{BlockRef, Payload, PublicKey, Request, Time, Verified};
 
 use crate::job::{Checker, Work};
 use crate::replica::Fatal;
@@ -22,6 +24,10 @@ const PLENTY: usize = 512 << 10;
 const MAX_JOBS: usize = 3;
 /// What is checked further ahead than this is wasted if the view fails.
 const BLOCKS_AHEAD: usize = 4;
+/// Requests that are taken from one peer at a time.
+const HELPING: usize = 32;
+/// So many peers share the half that goes by age. Ages cannot be checked, and this bounds what a false one gains.
+const ELDEST: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
@@ -52,6 +58,8 @@ struct Origin {
     /// Apart, so that no transfer waits for a pairing.
     costly: VecDeque<Request>,
     bytes: usize,
+    /// When its clients began to wait, on its own word.
+    since: Time,
     /// The ends of the signatures that it has sent. A peer can shadow only its own requests this way.
     seen: BTreeSet<[u8; 8]>,
 }
@@ -67,10 +75,11 @@ fn fingerprint(request: &Request) -> [u8; 8] {
 }
 
 impl Backlog {
-    pub fn push(&mut self, from: PublicKey, requests: &[Request], now: Time) {
+    pub fn push(&mut self, from: PublicKey, requests: &[Request], waited_ms: u32, now: Time) {
         let share = limits::BACKLOG_BYTES / 2 / (self.origins.len() + 1);
         let origin = self.origins.entry(from).or_default();
         self.since = self.since.or(Some(now));
+        origin.since = Time(now.0.saturating_sub(1000 * u64::from(waited_ms)));
         let queued = origin.queue.len();
         for request in requests {
             let crowded = self.unchecked_bytes >= limits::BACKLOG_BYTES / 2 && origin.bytes >= share;
@@ -115,7 +124,12 @@ impl Backlog {
         self.ready_bytes >= PLENTY
     }
 
-    pub fn take_payload(&mut self, room: usize) -> Payload {
+    /// Leaves out those that are `spent`.
+    fn take_payload(
+        &mut self,
+        room: usize,
+        mut spent: impl FnMut(&Request) -> Result<bool, Damage>,
+    ) -> Result<Payload, Damage> {
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).collect();
         let size = |request: &Request| 4 + request.bytes().len();
@@ -123,11 +137,13 @@ impl Backlog {
         while let Some(request) =
             self.ready.pop_front_if(|request| bytes < room && bytes + size(request) <= PLENTY)
         {
-            bytes += size(&request);
             self.ready_bytes -= request.bytes().len();
-            taken.push(request);
+            if !spent(&request)? {
+                bytes += size(&request);
+                taken.push(request);
+            }
         }
-        Payload::new(taken.iter().map(|request| &**request))
+        Ok(Payload::new(taken.iter().map(|request| &**request)))
     }
 
     pub fn checked(&mut self, costly: bool, checked: Vec<Result<Verified<Request>, Request>>) {
@@ -155,20 +171,36 @@ impl Backlog {
         })
     }
 
-    /// A few requests from each peer in turn.
+    fn next_in_turn(&mut self) -> Option<PublicKey> {
+        let after = (self.turn.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let mut round = self.origins.range(after).chain(&self.origins);
+        self.turn = round.find(|(_, origin)| !origin.queue.is_empty()).map(|(key, _)| *key);
+        self.turn
+    }
+
+    /// Those with a full helping to take. One with less is served soon enough in its turn.
+    fn eldest(&self) -> Vec<PublicKey> {
+        let waiting = self.origins.iter().filter(|(_, origin)| origin.queue.len() >= HELPING);
+        let mut waiting: Vec<_> = waiting.map(|(key, origin)| (origin.since, *key)).collect();
+        waiting.sort_unstable();
+        waiting.into_iter().take(ELDEST).map(|(_, key)| key).collect()
+    }
+
+    /// A helping from the next peer in turn and one from the next of the eldest, and so on.
     fn take_batch(&mut self, room: usize) -> Vec<Request> {
-        const HELPING: usize = 32;
-        let mut batch = Vec::new();
-        let mut bytes = 0;
-        while self.unchecked > batch.len() && batch.len() < limits::CHECK_BATCH && bytes < room {
-            let after = (self.turn.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-            let next = self.origins.range_mut(after).next();
-            self.turn = next.as_ref().map(|(key, _)| **key);
-            let Some((_, origin)) = next else { continue };
-            for request in origin.queue.drain(..origin.queue.len().min(HELPING)) {
-                origin.bytes -= request.bytes().len();
-                bytes += request.bytes().len();
-                batch.push(request);
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut eldest = self.eldest().into_iter().cycle();
+        while batch.len() < limits::CHECK_BATCH
+            && bytes < room
+            && let Some(next) = self.next_in_turn()
+        {
+            for key in std::iter::once(next).chain(eldest.next()) {
+                let origin = self.origins.get_mut(&key).expect("just seen");
+                for request in origin.queue.drain(..origin.queue.len().min(HELPING)) {
+                    origin.bytes -= request.bytes().len();
+                    bytes += request.bytes().len();
+                    batch.push(request);
+                }
             }
         }
         self.unchecked -= batch.len();
@@ -178,6 +210,16 @@ impl Backlog {
 }
 
 impl Replica {
+    /// The requests for a block that follows `parent`. A node that lags forwards again what the last leader has
+    /// placed already, and each such copy would cost every validator a signature check.
+    pub(crate) fn fill_block(&mut self, parent: BlockRef, room: usize) -> Result<Payload, Damage> {
+        let on_branch = self.is_executed_towards(parent);
+        let mut books = self.books.as_mut().filter(|_| on_branch);
+        self.backlog.take_payload(room, |request| {
+            books.as_mut().map_or(Ok(false), |books| books.ledger.is_used_tentatively(request.id()))
+        })
+    }
+
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
     pub(crate) fn check_backlog(&mut self) -> Result<(), Fatal> {
         let Some(since) = self.backlog.since else { return Ok(()) };
@@ -241,10 +283,34 @@ mod tests {
 
         let mut backlog = Backlog { jobs: 1, ..Backlog::default() };
         for (peer, sent) in (0..).zip([&forged, &by_another, &request, &request]) {
-            backlog.push(PublicKey([peer; 32]), std::slice::from_ref(sent), Time(0));
+            backlog.push(PublicKey([peer; 32]), std::slice::from_ref(sent), 0, Time(0));
         }
         let batch = backlog.take_batch(usize::MAX);
         backlog.checked(false, Request::verify_each(batch, NetworkId::ZERO, &mut Entropy::seed_from_u64(0)));
-        assert_eq!(backlog.take_payload(usize::MAX).requests(), [by_another, request]);
+        assert_eq!(
+            backlog.take_payload(usize::MAX, |_| Ok(false)).unwrap().requests(),
+            [by_another, request]
+        );
+    }
+
+    #[test]
+    fn the_eldest_peers_get_more_than_their_turns_but_no_one_of_them_over_an_eighth_more() {
+        const PEERS: u8 = 16;
+        let (key, mut backlog) = (SecretKey::from_seed(&[1; 32]), Backlog::default());
+        for peer in 0..PEERS {
+            let id =
+                |nth| RequestId { sender: Sender::Client(ClientId(peer.into())), sequence: Sequence(nth) };
+            let sign = |nth| Request::sign(NetworkId::ZERO, &key, id(nth), &Operation::Void).unwrap();
+            let requests: Vec<_> = (0..300).map(sign).collect();
+            backlog.push(PublicKey([peer; 32]), &requests, peer.into(), Time(1_000_000));
+        }
+        let batch = backlog.take_batch(usize::MAX);
+        let taken = |peer: u8| {
+            batch
+                .iter()
+                .filter(|request| request.id().sender == Sender::Client(ClientId(peer.into())))
+                .count()
+        };
+        assert_eq!([taken(0), taken(PEERS - 1)], [HELPING, HELPING + batch.len() / 8]);
     }
 }

@@ -70,6 +70,12 @@ impl Replica {
         tip.is_some_and(|header| header.last && header.view == self.safety.view())
     }
 
+    /// Whether all that has been executed leads to that block.
+    pub(crate) fn is_executed_towards(&self, block: BlockRef) -> bool {
+        let tip = self.books.as_ref().and_then(|books| books.tentative.back());
+        tip.is_none_or(|(tip, _)| *tip == block || self.ordering.chain.descends(block, *tip))
+    }
+
     /// Executes while the votes travel, so that the next vote finds its statement ready. It waits until
     /// all that is more urgent has left.
     pub(crate) fn execute_ahead(&mut self) -> Result<(), Fatal> {

@@ -17,8 +17,8 @@ pub struct Ticket(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Call {
-    /// The replica checks the signature.
-    Submit(Request),
+    /// The replica checks the signature. With it goes how long the client says that it has been trying.
+    Submit(Request, Duration),
     Receipt(RequestId),
     Balance {
         account: AccountId,

@@ -35,10 +35,10 @@ impl Replica {
         let wanted = match self.tuning.confirm {
             Confirm::Never => false,
             Confirm::Ending => !self.is_leading(),
+            Confirm::Gainful if !self.is_leading() => true,
+            Confirm::Gainful if self.backlog.has_plenty() => self.cadence.is_toiling(self.peers.round_trip()),
             Confirm::Gainful => {
-                !self.is_leading()
-                    || !self.backlog.has_plenty()
-                        && self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
+                self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
             }
             Confirm::Always => true,
         };

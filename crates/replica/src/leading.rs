@@ -9,6 +9,7 @@ use epochal_protocol::{
 };
 
 use crate::outbox::stage;
+use crate::replica::Fatal;
 use crate::stripes::Stripes;
 use crate::{Message, Replica, cadence};
 
@@ -71,18 +72,19 @@ impl Replica {
         }
     }
 
-    pub(crate) fn lead(&mut self) {
+    pub(crate) fn lead(&mut self) -> Result<(), Fatal> {
         let ours = self.leader_of(self.safety.view()) == self.me();
         if !ours || !self.can_vote() || self.safety.has_timed_out() || self.handover.is_closing() {
-            return;
+            return Ok(());
         }
         if self.ordering.term.is_none() {
             self.begin_term();
         }
         if self.next_proposal().is_some_and(|time| self.out.due(time)) {
-            self.propose();
+            self.propose()?;
             self.out.wake_at(self.out.now);
         }
+        Ok(())
     }
 
     /// The first block builds on the high QC's block, so that has to be fetched first.
@@ -143,14 +145,15 @@ impl Replica {
         Some(if own { term.ends.min(previous + wait) } else { previous + wait })
     }
 
-    fn propose(&mut self) {
+    fn propose(&mut self) -> Result<(), Fatal> {
         // After a timeout, all that is uncommitted waits for the first block's QC, so it travels light.
-        let first = self.ordering.term.as_ref().is_some_and(|term| term.proposed_at.is_none());
+        let term = self.ordering.term.as_ref().expect("leading");
+        let (first, parent) = (term.proposed_at.is_none(), term.tip);
         let window = cadence::window(&self.tuning, self.committee.seats().len(), self.peers.round_trip());
         let light = first && window > 1 && matches!(self.safety.opening(), Opening::Tc(_));
         let room = self.room_for_block().saturating_mul(BYTES_PER_PAGE).min(self.ordering.portion.bytes());
         let payload =
-            if light || self.is_closed() { Payload::default() } else { self.backlog.take_payload(room) };
+            if light || self.is_closed() { Payload::default() } else { self.fill_block(parent, room)? };
         let relays = self.choose_relays(payload.bytes().len());
         let stripes = (!relays.is_empty()).then(|| Stripes::cut(payload.bytes(), relays.len()));
         let (now, view) = (self.out.now, self.safety.view());
@@ -195,6 +198,7 @@ impl Replica {
         if signed.is_err() {
             self.time_out();
         }
+        Ok(())
     }
 
     /// Sends a block whose proposal is on record, and then treats it like anyone else's.

@@ -21,6 +21,7 @@
 
 mod accusation;
 mod admission;
+mod appetite;
 mod backfill;
 mod backlog;
 mod books;

@@ -1,11 +1,15 @@
 //! The bound on every queue and message of a replica.
 
+use std::time::Duration;
+
 /// One message between peers.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// Requests that a node holds for its clients, and their bytes.
 pub(crate) const HELD_REQUESTS: usize = 32 << 10;
 pub(crate) const HELD_BYTES: usize = 16 << 20;
+/// The most that a client is believed to have waited already.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// Calls that wait on one held request.
 pub(crate) const WAITERS: usize = 4;
 /// Signatures in one job, so that no job holds a worker for long.

@@ -13,8 +13,11 @@ use crate::{CopyMessage, Stripe};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Requests for the leader.
-    Forward(Payload),
+    /// Requests for the leader, and how long the sender's clients have waited on average.
+    Forward {
+        requests: Payload,
+        waited_ms: u32,
+    },
     /// A whole block: a small one from its leader, or any that was asked for.
     Block(Block),
     Stripe(Stripe),

@@ -76,7 +76,7 @@ impl Replica {
             Call::Log { from, .. } => from,
             _ => Position(0),
         };
-        let ready = if let Call::Submit(_) = call { self.is_ready() } else { self.is_readable() };
+        let ready = if let Call::Submit(..) = call { self.is_ready() } else { self.is_readable() };
         let position = self.position();
         let sealed = self.books.as_mut().and_then(|books| Some((books.seal.clone()?, &mut books.ledger)));
         let Some((seal, ledger)) = sealed.filter(|_| ready && position >= needs) else {
@@ -84,8 +84,8 @@ impl Replica {
             return Ok(());
         };
         let answer = match call {
-            Call::Submit(request) => {
-                self.submit(ticket, request);
+            Call::Submit(request, waited) => {
+                self.submit(ticket, request, waited);
                 return Ok(());
             }
             Call::Receipt(id) if ledger.is_used(id)? => {

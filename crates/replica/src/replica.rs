@@ -198,7 +198,7 @@ impl Replica {
         self.close_epoch();
         self.recover();
         self.keep_pace();
-        self.lead();
+        self.lead()?;
         self.vote()?;
         self.confirm()?;
         self.fetch_blocks();
@@ -267,7 +267,9 @@ impl Replica {
 
     fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
         match message {
-            Message::Forward(payload) => self.backlog.push(from, payload.requests(), self.out.now),
+            Message::Forward { requests, waited_ms } => {
+                self.backlog.push(from, requests.requests(), waited_ms, self.out.now)
+            }
             Message::Block(block) => self.on_block(block)?,
             Message::Stripe(stripe) => self.on_stripe(from, stripe)?,
             Message::Vote(vote) if vote.ballot.is_confirmation() => self.on_confirmation(from, vote),

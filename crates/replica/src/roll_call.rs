@@ -208,7 +208,7 @@ impl Replica {
             self.out.send_all(self.connected_seats(), Message::Answer(answer.clone()));
         }
         if !others.is_empty() {
-            self.deliver(leader, Message::Forward(Payload::new(others)));
+            self.deliver(leader, Message::Forward { requests: Payload::new(others), waited_ms: 0 });
         }
     }
 }

@@ -107,7 +107,7 @@ impl World {
     /// The same for new requests alone. Old entries may be out of reach until their holders are back.
     pub fn requests_so_far(&self) -> impl Fn(&Self) -> bool + use<> {
         let begun = self.clients.errands_begun;
-        let is_new = |errand: &Errand| matches!(errand.call, Call::Submit(_)) && !errand.repeat;
+        let is_new = |errand: &Errand| matches!(errand.call, Call::Submit(..)) && !errand.repeat;
         move |world| !world.clients.errands.range(..=begun).any(|(_, errand)| is_new(errand))
     }
 
@@ -121,7 +121,7 @@ impl World {
     pub fn pay(&mut self, at: Option<MachineId>) -> RequestId {
         let request = self.draw_payment(0, 1);
         let id = request.id();
-        self.begin_errand(0, Call::Submit(request), at);
+        self.begin_errand(0, Call::Submit(request, Duration::ZERO), at);
         id
     }
 
@@ -129,7 +129,7 @@ impl World {
     pub fn burst(&mut self, at: MachineId) {
         self.note(at, "burst of batches");
         for _ in self.clients.errands.len()..MAX_ERRANDS / 2 {
-            let call = Call::Submit(self.draw_payment(1, 40));
+            let call = Call::Submit(self.draw_payment(1, 40), Duration::ZERO);
             let errand = self.begin_errand(1, call, Some(at));
             self.clients.errands.get_mut(&errand).expect("just begun").only = None;
         }
@@ -157,7 +157,7 @@ impl World {
         let request = self.sign(sender, key, operation);
         let id = request.id();
         self.trace.step(self.now, format_args!("{request:?} asks for {operation:?}"));
-        self.begin_errand(0, Call::Submit(request), None);
+        self.begin_errand(0, Call::Submit(request, Duration::ZERO), None);
         id
     }
 
@@ -192,7 +192,7 @@ impl World {
         let old = self.history.entry(Position(chance.within(0..=seen.0))).and_then(Entry::request);
         let old = old.map(|(request, _)| request).filter(|request| saved.contains_key(&request.id()));
         match (chance.within(0..=9), old) {
-            (0, Some(request)) => Call::Submit(request.clone()),
+            (0, Some(request)) => Call::Submit(request.clone(), Duration::ZERO),
             (1, Some(request)) => Call::Receipt(request.id()),
             (2, _) if seen.0 > 0 => Call::Log { from: Position(chance.within(1..=seen.0)), limit: 5 },
             (3 | 4, _) => Call::Balance {
@@ -201,13 +201,13 @@ impl World {
             },
             _ => {
                 let count = chance.one_of([1, 1, 1, 3, 12]);
-                Call::Submit(self.draw_payment(client, count))
+                Call::Submit(self.draw_payment(client, count), Duration::ZERO)
             }
         }
     }
 
     fn begin_errand(&mut self, client: usize, call: Call, only: Option<MachineId>) -> ErrandId {
-        let repeat = matches!(&call, Call::Submit(request) if self.saved(request.id()).is_some());
+        let repeat = matches!(&call, Call::Submit(request, _) if self.saved(request.id()).is_some());
         self.clients.errands_begun += 1;
         self.clients
             .errands
@@ -353,14 +353,14 @@ impl World {
             reply.position
         );
         match (&call, &reply.answer) {
-            (Call::Submit(_) | Call::Receipt(_), Ok(Answer::Receipt(receipt))) => {
+            (Call::Submit(..) | Call::Receipt(_), Ok(Answer::Receipt(receipt))) => {
                 let entry = &receipt.entry;
                 receipt
                     .verify(statement)
                     .map_err(|invalid| broken!(Saved, "the receipt for {call:?}: {invalid}"))?;
                 ensure!(self.history.entry(entry.position) == Some(entry), Saved, "the log lacks {entry:?}");
                 let request = entry.request().map(|(request, _)| request).filter(|request| match &call {
-                    Call::Submit(sent) => *request == sent,
+                    Call::Submit(sent, _) => *request == sent,
                     _ => matches!(call, Call::Receipt(id) if id == request.id()),
                 });
                 let id = request.ok_or_else(|| broken!(Saved, "{call:?} was answered with {entry:?}"))?.id();

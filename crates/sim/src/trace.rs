@@ -60,7 +60,7 @@ fn summary(message: &Message) -> String {
         Opening::Tc(tc) => format!("TC v{} with {}", tc.view, qc(&tc.high_qc)),
     };
     match message {
-        Message::Forward(payload) => format!("Forward {:?}", payload.requests()),
+        Message::Forward { requests, .. } => format!("Forward {:?}", requests.requests()),
         Message::Block(block) => format!("Block {}", header(block.header())),
         Message::Stripe(stripe) => format!("Stripe {} of {}", stripe.index, header(&stripe.proposal.header)),
         Message::Vote(vote) => {

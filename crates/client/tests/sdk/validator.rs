@@ -153,7 +153,7 @@ impl Service {
         ReceiptResponse { tag, position, problem: problem(code), ..Default::default() }
     }
 
-    async fn settle(self, SubmitRequest { request, tag }: SubmitRequest) -> ReceiptResponse {
+    async fn settle(self, SubmitRequest { request, tag, .. }: SubmitRequest) -> ReceiptResponse {
         self.0.submissions.fetch_add(1, Relaxed);
         let conduct = *self.0.conduct.lock();
         match conduct {

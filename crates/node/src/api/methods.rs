@@ -1,5 +1,7 @@
 //! The API's methods, whichever way they are called.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
@@ -21,7 +23,8 @@ pub async fn submit(caller: Caller, call: SubmitRequest) -> ReceiptResponse {
 
 pub fn submission(call: &SubmitRequest) -> Result<Call, String> {
     // Copied, or a request would pin its connection's whole buffer for as long as it waits.
-    Request::parse(Bytes::copy_from_slice(&call.request)).map(Call::Submit).map_err(|malformed| malformed.0)
+    let request = Request::parse(Bytes::copy_from_slice(&call.request)).map_err(|malformed| malformed.0)?;
+    Ok(Call::Submit(request, Duration::from_millis(call.waited_ms.into())))
 }
 
 pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResponse {

@@ -65,7 +65,7 @@ async fn a_stream_answers_every_tag_once_and_outlives_a_malformed_request() {
     let solo = Solo::ready();
     let call = |tag| {
         let request = if tag == 100 { "junk".into() } else { solo.transfer(tag, 1).bytes().clone() };
-        SubmitRequest { request, tag }
+        SubmitRequest { request, tag, waited_ms: 0 }
     };
     let calls = futures_util::stream::iter((0..500).map(call).collect::<Vec<_>>());
     let mut stream = grpc(&solo).await.submit_stream(calls).await.unwrap().into_inner();
@@ -87,7 +87,9 @@ async fn following_the_log_waits_at_its_head_and_leaves_no_gaps() {
     let mut api = grpc(&solo).await;
     let mut pages = api.follow_log(GetLogRequest { from: 1, limit: 0 }).await.unwrap().into_inner();
     for tag in 0..3 {
-        api.submit(SubmitRequest { request: solo.transfer(tag, 1).bytes().clone(), tag }).await.unwrap();
+        api.submit(SubmitRequest { request: solo.transfer(tag, 1).bytes().clone(), tag, waited_ms: 0 })
+            .await
+            .unwrap();
         let page: LogPage = codec::decode(&pages.message().await.unwrap().unwrap().page).unwrap();
         assert_eq!(page.excerpt.entries.iter().map(|entry| entry.position.0).collect::<Vec<_>>(), [tag + 1]);
     }
@@ -97,7 +99,7 @@ async fn following_the_log_waits_at_its_head_and_leaves_no_gaps() {
 async fn callers_are_told_to_retry_while_the_replica_is_stuck() {
     let solo = Solo::ready();
     let (mut api, mut reader) = (grpc(&solo).await, grpc(&solo).await);
-    let call = SubmitRequest { request: solo.transfer(0, 1).bytes().clone(), tag: 7 };
+    let call = SubmitRequest { request: solo.transfer(0, 1).bytes().clone(), tag: 7, waited_ms: 0 };
     let frozen = solo.freeze();
     let mut stream =
         api.submit_stream(futures_util::stream::iter([call.clone()])).await.unwrap().into_inner();

@@ -161,7 +161,7 @@ impl Solo {
     }
 
     pub fn submit(&self, request: &[u8]) -> (u16, Value) {
-        let call = epochal_api::SubmitRequest { request: request.to_vec().into(), tag: 7 };
+        let call = epochal_api::SubmitRequest { request: request.to_vec().into(), tag: 7, waited_ms: 0 };
         self.post("submit", &serde_json::to_string(&call).unwrap())
     }
 

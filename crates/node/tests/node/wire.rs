@@ -89,7 +89,7 @@ fn samples() -> Vec<(&'static str, Message)> {
     let chunk = encoded_as((vec![45u8], vec![46u8, 47], vec![hash(48)]));
     let (effects, frontier) = (vec![encoded_as(vec![49u8, 50])], Frontier::new(1, vec![hash(51)]).unwrap());
     vec![
-        ("forward", Message::Forward(payload.clone())),
+        ("forward", Message::Forward { requests: payload.clone(), waited_ms: 1500 }),
         ("block", Message::Block(Block { proposal, payload })),
         ("stripe", Message::Stripe(stripe)),
         ("vote", Message::Vote(Vote { ballot, share })),

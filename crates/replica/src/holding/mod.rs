@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 
+use crate::appetite::Appetite;
 use crate::{Ticket, limits};
 
 /// Each request that a sender already has here puts its next this much further back in the queue.
 const STEP_BACK: Duration = Duration::from_micros(50);
-/// A queue whose front has waited this long is congested, and takes only from those who have little in it.
-const CONGESTED: Duration = Duration::from_millis(1000);
-/// Even then it keeps as many as it places in this many reviews, or it would drain before it took any more.
-const REVIEWS_OF_BACKLOG: usize = 4;
+/// So many requests of one sender may leave together, ahead of their turns.
+const RUN: usize = 32;
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
 /// A client that has waited this long is told to retry. Its request is still held.
@@ -32,14 +31,25 @@ pub(crate) struct Holding {
     queue: BTreeSet<(Time, RequestId)>,
     /// How many are with the leader.
     sent: usize,
-    /// How many were placed since the last review, and between the two before.
-    placed: [usize; 2],
+    /// The sum of the times at which those held were first sent.
+    firsts: u128,
+    appetite: Appetite,
+}
+
+/// A client's call with a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub ticket: Ticket,
+    /// When the client first tried to send it, on its own word.
+    pub first: Time,
 }
 
 #[derive(Debug)]
 pub(crate) struct Held {
     request: Verified<Request>,
     waiters: Vec<(Ticket, Time)>,
+    first: Time,
+    came: Time,
     /// Its place in the queue.
     turn: Time,
     stage: Stage,
@@ -73,15 +83,24 @@ impl Holding {
         self.count
     }
 
-    /// Makes room for a request, unless its sender has its share of a queue that is long or slow. A queue
-    /// that is slow only because nothing commits will drain at once when something does.
-    pub fn reserve(&mut self, request: &Request, now: Time) -> bool {
+    /// How long those held have waited on average, here and at their clients.
+    pub fn mean_wait(&self, now: Time) -> Duration {
+        self.firsts
+            .checked_div(self.held.len() as u128)
+            .map_or(Duration::ZERO, |mean| now - Time(mean as u64))
+    }
+
+    /// Makes room for a request if it can. A congested queue takes those that have waited longer than its own, so
+    /// that an overload falls on all clients alike. Any queue that is not full takes from a sender that has little
+    /// in it, so that a flood falls on nobody else. The first `floor` are never too many.
+    pub fn reserve(&mut self, request: &Request, first: Time, floor: usize, now: Time) -> bool {
         let sender = request.id().sender;
         let share = self.shares.get(&sender).copied().unwrap_or(0);
         let halves = (2 * self.count / limits::HELD_REQUESTS).max(2 * self.bytes / limits::HELD_BYTES);
-        let is_long = (1..=self.count / REVIEWS_OF_BACKLOG).contains(&self.placed[1]);
-        let is_slow = is_long && self.queue.first().is_some_and(|(turn, _)| now - *turn >= CONGESTED);
-        let fits = halves < 2 && ((halves == 0 && !is_slow) || 2 * share * self.shares.len() <= self.count);
+        let is_congested = self.count > floor && self.appetite.is_sated(self.count);
+        let is_due = !is_congested || now - first > self.mean_wait(now);
+        let is_modest = 2 * share * self.shares.len() <= self.count;
+        let fits = halves < 2 && (is_modest || halves == 0 && is_due);
         if fits {
             self.shares.insert(sender, share + 1);
             self.count += 1;
@@ -101,15 +120,17 @@ impl Holding {
     }
 
     /// Holds a request that has room reserved. Returns a waiter that had to make way, if any did.
-    pub fn insert(&mut self, request: Verified<Request>, ticket: Ticket, now: Time) -> Option<Ticket> {
-        let id = request.id();
+    pub fn insert(&mut self, request: Verified<Request>, caller: Caller, now: Time) -> Option<Ticket> {
+        let (id, Caller { ticket, first }) = (request.id(), caller);
         if let Some(held) = self.held.get_mut(&id) {
             let ousted = held.wait(ticket, now);
             self.release(&request);
             return ousted;
         }
         let turn = now + STEP_BACK * self.shares[&id.sender] as u32;
-        self.held.insert(id, Held { request, waiters: vec![(ticket, now)], turn, stage: Stage::Queued });
+        let waiters = vec![(ticket, now)];
+        self.held.insert(id, Held { request, waiters, first, came: now, turn, stage: Stage::Queued });
+        self.firsts += u128::from(first.0);
         self.queue.insert((turn, id));
         None
     }
@@ -124,13 +145,14 @@ impl Holding {
         let Some(held) = self.held.remove(&id) else { return Vec::new() };
         self.leave(held.stage, held.turn, id);
         self.release(&held.request);
+        self.firsts -= u128::from(held.first.0);
         held.waiters.into_iter().map(|(ticket, _)| ticket).collect()
     }
 
     pub fn placed(&mut self, entries: &[Entry]) {
-        for (request, _) in entries.iter().filter_map(Entry::request) {
-            self.placed[0] += usize::from(self.set_stage(request.id(), Stage::Placed));
-        }
+        let ids = entries.iter().filter_map(Entry::request).map(|(request, _)| request.id());
+        let ours = ids.filter(|&id| self.set_stage(id, Stage::Placed)).count();
+        self.appetite.placed(ours);
     }
 
     /// The block that held these entries was abandoned.
@@ -148,20 +170,30 @@ impl Holding {
         sent.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.requeue(id));
     }
 
-    /// The next for the leader. Beyond `base`, as many may be on their way as have lately been placed,
-    /// so the allowance doubles for as long as the leader keeps up.
-    pub fn send_next(&mut self, base: usize, now: Time) -> Option<Request> {
-        let &(_, id) =
-            self.queue.first().filter(|_| self.sent < base + self.placed[0].max(self.placed[1]))?;
-        self.set_stage(id, Stage::Sent(now));
-        Some(Request::clone(&self.held[&id].request))
+    /// How many may be on their way to the leader: `base`, and as many as have lately been placed. So it
+    /// doubles for as long as the leader keeps up.
+    pub fn allowance(&self, base: usize, round: Duration) -> usize {
+        base + self.appetite.in_flight(round)
+    }
+
+    /// The next for the leader, and those of the same sender that follow it. A block with fewer senders is cheaper
+    /// to check and to execute, and its receipts share packets.
+    pub fn send_run(&mut self, allowance: usize, now: Time) -> Vec<Request> {
+        let Some(&(_, first)) = self.queue.first() else { return Vec::new() };
+        let run = self.held.range(first..).take(RUN.min(allowance.saturating_sub(self.sent)));
+        let run = run.take_while(|(id, held)| id.sender == first.sender && held.stage == Stage::Queued);
+        let run: Vec<_> = run.map(|(_, held)| Request::clone(&held.request)).collect();
+        run.iter().for_each(|request| _ = self.set_stage(request.id(), Stage::Sent(now)));
+        run
     }
 
     /// With `all`, every request counts as overdue.
     pub fn review(&mut self, now: Time, all: bool) -> Review {
-        self.placed = [0, self.placed[0]];
-        let mut review = Review::default();
+        let (mut review, mut earliest) = (Review::default(), now);
         for held in self.held.values_mut() {
+            if held.stage != Stage::Placed {
+                earliest = earliest.min(held.came);
+            }
             let waited = held.waiters.extract_if(.., |(_, since)| now - *since >= CLIENT_PATIENCE);
             review.impatient.extend(waited.map(|(ticket, _)| ticket));
             if matches!(held.stage, Stage::Sent(at) if now - at >= OVERDUE)
@@ -170,6 +202,7 @@ impl Holding {
                 review.overdue.push(Request::clone(&held.request));
             }
         }
+        self.appetite.review(now - earliest);
         review
     }
 
@@ -196,87 +229,4 @@ impl Holding {
 }
 
 #[cfg(test)]
-mod tests {
-    use epochal_protocol::{
-        ClientId, Content, Entropy, Epoch, NetworkId, Operation, Outcome, Position, SecretKey, Sequence,
-    };
-    use rand::SeedableRng;
-
-    use super::*;
-
-    fn offer(holding: &mut Holding, client: u32, sequence: u64, now: Time) -> bool {
-        let id = RequestId { sender: Sender::Client(ClientId(client)), sequence: Sequence(sequence) };
-        let request =
-            Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[1; 32]), id, &Operation::Void).unwrap();
-        let fits = holding.reserve(&request, now);
-        if fits {
-            let checked =
-                Request::verify_each(vec![request], NetworkId::ZERO, &mut Entropy::seed_from_u64(0));
-            holding.insert(checked.into_iter().flatten().next().unwrap(), Ticket(sequence), now);
-        }
-        fits
-    }
-
-    fn send_all(holding: &mut Holding, base: usize) -> Vec<Entry> {
-        let entry = |request| Entry {
-            position: Position(1),
-            epoch: Epoch(1),
-            time: Time(0),
-            content: Content::Request { request, outcome: Outcome::Done },
-        };
-        std::iter::from_fn(|| holding.send_next(base, Time(0))).map(entry).collect()
-    }
-
-    #[test]
-    fn what_may_be_on_its_way_doubles_while_the_leader_keeps_up() {
-        let mut holding = Holding::default();
-        (0..100).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
-        for expected in [4, 8, 16, 32] {
-            let sent = send_all(&mut holding, 4);
-            assert_eq!(sent.len(), expected);
-            holding.placed(&sent);
-        }
-    }
-
-    #[test]
-    fn a_new_leader_gets_only_what_is_in_no_block() {
-        let mut holding = Holding::default();
-        (0..3).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
-        let sent = send_all(&mut holding, 10);
-        holding.placed(&sent[..2]);
-        holding.displaced(&sent[1..2]);
-        holding.recall();
-        assert_eq!(send_all(&mut holding, 10), sent[1..]);
-    }
-
-    #[test]
-    fn a_congested_queue_takes_more_before_it_has_drained() {
-        let mut holding = Holding::default();
-        (0..100).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
-        let later = Time(0) + 2 * CONGESTED;
-        let mut settle = |count| {
-            holding.placed = [0, 0];
-            let sent = send_all(&mut holding, count);
-            holding.placed(&sent);
-            sent.iter().for_each(|entry| drop(holding.remove(entry.request().unwrap().0.id())));
-            holding.review(later, false);
-            offer(&mut holding, 0, 100, later)
-        };
-        assert_eq!([settle(15), settle(15), settle(15)], [false, false, true]);
-    }
-
-    #[test]
-    fn a_flood_neither_shuts_another_client_out_nor_stands_in_front_of_it() {
-        let mut holding = Holding::default();
-        (0..100).for_each(|sequence| assert!(offer(&mut holding, 0, sequence, Time(0))));
-        assert!(offer(&mut holding, 1, 0, Time(0)));
-        let sent = send_all(&mut holding, 2);
-        assert_eq!(sent[1].request().unwrap().0.id().sender, Sender::Client(ClientId(1)));
-
-        holding.placed(&sent);
-        let later = Time(0) + 2 * CONGESTED;
-        holding.review(later, false);
-        assert!(!offer(&mut holding, 0, 100, later));
-        assert!(offer(&mut holding, 1, 1, later) && offer(&mut holding, 2, 0, later));
-    }
-}
+mod tests;
