@@ -9,7 +9,7 @@ use crate::limits;
 
 pub struct Window {
     size: usize,
-    /// Until when it grows slowly, and the receipts since it last did.
+    /// While it grows slowly: when it was last refused, and the receipts since.
     wary: Option<(Instant, usize)>,
 }
 
@@ -23,16 +23,18 @@ impl Window {
     }
 
     pub fn refused(&mut self, taken: usize, now: Instant) {
-        *self = Self { size: taken.max(1), wary: Some((now + limits::WARY, 0)) };
+        *self = Self { size: taken.max(1), wary: Some((now, 0)) };
     }
 
     pub fn served(&mut self, now: Instant) {
-        if let Some((_, receipts)) = self.wary.as_mut().filter(|(until, _)| now < *until) {
+        self.wary.take_if(|(refused, receipts)| {
+            now >= *refused + limits::WARY && *receipts >= limits::WARY_WINDOWS * self.size
+        });
+        if let Some((_, receipts)) = &mut self.wary {
             *receipts += 1;
-            if *receipts < self.size.min(limits::RECEIPTS_PER_TRY) {
+            if !receipts.is_multiple_of(self.size.min(limits::RECEIPTS_PER_TRY)) {
                 return;
             }
-            *receipts = 0;
         }
         self.size = (self.size + 1).min(limits::MAX_WINDOW);
     }
@@ -44,6 +46,12 @@ fn it_creeps_after_a_refusal_and_doubles_once_that_is_past() {
     window.refused(100, now);
     (0..limits::RECEIPTS_PER_TRY).for_each(|_| window.served(now));
     assert_eq!(window.size(), 101);
-    (0..101).for_each(|_| window.served(now + limits::WARY));
-    assert_eq!(window.size(), 202);
+    let mut serve = |receipts| {
+        let before = window.size();
+        (0..receipts).for_each(|_| window.served(now + limits::WARY));
+        window.size() - before
+    };
+    assert_eq!(serve(10 * limits::RECEIPTS_PER_TRY), 10);
+    serve(1000);
+    assert_eq!(serve(100), 100);
 }
