@@ -97,8 +97,7 @@ impl<'a> Asking<'a> {
         let mut attempts = Attempts::new();
         let first = self.choose(attempts.all(), start);
         let first = first.ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
-        let pause = first.until_beat(start);
-        attempts.add(launch(first, start, pause));
+        attempts.add(launch(first, start, Duration::ZERO));
         let mut timer = pin!(sleep_until(deadline.min(start + limits::MIN_PATIENCE)));
         loop {
             tokio::select! {

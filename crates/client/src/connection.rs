@@ -1,13 +1,12 @@
 //! One client's connection to one validator. It is made on first use, and again after it breaks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochal_api::ledger_client::LedgerClient;
 use epochal_api::{GetCheckpointsRequest, GetStatusRequest};
 use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
@@ -30,7 +29,6 @@ pub struct Connection {
     pub endpoint: Arc<Endpoint>,
     api: Result<Api, Error>,
     stream: Mutex<Option<Arc<SubmitStream>>>,
-    made: Instant,
 }
 
 impl Connection {
@@ -41,16 +39,7 @@ impl Connection {
                 endpoint.url
             ))
         });
-        Self { endpoint, api, stream: Mutex::default(), made: Instant::now() }
-    }
-
-    /// How long a new call should wait for others to share its packet. In an overload, a packet for each call would
-    /// cost the validators much of the time that they need for settling.
-    pub fn until_beat(&self, now: Instant) -> Duration {
-        if !self.endpoint.is_queueing(now) {
-            return Duration::ZERO;
-        }
-        limits::BEAT - Duration::from_nanos(((now - self.made).as_nanos() % limits::BEAT.as_nanos()) as u64)
+        Self { endpoint, api, stream: Mutex::default() }
     }
 
     pub fn api(&self) -> Result<Api, Setback> {

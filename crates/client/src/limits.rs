@@ -49,8 +49,6 @@ pub const WARY: Duration = ms(3_000);
 pub const RECEIPTS_PER_TRY: usize = 12;
 /// It also takes this many windows of receipts, since in a long queue one alone can outlast that time.
 pub const WARY_WINDOWS: usize = 4;
-/// New calls to a validator that is working through a queue leave together, this often.
-pub const BEAT: Duration = ms(250);
 /// One answer. A page of the log is the largest.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
 pub const CONNECT_TIMEOUT: Duration = ms(3_000);
