@@ -39,7 +39,7 @@ impl Command {
         match self {
             Self::Founder(args) => args.run(output),
             Self::Assemble(args) => args.run(output),
-            Self::Digest(files) => show(&files.build(None)?, output),
+            Self::Digest(files) => show(&files.build(None, output)?, output),
             Self::Install(args) => args.run(output),
         }
     }
@@ -194,14 +194,21 @@ pub struct GenesisFiles {
 
 impl GenesisFiles {
     /// The checkpoint of epoch 0. The state's pages go into `pages`, if they are wanted.
-    pub fn build(&self, pages: Option<&MemoryPages>) -> Result<Checkpoint> {
+    pub fn build(&self, pages: Option<&MemoryPages>, output: Output) -> Result<Checkpoint> {
         let genesis: Genesis = files::read_json(&self.genesis)?;
-        let imported =
-            self.accounts_csv.as_deref().map(|path| Import::open(path, genesis.clients.len())).transpose()?;
+        let imported = self.import(&genesis, output)?;
         genesis.build(imported.into_iter().flatten().map(|row| Ok(row?)), |index, page, _| {
             pages.inspect(|pages| pages.insert(index, page));
             Ok(())
         })
+    }
+
+    fn import(&self, genesis: &Genesis, output: Output) -> Result<Option<Import>> {
+        let Some(path) = &self.accounts_csv else { return Ok(None) };
+        let report = move |accounts, percent| {
+            output.remark(format_args!("{accounts} accounts read, {percent}% of the file"))
+        };
+        Ok(Some(Import::open(path, genesis.clients.len())?.reporting(report)?))
     }
 }
 
@@ -219,7 +226,7 @@ pub struct InstallArgs {
 
 impl InstallArgs {
     fn run(self, output: Output) -> Result<()> {
-        let digest = self.files.build(None)?.digest();
+        let digest = self.files.build(None, output)?.digest();
         ensure!(digest == self.digest, "these files have the digest {digest}, which is not the agreed one");
         let (home, key_file) = (Home::at(&self.home), self.home.join(FOUNDING_KEY));
         let checkpoint = match home.trusted() {
@@ -227,7 +234,7 @@ impl InstallArgs {
             Ok(trusted) if trusted.checkpoint.digest() == digest => trusted.checkpoint,
             _ => {
                 let genesis = files::read_json(&self.files.genesis)?;
-                home.found(&genesis, self.files.accounts_csv.as_deref(), read_founding_key(&key_file)?)?
+                home.found(&genesis, self.files.import(&genesis, output)?, read_founding_key(&key_file)?)?
             }
         };
         if key_file.exists() {

@@ -100,7 +100,7 @@ impl Home {
     pub fn found(
         &self,
         genesis: &Genesis,
-        imported_csv: Option<&Path>,
+        import: Option<Import>,
         voting_key: VotingSecret,
     ) -> Result<Checkpoint> {
         let keys = (self.node_key()?.public(), voting_key.public());
@@ -112,7 +112,6 @@ impl Home {
         if self.trusted_file().exists() {
             return Err(Error::bad_file(&self.path, "this home has a network already; use a new one"));
         }
-        let import = imported_csv.map(|path| Import::open(path, genesis.clients.len())).transpose()?;
         let (data, keys) = self.disks()?;
         let checkpoint = found_state(data, genesis, import)?;
         let (keyring, record) = Keyring::founding(checkpoint.clone(), voting_key);

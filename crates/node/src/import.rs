@@ -11,6 +11,8 @@ use epochal_protocol::{Account, ClientId};
 use crate::{Error, Result};
 
 const COLUMNS: [&str; 3] = ["owner", "currency", "balance"];
+/// A file with fewer rows is read before anyone would wonder.
+const SILENT_ROWS: u64 = 1_000_000;
 
 /// The accounts of a file whose header names the columns `owner`, `currency` and `balance`, in any order.
 pub struct Import<R = File> {
@@ -20,11 +22,35 @@ pub struct Import<R = File> {
     places: [usize; 3],
     /// How many genesis names.
     clients: usize,
+    progress: Option<Progress>,
+}
+
+struct Progress {
+    report: Box<dyn FnMut(u64, u64) + Send>,
+    file_bytes: u64,
+    percent: u64,
 }
 
 impl Import {
     pub fn open(path: &Path, clients: usize) -> Result<Self> {
         Self::new(File::open(path).map_err(Error::file("read", path))?, path, clients)
+    }
+
+    /// Tells `report` how many accounts have been read and what percentage of the file, each time that rises.
+    pub fn reporting(self, report: impl FnMut(u64, u64) + Send + 'static) -> Result<Self> {
+        let file_bytes = self.reader.get_ref().metadata().map_err(Error::file("read", &self.path))?.len();
+        Ok(Self { progress: Some(Progress { report: Box::new(report), file_bytes, percent: 0 }), ..self })
+    }
+}
+
+impl Progress {
+    /// The header is the first record.
+    fn reach(&mut self, next: &csv::Position) {
+        let (accounts, percent) = (next.record() - 1, (100 * next.byte()).checked_div(self.file_bytes));
+        if let Some(percent) = percent.filter(|&percent| accounts >= SILENT_ROWS && percent > self.percent) {
+            self.percent = percent;
+            (self.report)(accounts, percent);
+        }
     }
 }
 
@@ -44,6 +70,7 @@ impl<R: Read> Import<R> {
             row: StringRecord::new(),
             places: [owner, currency, balance],
             clients,
+            progress: None,
         })
     }
 
@@ -86,6 +113,7 @@ impl<R: Read> Iterator for Import<R> {
             Ok(true) => self.account(),
             Err(error) => Err(error.to_string()),
         };
+        self.progress.iter_mut().for_each(|progress| progress.reach(self.reader.position()));
         Some(account.map_err(|flaw| self.blame(flaw)))
     }
 }

@@ -14,6 +14,7 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Checkpoint, Hash};
 
 use crate::founding::GenesisFiles;
+use crate::output::Output;
 
 /// A file is this, the checkpoint, the frontier, and then each page after its index.
 const MAGIC: &[u8; 16] = b"epochal state 1\n";
@@ -25,9 +26,9 @@ pub struct Base {
 }
 
 impl Base {
-    pub fn of_genesis(files: &GenesisFiles) -> Result<Self> {
+    pub fn of_genesis(files: &GenesisFiles, output: Output) -> Result<Self> {
         let pages = Arc::new(MemoryPages::new());
-        Ok(Self { checkpoint: files.build(Some(&pages))?, frontier: Frontier::default(), pages })
+        Ok(Self { checkpoint: files.build(Some(&pages), output)?, frontier: Frontier::default(), pages })
     }
 
     pub fn read(path: &Path, digest: Hash) -> Result<Self> {

@@ -46,7 +46,10 @@ impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         let base = match self.checkpoint {
             Some(digest) => Base::read(&self.start, digest)?,
-            None => Base::of_genesis(&GenesisFiles { genesis: self.start, accounts_csv: self.accounts_csv })?,
+            None => Base::of_genesis(
+                &GenesisFiles { genesis: self.start, accounts_csv: self.accounts_csv },
+                output,
+            )?,
         };
         let after = base.checkpoint.statement.position;
         let mut replay = Replay::new(base)?;

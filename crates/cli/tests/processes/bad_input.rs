@@ -149,6 +149,17 @@ fn a_bad_genesis_is_named_and_an_altered_one_is_not_installed() {
 }
 
 #[test]
+fn a_long_import_shows_its_progress_and_names_a_bad_row_near_its_end() {
+    let cluster = Cluster::found(&[1000], "");
+    let rows = format!("owner,currency,balance\n{}0,EUR,x\n", "0,EUR,1\n".repeat(1_050_000));
+    fs::write(cluster.path().join("accounts.csv"), rows).unwrap();
+    let (status, _, said) =
+        crate::command::run(cluster.path(), "genesis digest genesis.json --accounts-csv accounts.csv");
+    assert!(said.starts_with("1000000 accounts read, 95% of the file\n") && said.contains("99%"), "{said}");
+    assert!(status == 1 && said.contains("line 1050002: the balance") && said.lines().count() < 10, "{said}");
+}
+
+#[test]
 fn expired_trust_says_how_to_renew_and_a_recent_digest_renews_it() {
     let cluster = Cluster::running(&[1000], "--epoch-length 1s --trusting-period 10s");
     let old = cluster.json("trust show")["expires"].as_u64().unwrap();

@@ -45,6 +45,8 @@ fn imported_accounts_follow_the_runs_and_name_the_network() {
     assert!(build(2).is_err());
     let checkpoint = build(1).unwrap();
     assert_ne!(checkpoint.network, genesis.in_memory().unwrap().0.network);
+    let everywhere = "4cabfcc9258deec59f056360bcc2e11bec63c4a15958f7fb0331c2f3f077a3d0";
+    assert_eq!(checkpoint.statement.state_root.to_string(), everywhere, "the root differs on this machine");
 
     let tip = Tip { statement: checkpoint.statement, frontier: Default::default() };
     assert!(Ledger::open(pages.clone(), pages.hashes().into_iter().skip(1), tip.clone(), 1 << 20).is_err());

@@ -1,3 +1,6 @@
+use std::sync::Arc;
+
+use epochal_ledger::{BadGenesis, Ledger, MemoryPages, Page, PageIndex, RECORDS_PER_PAGE, state_root};
 use epochal_protocol::Refusal::*;
 use epochal_protocol::*;
 
@@ -58,4 +61,37 @@ fn accounts_are_numbered_densely_and_open_empty() {
     net.does(client(0), pay(DOLLARS, FULL + 3, 5));
     let expected = Account { balance: 5, owner: ClientId(2), currency: currency("USD") };
     assert_eq!(net.ledger.account(AccountId(FULL + 3)).unwrap(), Some(expected));
+}
+
+/// So many would take 160 GiB. The ledger counts them by bisection, so only those that it looks at are there.
+#[test]
+fn accounts_numbered_above_2_to_the_32_are_opened_paid_and_proved() {
+    const COUNT: u64 = 5 << 30;
+    let (pages, mut net) = (Arc::new(MemoryPages::new()), Net::new(&[10; 4]));
+    let keep = |index, page: &Page, _| {
+        pages.insert(index, page);
+        Ok::<_, BadGenesis>(())
+    };
+    genesis(&[10; 4]).build(std::iter::empty(), keep).unwrap();
+    let account = Account { balance: BALANCE, owner: ClientId(0), currency: currency("EUR") };
+    let full = [account.to_record(); RECORDS_PER_PAGE as usize];
+    for count in (7..=32).map(|bits| 1 << bits).chain([COUNT]) {
+        let last = PageIndex::of(state_tree::FIRST_ACCOUNT + count - 1);
+        pages.insert(last, full.as_flattened().try_into().unwrap());
+    }
+    pages.insert(PageIndex::FIRST_ACCOUNT, full.as_flattened().try_into().unwrap());
+    let mut tip = net.ledger.tip().clone();
+    tip.statement.state_root = state_root(pages.hashes());
+    net.ledger = Ledger::open(pages.clone(), pages.hashes(), tip, 1 << 20).unwrap();
+
+    let open = Operation::OpenAccount { currency: account.currency };
+    assert_eq!(net.send(client(0), open), Outcome::Created(COUNT));
+    net.does(client(0), pay(COUNT - 1, COUNT, 300));
+    net.refuses(client(0), pay(0, COUNT + 1, 1), UnknownAccount);
+    let root = net.ledger.tip().statement.state_root;
+    // The last is what the payer's number would be in 32 bits.
+    for (id, balance) in [(COUNT - 1, BALANCE - 300), (COUNT, 300), ((1 << 30) - 1, BALANCE)] {
+        let proof = net.ledger.prove(AccountId(id)).unwrap().unwrap();
+        assert_eq!(proof.account(AccountId(id), &root), Ok(Some(Account { balance, ..account })));
+    }
 }
