@@ -55,7 +55,8 @@ cache will have, and a lap also ends after 30 million records (9be90b0). The old
 
 **Open.** [docs/sizing.md](../docs/sizing.md) has the figures.
 - After a whole lap at that rate, four validators on one disk took 16.6 s to give receipts again, which the lab calls a stall. A
-  start writes the pages that it redoes, and then reads them back to fill the cache. It should hand them over as dirty pages.
+  start writes the pages that it redoes, and then reads them back to fill the cache. It should hand them over as dirty pages,
+  and [now does](035-redo-in-memory.md).
 - Pages are asked for when a block is executed. Asking when it arrives would hide the wait behind its signatures.
 
 **Wrong guesses.** That direct I/O was needed (journal 005). That bounding the dirty pages bounded the cache. That the soak had

@@ -48,8 +48,12 @@ impl Ledger {
         tip: Tip,
         cache_bytes: usize,
     ) -> Result<Self, Damage> {
+        Self::resume(State::open(source, page_hashes, cache_bytes, tip.statement.position), tip)
+    }
+
+    /// The same, for a state that has been opened at the tip's position.
+    pub fn resume(mut state: State, tip: Tip) -> Result<Self, Damage> {
         let Statement { position, log_root, state_root, .. } = tip.statement;
-        let mut state = State::open(source, page_hashes, cache_bytes, position);
         if state.committed_root() != state_root || !tip.frontier.matches(position.0, &log_root) {
             return Err(Damage(format!(
                 "the state is not the one that was certified at position {position}"

@@ -54,10 +54,12 @@ pub fn run_with<M: Machine>(
     let (data, keys) = home.disks()?;
     let options = Options {
         cache_bytes: config.cache_mib << 20,
+        redo_threads: config.cores(),
         segment_bytes: config.history.segment_kib as u64 * 1024,
         salt: crate::entropy().next_u64(),
         archive: home.archive(&config.history)?,
         keep_segments: config.history.keep_segments,
+        ..Options::default()
     };
     let (store, recovered) = Store::open(data, keys, options)?;
     let statement = recovered.state.as_ref().map(|state| state.ledger.tip().statement);

@@ -48,6 +48,8 @@ impl Replica {
             let actions = copier.advance(now);
             self.out.wake_at(copier.deadline());
             if copier.wants_probe(now) {
+                let near = self.peers.connected().into_iter().filter(|peer| self.peers.is_near(peer));
+                copier.locate(near.collect(), self.peers.round_trip());
                 let peer = self.pick_peer();
                 self.ping(peer.into_iter().collect());
             }

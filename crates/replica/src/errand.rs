@@ -13,6 +13,8 @@ use crate::{Message, Replica};
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 /// A link that is in use is far quicker than a new one. But a peer that dawdles must not keep the job.
 const PAGES_PER_PEER: u32 = 16;
+/// The nearest of this many peers is asked. Entries are executed in order, so one far stretch holds up the rest.
+const DRAWS: usize = 12;
 
 #[derive(Debug)]
 pub(crate) struct Errand {
@@ -72,8 +74,8 @@ impl Replica {
         }
         let stays = errand.stage == Stage::Idle && !self.entropy.random_ratio(1, PAGES_PER_PEER);
         errand.peer = errand.peer.filter(|peer| stays && self.peers.is_connected(peer)).or_else(|| {
-            // After a refusal, who holds the entries matters more than who is near.
-            let draws = if errand.lacking.is_empty() { 3 } else { 1 };
+            // After a refusal or a silence, who will give the entries matters more than who is near.
+            let draws = if errand.lacking.is_empty() && errand.stage == Stage::Idle { DRAWS } else { 1 };
             let drawn: Vec<_> = (0..draws).filter_map(|_| self.pick_peer()).collect();
             drawn.into_iter().min_by_key(|peer| self.peers.distance(peer))
         });

@@ -25,6 +25,8 @@ const SHUN: Duration = Duration::from_secs(1);
 const NUDGE_PERIOD: Duration = Duration::from_millis(250);
 /// How long a peer is counted on as a relay after it was last seen to be one.
 const RELAY_MEMORY: Duration = Duration::from_secs(10);
+/// With a round trip shorter than this, all are taken to be at one site.
+pub(crate) const ONE_SITE: Duration = Duration::from_millis(10);
 /// A peer that measures farther than this is more likely slow than distant.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// How long a retired committee's node keys stay welcome. One that the close has replaced would otherwise be
@@ -144,6 +146,11 @@ impl Peers {
     /// The round trip to one peer; the longest there is if it has not been measured.
     pub fn distance(&self, peer: &PublicKey) -> Duration {
         self.known.get(peer).and_then(|known| known.round_trip).unwrap_or(MAX_ROUND_TRIP)
+    }
+
+    /// Whether the peer is at our site, and the farther validators are not.
+    pub fn is_near(&self, peer: &PublicKey) -> bool {
+        self.round_trip >= ONE_SITE && self.distance(peer) < self.round_trip / 3
     }
 
     /// To the farther validators.

@@ -1,17 +1,15 @@
 //! Whom a leader asks to pass its stripes on.
 
-use std::time::Duration;
-
 use epochal_consensus::Opening;
 use epochal_protocol::PublicKey;
 use epochal_protocol::limits::MAX_STRIPES;
 use rand::seq::SliceRandom;
 
 use crate::Replica;
+use crate::peers::ONE_SITE;
 
 /// With fewer peers than this, relays save the leader little.
 const MIN_RELAYS: usize = 6;
-const ONE_SITE: Duration = Duration::from_millis(10);
 
 impl Replica {
     /// None for a small block. Otherwise enough that none sends for long, from those lately seen alive.
@@ -35,8 +33,7 @@ impl Replica {
         // A stripe that goes by a relay near us makes one long hop, not two. If over half do, each voter needs
         // only a few more, and finds those near itself. It loads our site's links, so a backlog does without.
         if round_trip >= ONE_SITE && !self.backlog.has_plenty() {
-            let (near, far): (Vec<_>, Vec<_>) =
-                relays.iter().partition(|relay| self.peers.distance(relay) < round_trip / 3);
+            let (near, far): (Vec<_>, Vec<_>) = relays.iter().partition(|relay| self.peers.is_near(relay));
             let (favoured, spare) = near.split_at(near.len().min((5 * wanted).div_ceil(9)));
             relays = [favoured, &far, spare].concat();
         }

@@ -92,6 +92,7 @@ impl Plan {
             store: Options {
                 cache_bytes: chance.one_of([32 << 10, 1 << 20]),
                 segment_bytes: chance.one_of([8 << 10, 32 << 10, 256 << 10]),
+                rewritten_pages: Chance::new(seed, "redo").one_of([0, 2048]),
                 ..Options::default()
             },
             weather: Weather::clear(Duration::from_micros(chance.one_of([500, 3_000, 10_000, 20_000]))),

@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::names::{MANIFEST, UNFINISHED};
 use crate::state_file::{self, StateFile};
 use crate::volume::Volume;
-use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, pages, recovery};
+use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, pages, recovery, trail};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -26,11 +26,13 @@ pub fn copy_data(
     if !to.list()?.is_empty() {
         return Err(StoreError::NotEmpty);
     }
-    let redo_from = state_file::read_redo_from(from)?.ok_or(StoreError::NoState)?;
     let mut copy = |name: &String| match from.open(name)? {
         Some(source) if to.open(name)?.is_none() => copy_file(&*source, &*to.create(name)?, &mut progress),
         _ => Ok(()),
     };
+    // The trail is removed once the mark has passed it, so it comes before the mark is read.
+    copy(&trail::FILE.to_owned())?;
+    let redo_from = state_file::read_redo_from(from)?.ok_or(StoreError::NoState)?;
     pages::file_names().try_for_each(|name| copy(&name))?;
     // The log comes after the pages, so that it covers them; and newest first, since a segment that has a
     // successor is whole.

@@ -104,7 +104,7 @@ impl OpenIndex {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct IndexHead {
     start: Frontier,
-    records: Table<u64>,
+    pub records: Table<u64>,
     nodes: Table<NodeKey>,
     requests: Table<RequestId>,
     /// The lowest and highest sequence of each.

@@ -1,7 +1,8 @@
 //! What a replica keeps on disk: the log and its indexes, the state file, checkpoints and the signing
 //! record. `docs/storage.md` gives the formats, and the argument for each order of writes.
 //!
-//! There are no threads or clocks here. Whoever holds the [`Store`] runs its lanes.
+//! There are no clocks here, and no threads but those that a redo is allowed. Whoever holds the [`Store`] runs
+//! its lanes.
 
 mod archive;
 mod archived_log;
@@ -12,6 +13,7 @@ mod checkpoints;
 mod copy;
 mod deferral;
 mod disk;
+mod effects;
 mod error;
 #[cfg(feature = "faulty")]
 mod faulty;
@@ -23,10 +25,13 @@ mod index;
 mod log;
 mod names;
 mod pages;
+mod parallel;
 mod patches;
 mod pending;
 mod record;
 mod recovery;
+mod redo;
+mod redone_root;
 mod signing;
 mod slots;
 mod state_file;
@@ -34,6 +39,7 @@ mod store;
 mod summary;
 mod survey;
 mod table;
+mod trail;
 mod upkeep;
 mod verify;
 mod volume;

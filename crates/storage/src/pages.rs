@@ -3,6 +3,7 @@
 //! Each of the two regions of the address space has a sparse file of pages and one of hashes. A page is read
 //! as the file has it, with any words that are still pending.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ const HASHES_PER_BLOCK: u64 = 4096 / HASH_BYTES as u64;
 const HASHES_AT_ONCE: usize = 8192;
 /// Pages that are read or written together.
 pub const PAGES_AT_ONCE: usize = 512;
+const BATCHES_AHEAD: usize = 8;
 /// To write this many unchanged pages between two changed ones is cheaper than a second write.
 const MAX_GAP: u64 = 15;
 
@@ -78,9 +80,8 @@ impl Pages {
         let span = |words: &[Word]| words[0].0.0..words[words.len() - 1].0.0 + 1;
         let spans: Vec<_> = words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1).map(span).collect();
         let pages: Vec<_> = spans.into_iter().flatten().map(PageIndex).collect();
-        let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
         self.announce(&pages);
-        self.read_each(&pages, &mut contents)?;
+        let contents = self.contents(&pages)?;
         self.write_apart(&pages.iter().copied().zip(&contents).collect::<Vec<_>>(), &[])?;
         let mut pending = self.pending.lock();
         words.iter().for_each(|&word| pending.remove(word));
@@ -96,7 +97,7 @@ impl Pages {
     }
 
     /// Begins to read some ascending pages, and does not wait.
-    pub fn announce(&self, pages: &[PageIndex]) {
+    fn announce(&self, pages: &[PageIndex]) {
         for run in pages.chunk_by(|&a, &b| are_neighbours(a, b)) {
             let (region, nth) = self.locate(run[0]);
             let bytes = nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64;
@@ -105,10 +106,30 @@ impl Pages {
     }
 
     /// The pages must ascend. Neighbours share a read.
-    pub fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
+    fn read_each(&self, pages: &[PageIndex], mut into: &mut [Page]) -> Result<()> {
         pages.chunk_by(|&a, &b| are_neighbours(a, b)).try_for_each(|run| {
             self.read_run(run[0], into.split_off_mut(..run.len()).expect("there is room for each page"))
         })
+    }
+
+    /// Passes on batches of ascending pages, each some time after the disk was told to begin reading it.
+    pub fn announced<B: AsRef<[PageIndex]>>(
+        &self,
+        batches: impl Iterator<Item = B>,
+    ) -> impl Iterator<Item = B> {
+        let (mut batches, mut ahead) =
+            (batches.inspect(|batch| self.announce(batch.as_ref())), VecDeque::new());
+        std::iter::from_fn(move || {
+            ahead.extend(batches.by_ref().take(BATCHES_AHEAD - ahead.len()));
+            ahead.pop_front()
+        })
+    }
+
+    /// The pages must ascend.
+    pub fn contents(&self, pages: &[PageIndex]) -> Result<Vec<Page>> {
+        let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
+        self.read_each(pages, &mut contents)?;
+        Ok(contents)
     }
 
     /// The pages must ascend.

@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use epochal_ledger::{PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
 
+use crate::error::Result;
+use crate::parallel;
+
 /// Chunks are dealt in turn to this many bands, so that a band is an even share of a state of any size.
 pub const BANDS: usize = 32;
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -17,6 +20,10 @@ pub type Word = (PageIndex, usize, [u8; 8]);
 #[derive(Default)]
 pub struct Pending([BTreeMap<u64, [u8; 8]>; BANDS]);
 
+/// Many words on their way to being pending. To sort them is far quicker than to insert each in its place.
+#[derive(Default)]
+pub struct Recalled([Vec<(u64, [u8; 8])>; BANDS]);
+
 pub fn band_of(page: PageIndex) -> usize {
     (page.0 / PAGES_PER_CHUNK as u64) as usize % BANDS
 }
@@ -27,6 +34,34 @@ fn word((&place, &value): (&u64, &[u8; 8])) -> Word {
 
 fn place((page, offset, _): Word) -> u64 {
     page.0 * PAGE + offset as u64
+}
+
+/// Sorts words, and keeps the latest for each place.
+fn settle(words: &mut Vec<(u64, [u8; 8])>) {
+    words.sort_by_key(|&(place, _)| place);
+    words.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
+}
+
+impl Recalled {
+    /// Adds the next word. Those that were overwritten are dropped before more memory is taken.
+    pub fn push(&mut self, word: Word) {
+        let words = &mut self.0[band_of(word.0)];
+        if words.len() == words.capacity() {
+            settle(words);
+            words.reserve_exact(words.len());
+        }
+        words.push((place(word), word.2));
+    }
+
+    pub fn into_pending(self, threads: usize) -> Result<Pending> {
+        let mut pending = Pending::default();
+        parallel::for_each(threads, self.0.into_iter().zip(&mut pending.0), |(mut words, band)| {
+            settle(&mut words);
+            *band = BTreeMap::from_iter(words);
+            Ok(())
+        })?;
+        Ok(pending)
+    }
 }
 
 impl Pending {

@@ -9,12 +9,12 @@ use borsh::BorshDeserialize;
 use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex, page_hashes};
 use epochal_protocol::{Hash, Position, codec};
 
-use crate::Disk;
 use crate::deferral::{Deferral, Intake, Marks};
 use crate::error::Result;
-use crate::pages::{self, PAGES_AT_ONCE, Pages};
+use crate::pages::{self, Pages};
 use crate::patches::Patches;
 use crate::slots::Slots;
+use crate::{Disk, trail};
 
 const REDO_FILE: &str = "state.redo";
 /// One large sync would hold up the log's, which shares the disk.
@@ -23,7 +23,7 @@ const MAX_UNSYNCED_PAGES: usize = 2048;
 const DEFERRED_FROM: u64 = 2;
 
 pub fn is_state_file(name: &str) -> bool {
-    name == REDO_FILE || pages::file_names().any(|own| own == name)
+    name == REDO_FILE || name == trail::FILE || pages::file_names().any(|own| own == name)
 }
 
 /// [`StateFile::redo_from`], for one who must not write.
@@ -43,6 +43,14 @@ fn encode(marks: Option<Marks>) -> Vec<u8> {
 fn decode(mut bytes: &[u8]) -> Option<Marks> {
     let oldest = Option::<Position>::deserialize(&mut bytes).ok()??;
     if bytes.is_empty() { Some(Marks::all_at(oldest)) } else { codec::decode(bytes).ok() }
+}
+
+/// What may be claimed of a file on which a ledger has just been opened.
+pub enum Resumption {
+    /// It holds all effects up to here, and the ledger's dirty pages hold the rest.
+    From(Position),
+    /// The saved hashes, and the pages with their pending words, are the state at the mark for the hashes.
+    Deferred(Box<Marks>),
 }
 
 pub struct StateFile {
@@ -93,12 +101,16 @@ impl StateFile {
         Ok(pages > DEFERRED_FROM * (cache_bytes / PAGE_BYTES) as u64)
     }
 
-    /// Defers writes from now on. The saved hashes, and the pages with their pending words, must be the state at
-    /// `marks.hashes`.
-    pub fn defer(&mut self, marks: Marks) -> Result<()> {
+    /// Syncs the files, and then says how much of the log they reflect. The log must have the rest.
+    pub fn resume(&mut self, resumption: Resumption) -> Result<()> {
         assert!(self.deferral.is_none(), "writes are already deferred");
-        self.deferral = Some(Deferral::new(marks, marks.hashes, self.intake.clone()));
-        self.save(Some(marks))
+        match resumption {
+            Resumption::From(position) => self.set_redo_from(Some(position)),
+            Resumption::Deferred(marks) => {
+                self.deferral = Some(Deferral::new(*marks, marks.hashes, self.intake.clone()));
+                self.save(Some(*marks))
+            }
+        }
     }
 
     /// Once this returns, the flush's pages can be read back.
@@ -145,27 +157,17 @@ impl StateFile {
     /// After a crash most pages already have their effects, and are not written again. Their hashes are, since
     /// a page can reach the disk without its hash.
     pub fn apply(&mut self, patches: &mut Patches) -> Result<()> {
-        let (pages, mut patches) = (self.pages.clone(), patches.take());
-        let mut announce_next = || {
-            let batch: Vec<_> = patches.by_ref().take(PAGES_AT_ONCE).collect();
-            let indexes: Vec<_> = batch.iter().map(|patch| patch.page).collect();
-            pages.announce(&indexes);
-            (batch, indexes)
-        };
-        let (mut next, mut buffer) = (announce_next(), Vec::new());
-        while !next.0.is_empty() {
-            // The disk reads the next batch while this one is hashed.
-            let (batch, indexes) = std::mem::replace(&mut next, announce_next());
-            buffer.resize(batch.len(), [0; PAGE_BYTES]);
-            pages.read_each(&indexes, &mut buffer)?;
-            let changed: Vec<_> = (0..batch.len()).filter(|&at| batch[at].apply(&mut buffer[at])).collect();
-            let changed: Vec<_> = changed.into_iter().map(|at| (indexes[at], &buffer[at])).collect();
-            let hashes: Vec<_> = indexes.into_iter().zip(page_hashes(&buffer)).collect();
-            pages.write_apart(&changed, &hashes)?;
+        let pages = self.pages.clone();
+        pages.announced(patches.take()).try_for_each(|patch| {
+            let before = pages.contents(&patch.pages)?;
+            let contents = patch.applied_to(before.clone());
+            let after = patch.pages.iter().copied().zip(&contents);
+            let changed = after.zip(&before).filter(|((_, new), old)| new != old).map(|(page, _)| page);
+            let (changed, hashes) = (Vec::from_iter(changed), page_hashes(&contents));
+            pages.write_apart(&changed, &Vec::from_iter(patch.pages.into_iter().zip(hashes)))?;
             self.unsynced_pages += changed.len();
-            self.settle()?;
-        }
-        Ok(())
+            self.settle()
+        })
     }
 
     /// Follows a write.

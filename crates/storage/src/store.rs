@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_consensus::{Keyring, Pledge, Record};
-use epochal_ledger::{Genesis, Tip};
+use epochal_ledger::{Effects, Genesis, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Account, CertifiedCheckpoint, Checkpoint, Position, QuorumSignature, Seal};
 use epochal_replica::{CopyStored, CopyTask, Lane, Recovered, RecoveredState, Stored, Task};
@@ -19,10 +19,11 @@ use crate::log::Log;
 use crate::names::{Kind, SegmentName};
 use crate::pages::{PAGES_AT_ONCE, Pages};
 use crate::record::Head;
+use crate::redo::Redo;
 use crate::signing::SigningFolder;
 use crate::state_file::StateFile;
 use crate::volume::Volume;
-use crate::{Disk, Options, StoreError, copy, recovery, summary, upkeep};
+use crate::{Disk, Options, StoreError, copy, recovery, summary, trail, upkeep};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -136,20 +137,13 @@ impl Store {
         }
     }
 
-    /// Goes on from a state that was copied: the pages and their hashes must be those of `tip`.
+    /// Goes on from a state that was put in place: the pages and their hashes must be those of `tip`.
     /// The entries in between become a gap. All of it has been synced when this returns.
     pub fn rebase(&self, tip: Tip, seal: Seal) -> Result<(), StoreError> {
-        self.rebase_with(&mut self.background.lock().0, tip, seal)
-    }
-
-    fn rebase_with(&self, state_file: &mut StateFile, tip: Tip, seal: Seal) -> Result<()> {
-        let position = tip.statement.position;
+        let (state_file, position) = (&mut self.background.lock().0, tip.statement.position);
         state_file.set_redo_from(None)?;
         self.log.lock().0.rebase(tip, seal)?;
-        match state_file.outgrows(self.volume.options.cache_bytes)? {
-            true => state_file.defer(Marks::all_at(position)),
-            false => state_file.set_redo_from(Some(position)),
-        }
+        state_file.set_redo_from(Some(position))
     }
 
     pub fn has_archive(&self) -> bool {
@@ -268,6 +262,7 @@ impl Store {
                 .or_else(|error| matches!(error, StoreError::Archive(_)).then_some(()).ok_or(error))?;
         }
         archive::prune(&self.volume, state_file.redo_from().unwrap_or(Position(0)))?;
+        trail::sweep(&*self.volume.disk, state_file.redo_from().unwrap_or(Position(0)))?;
         upkeep::sweep(&self.volume, state_file.redo_from().unwrap_or(Position(u64::MAX)))
     }
 
@@ -288,8 +283,8 @@ impl Store {
             CopyTask::Apply { effects, except } => {
                 copy::apply(state_file, &effects, &except).map(|()| CopyStored::Applied)?
             }
-            CopyTask::Finish { tip, seal } => {
-                let state = self.finish_copy(state_file, tip, seal)?;
+            CopyTask::Finish { base, effects, tip, seal } => {
+                let state = self.finish_copy(state_file, (base, effects), tip, seal)?;
                 report(Stored::Gap(self.gap()));
                 report(Stored::Copied(state.map(Box::new)));
                 return Ok(());
@@ -299,16 +294,20 @@ impl Store {
         Ok(())
     }
 
+    /// The entries before `tip` become a gap. The file is marked as a state last, once all that it takes to redo
+    /// it has been synced.
     fn finish_copy(
         &self,
         state_file: &mut StateFile,
+        (base, effects): (Position, Vec<Effects>),
         tip: Tip,
         seal: Seal,
     ) -> Result<Option<RecoveredState>> {
-        let Some(ledger) = recovery::open_ledger(&self.volume, &state_file.pages, &tip)? else {
-            return Ok(None);
-        };
-        self.rebase_with(state_file, tip, seal.clone())?;
+        trail::save(&*self.volume.disk, &(base..tip.statement.position), &effects)?;
+        let redo = Redo { volume: &self.volume, segments: &[], marks: Marks::all_at(base), tip: &tip };
+        let Some((ledger, resumption)) = redo.run(state_file)? else { return Ok(None) };
+        self.log.lock().0.rebase(tip, seal.clone())?;
+        state_file.resume(resumption)?;
         Ok(Some(RecoveredState { ledger, seal: Some(seal), blocks: self.log.lock().0.blocks() }))
     }
 

@@ -7,19 +7,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{PAGE_BYTES, Page, PageIndex, page_hash, state_root};
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Hash, Position, Seal, Statement};
 
 use crate::archive::Remote;
+use crate::effects::LogSegment;
 use crate::error::Result;
 use crate::names::{INDEX, Kind, MANIFEST, SegmentName};
 use crate::pages::Pages;
-use crate::patches::{Patch, Patches};
 use crate::record::Head;
+use crate::redone_root::redone_root;
 use crate::state_file;
 use crate::survey::survey;
 use crate::volume::SegmentFile;
-use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, disk, frame, recovery};
+use crate::{Archive, Disk, DiskFile, StoreError, checkpoints, disk, frame};
+
+/// The memory for effects that the pages may lack.
+const MAX_EFFECTS_BYTES: usize = 256 << 20;
 
 /// What an audit starts from, given out of band.
 pub enum Trusted {
@@ -98,7 +101,7 @@ struct Audit<'a> {
     statements: BTreeMap<Position, Statement>,
     later: BTreeMap<Epoch, Checkpoint>,
     runs: Vec<Run>,
-    logs: Vec<(SegmentName, Position)>,
+    logs: Vec<LogSegment>,
     head: Option<Head>,
     verdict: Verdict,
 }
@@ -223,7 +226,8 @@ impl<'a> Audit<'a> {
             {
                 run.proved_until = run.leaves.end;
             }
-            self.logs.push((name, head.position()));
+            let index = expected.map(|leaves| name.beside(leaves, INDEX));
+            self.logs.push(LogSegment { name, until: head.position(), index });
             self.head = Some(head);
         }
         self.runs.extend(runs);
@@ -266,29 +270,10 @@ impl<'a> Audit<'a> {
     /// Hashes every page as recovery would leave it.
     fn state(&mut self, data: &dyn Disk, redo_from: Position) -> Result<()> {
         let Some(head) = &self.head else { return Ok(()) };
-        let mut patches = Patches::default();
-        let whole = recovery::effects_between(data, &self.logs, redo_from..head.position(), |_, effects| {
-            patches.add(effects);
-            Ok(())
-        })?;
-        let redone = |mut page: Page, patch: Patch| {
-            patch.apply(&mut page);
-            (patch.page, page_hash(&page))
-        };
-        // A patch may be for a page beyond the end of its file.
-        let (mut patches, mut hashes) = (patches.take().peekable(), Vec::new());
-        Pages::open(self.open)?.scan(|first, pages, found| {
-            while let Some(patch) = patches.next_if(|patch| patch.page < first) {
-                hashes.push(redone([0; PAGE_BYTES], patch));
-            }
-            for ((index, page), hash) in (first.0..).map(PageIndex).zip(pages).zip(found) {
-                let patch = patches.next_if(|patch| patch.page == index);
-                hashes.push(patch.map_or((index, *hash), |patch| redone(*page, patch)));
-            }
-            Ok(())
-        })?;
-        hashes.extend(patches.map(|patch| redone([0; PAGE_BYTES], patch)));
-        if !whole || state_root(hashes) != head.tip.statement.state_root {
+        let (pages, span) = (Pages::open(self.open)?, redo_from..head.position());
+        if redone_root(data, &pages, &self.logs, span, MAX_EFFECTS_BYTES)?
+            != Some(head.tip.statement.state_root)
+        {
             self.verdict.problems.push("the state's pages do not give the logged state root".into());
         } else if self.is_certified(head) {
             self.verdict.state = Some(head.position());

@@ -17,6 +17,11 @@ use crate::{Archive, Disk, DiskFile, disk};
 pub struct Options {
     /// For the ledger's pages.
     pub cache_bytes: usize,
+    /// A start writes the pages that it redoes if they are no more than this, so that the next has nothing to redo.
+    /// More are left dirty in the cache.
+    pub rewritten_pages: usize,
+    /// How many threads read and hash the pages that are redone.
+    pub redo_threads: usize,
     /// A segment ends at the first sync after it reaches this size. Start-up reads about one, and
     /// its index is in memory until then.
     pub segment_bytes: u64,
@@ -30,7 +35,15 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 64 << 20, segment_bytes: 64 << 20, salt: 0, archive: None, keep_segments: None }
+        Self {
+            cache_bytes: 64 << 20,
+            rewritten_pages: 2048,
+            redo_threads: 1,
+            segment_bytes: 64 << 20,
+            salt: 0,
+            archive: None,
+            keep_segments: None,
+        }
     }
 }
 

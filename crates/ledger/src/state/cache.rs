@@ -71,6 +71,11 @@ impl Cache {
         self.capacity
     }
 
+    /// So many pages leave room for those that blocks bring in.
+    pub fn roomy(&self) -> usize {
+        self.capacity * 7 / 8
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len()
     }

@@ -10,6 +10,7 @@ mod effects;
 mod hashing;
 mod memory;
 mod page;
+mod redone;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -36,10 +37,11 @@ pub use page::{
     zero_page_hash,
 };
 use page::{LEAVES_PER_PAGE, LEVELS_IN_PAGE, join_pages};
+pub use redone::Redone;
 use sweep::Sweep;
 pub use sweep::{Flush, Flushed};
 use tree::Tree;
-pub use tree::state_root;
+pub use tree::{RootBuilder, state_root};
 
 /// Pages that are read from the source in one call.
 const READ_BATCH: usize = 256;
@@ -123,7 +125,7 @@ impl State {
     /// Fills the cache's free room with pages from `from` on, a batch at a time, and says where to go on.
     /// Read in order they cost a fraction of what they would as misses, with clients waiting.
     pub fn warm(&mut self, from: PageIndex) -> Result<Option<PageIndex>, Damage> {
-        let room = (self.cache.capacity() * 7 / 8).saturating_sub(self.cache.len());
+        let room = self.cache.roomy().saturating_sub(self.cache.len());
         let pages: Vec<_> = self.tree.occupied(from).take(room.min(READ_BATCH)).collect();
         let missing: Vec<_> = pages.iter().copied().filter(|&page| self.cache.peek(page).is_none()).collect();
         self.load(&missing)?;
@@ -225,7 +227,7 @@ impl State {
 
     /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].
     pub fn flush(&mut self, now: Time) -> Option<Flush> {
-        self.next_flush(now, self.sweep.dirty() > self.cache.capacity() * 7 / 8)
+        self.next_flush(now, self.sweep.dirty() > self.cache.roomy())
     }
 
     /// Hands over every committed change at once, for a replay that keeps no time.

@@ -95,6 +95,11 @@ impl Sweep {
         self.ahead.len() + self.behind.len()
     }
 
+    /// The file lacks changes from before the state was opened, back to this position.
+    pub fn inherit(&mut self, since: Position) {
+        self.redo_from = since;
+    }
+
     /// Notes a clean page's first committed change.
     pub fn mark(&mut self, page: PageIndex, after: Position) {
         if page < self.cursor { &mut self.behind } else { &mut self.ahead }.insert(page);

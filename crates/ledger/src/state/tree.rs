@@ -147,3 +147,26 @@ impl Level {
 pub fn state_root(page_hashes: impl IntoIterator<Item = (PageIndex, Hash)>) -> Hash {
     Hash(Tree::new(page_hashes).latest(PAGE_DEPTH, 0))
 }
+
+/// The same, for pages that come in several batches.
+pub struct RootBuilder(Tree);
+
+impl Default for RootBuilder {
+    fn default() -> Self {
+        Self(Tree::new([]))
+    }
+}
+
+impl RootBuilder {
+    /// The pages must ascend. A hash replaces any that its page was given before.
+    pub fn set(&mut self, page_hashes: impl Iterator<Item = (PageIndex, Hash)>) {
+        let changed = page_hashes.filter(|(page, hash)| self.0.latest(0, page.0) != hash.0);
+        let (indexes, hashes) = changed.map(|(page, hash)| (page.0, hash.0)).unzip();
+        self.0.update(indexes, hashes);
+        self.0.commit();
+    }
+
+    pub fn root(&self) -> Hash {
+        Hash(self.0.latest(PAGE_DEPTH, 0))
+    }
+}

@@ -3,13 +3,16 @@
 //! A *pass* goes over every chunk once, while it follows one trail of effects. If the trail is lost, or the
 //! process is, another pass begins, and fetches only what has changed since.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
 use epochal_protocol::{Distrust, Position, PublicKey, Time, Trust};
 
 use super::check::{Claim, CopyJob, CopyWorked, Proved};
-use super::limits::{CopyTuning, LAST_POLL, POLL, PROBE, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST};
+use super::limits::{
+    CopyTuning, LAST_POLL, MAX_UNWRITTEN, POLL, PROBE, REPORT, REST_BUSY, REST_LIAR, TRAIL_LOST,
+};
 use super::message::{Answer, CopyMessage, Want};
 use super::pace::Pace;
 use super::plan::Plan;
@@ -82,6 +85,11 @@ impl Copier {
 
     pub fn disconnected(&mut self, now: Time, peer: PublicKey) {
         self.sources.disconnected(now, peer);
+    }
+
+    /// Says which peers are at our site, and how far away the others are.
+    pub fn locate(&mut self, near: BTreeSet<PublicKey>, far: Duration) {
+        self.sources.locate(near, far);
     }
 
     /// Whether to ping a peer now. Chunks keep arriving, so this needs no timer.
@@ -171,7 +179,8 @@ impl Copier {
         }
         if now >= self.next_report {
             self.next_report = now + REPORT;
-            tracing::info!("copying the state: {}", self.progress(now));
+            let pace = format_args!("{:.0}%", 100.0 * self.pace.share());
+            tracing::info!(%pace, "copying the state: {}", self.progress(now));
         }
         self.deadline = self.next_report;
         if self.pass.as_ref().and_then(|pass| pass.lost).is_some_and(|(give_up, _)| now >= give_up) {
@@ -217,17 +226,15 @@ impl Copier {
     fn apply_effects(&mut self) {
         let Some(Pass { plan, trail: Some(trail), newest, applying, .. }) = &mut self.pass else { return };
         let (tip, seal) = trail.end();
-        let finish = (plan.is_done() && tip.statement.position >= *newest)
-            .then(|| CopyTask::Finish { tip: tip.clone(), seal: seal.clone() });
-        if finish.is_some() || (!*applying && trail.bytes() >= self.gathered_bytes) {
+        if plan.is_done() && tip.statement.position >= *newest {
+            let (base, tip, seal) = (trail.base(), tip.clone(), seal.clone());
+            self.actions.push(CopyAction::Store(CopyTask::Finish { base, effects: trail.take(), tip, seal }));
+            self.sources.forget_questions();
+            self.pass = None;
+        } else if !*applying && trail.bytes() >= self.gathered_bytes {
             *applying = true;
             self.actions
                 .push(CopyAction::Store(CopyTask::Apply { effects: trail.take(), except: plan.left() }));
-        }
-        if let Some(finish) = finish {
-            self.actions.push(CopyAction::Store(finish));
-            self.sources.forget_questions();
-            self.pass = None;
         }
     }
 
@@ -251,7 +258,7 @@ impl Copier {
 
     fn ask_for_chunks(&mut self, now: Time) {
         let Some(Pass { plan, trail: Some(trail), writes, .. }) = &mut self.pass else { return };
-        let unread = plan.take(self.pace.window().saturating_sub(*writes));
+        let unread = plan.take(self.pace.window().min(MAX_UNWRITTEN.saturating_sub(*writes)));
         self.actions.extend(unread.into_iter().map(|chunk| CopyAction::Store(CopyTask::Hash(chunk))));
         while let Some(chunk) = plan.unasked() {
             if now < self.pace.ready_at() {

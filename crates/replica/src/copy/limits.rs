@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Chunks that a copier has in hand at once, from reading its own pages to writing the new ones.
+/// Chunks that a copier has in hand at once, from reading its own pages to checking the new ones.
 pub const WINDOW: usize = 16;
+/// Those, and the chunks that wait for its disk. There is room to go on fetching through a sync.
+pub const MAX_UNWRITTEN: usize = 2 * WINDOW;
 /// Questions that one peer may have waiting at another.
 pub const ASKS_PER_PEER: usize = 2;
+/// On a link that has been idle, TCP takes about this many round trips to deliver a chunk.
+pub const FAR_CHUNK_ROUND_TRIPS: u32 = 8;
 /// Questions of each kind that wait at a server. Any more are told to go elsewhere.
 pub const MAX_WAITING: usize = 16;
 /// Chunks that a server has on its disk's lane at once.
@@ -64,7 +68,7 @@ impl Default for CopyTuning {
             fetch_mib_per_second: 200,
             serve_mib_per_second: 48,
             served_effects_bytes: 8 << 20,
-            gathered_effects_bytes: 16 << 20,
+            gathered_effects_bytes: 48 << 20,
             far_entries: None,
         }
     }

@@ -40,6 +40,10 @@ impl Pace {
         (WINDOW as f64 * self.share.sqrt()) as usize
     }
 
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+
     pub fn ready_at(&self) -> Time {
         self.throttle.ready_at()
     }

@@ -1,13 +1,16 @@
 //! The peers that a copier asks, in rotation, and the questions that are out.
+//!
+//! Chunks are asked for at our own site first. From afar each would take several round trips, on links that
+//! votes need. Effects are always asked for in turn, so that no few peers can keep the trail short.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
 use epochal_ledger::ChunkIndex;
 use epochal_protocol::{PublicKey, Time};
 
-use super::limits::{ASKS_PER_PEER, PATIENCE, REST_SILENT};
+use super::limits::{ASKS_PER_PEER, FAR_CHUNK_ROUND_TRIPS, PATIENCE, REST_SILENT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Subject {
@@ -20,6 +23,10 @@ pub struct Sources {
     peers: BTreeMap<PublicKey, Source>,
     /// The last peer asked. It starts at our own key, so that newcomers do not all start at one server.
     cursor: PublicKey,
+    /// The peers at our site, the last of them asked, and how long a chunk would take from afar.
+    near: BTreeSet<PublicKey>,
+    near_cursor: PublicKey,
+    from_afar: Duration,
     /// The last peer whose answer was good. It is asked out of turn after a silence, and only then, so that
     /// neither a run of silent peers nor one slow liar can hold the copy up.
     helpful: Option<PublicKey>,
@@ -35,6 +42,14 @@ struct Source {
     rests_until: Time,
     has_helped: bool,
     was_late: bool,
+    /// It failed us, or was no quicker than a far peer. It waits its turn with those, until it does better.
+    disappointed: bool,
+}
+
+impl Source {
+    fn is_free(&self, now: Time) -> bool {
+        self.connected && self.rests_until <= now
+    }
 }
 
 struct Question {
@@ -51,6 +66,9 @@ impl Sources {
         Self {
             peers: BTreeMap::new(),
             cursor: own,
+            near: BTreeSet::new(),
+            near_cursor: own,
+            from_afar: Duration::ZERO,
             helpful: None,
             after_silence: false,
             questions: BTreeMap::new(),
@@ -71,25 +89,47 @@ impl Sources {
         }
     }
 
+    pub fn locate(&mut self, near: BTreeSet<PublicKey>, far: Duration) {
+        (self.near, self.from_afar) = (near, far * FAR_CHUNK_ROUND_TRIPS);
+    }
+
     /// Chooses whom to ask, and numbers the question.
     pub fn ask(&mut self, now: Time, subject: Subject) -> Option<(PublicKey, u64)> {
-        let helpful = self.helpful.filter(|_| self.after_silence);
-        let out_of_turn = helpful.and_then(|peer| self.peers.get_key_value(&peer));
-        let later = self.peers.range((Bound::Excluded(self.cursor), Bound::Unbounded));
-        let mut rotation = out_of_turn.into_iter().chain(later).chain(self.peers.range(..=self.cursor));
-        let (&peer, _) = rotation.find(|(peer, source)| {
-            source.connected
-                && source.rests_until <= now
-                && (subject == Subject::Effects || self.has_room(peer))
-        })?;
-        if helpful != Some(peer) {
-            self.cursor = peer;
-        }
-        self.after_silence = false;
+        let peer = self.next_near(now, subject).or_else(|| self.next_in_turn(now, subject))?;
         self.next_id += 1;
         let question = Question { peer, subject, asked: now, expires: Some(now + self.patience) };
         self.questions.insert(self.next_id, question);
         Some((peer, self.next_id))
+    }
+
+    fn next_near(&mut self, now: Time, subject: Subject) -> Option<PublicKey> {
+        let (&peer, _) = self.rotation(self.near_cursor).find(|(peer, source)| {
+            subject != Subject::Effects
+                && self.near.contains(peer)
+                && !source.disappointed
+                && source.is_free(now)
+                && self.has_room(peer)
+        })?;
+        self.near_cursor = peer;
+        Some(peer)
+    }
+
+    fn next_in_turn(&mut self, now: Time, subject: Subject) -> Option<PublicKey> {
+        let helpful = self.helpful.filter(|_| self.after_silence);
+        let out_of_turn = helpful.and_then(|peer| self.peers.get_key_value(&peer));
+        let (&peer, _) =
+            out_of_turn.into_iter().chain(self.rotation(self.cursor)).find(|(peer, source)| {
+                source.is_free(now) && (subject == Subject::Effects || self.has_room(peer))
+            })?;
+        if helpful != Some(peer) {
+            self.cursor = peer;
+        }
+        self.after_silence = false;
+        Some(peer)
+    }
+
+    fn rotation(&self, last: PublicKey) -> impl Iterator<Item = (&PublicKey, &Source)> {
+        self.peers.range((Bound::Excluded(last), Bound::Unbounded)).chain(self.peers.range(..=last))
     }
 
     /// What an answer is about, if it is the first to a question that this peer was asked.
@@ -109,8 +149,12 @@ impl Sources {
 
     /// Ends a question, and leaves its peer alone for a while.
     pub fn close(&mut self, now: Time, id: u64, rest: Duration) -> Option<Subject> {
-        let Question { peer, subject, .. } = self.questions.remove(&id)?;
+        let Question { peer, subject, asked, .. } = self.questions.remove(&id)?;
         let source = self.peers.entry(peer).or_default();
+        if subject != Subject::Effects {
+            source.disappointed =
+                !rest.is_zero() || (self.near.contains(&peer) && now - asked > self.from_afar);
+        }
         if rest.is_zero() {
             (source.has_helped, self.helpful) = (true, Some(peer));
         } else {
@@ -156,5 +200,55 @@ impl Sources {
     fn has_room(&self, peer: &PublicKey) -> bool {
         let out = |q: &&Question| q.peer == *peer && q.expires.is_some() && q.subject != Subject::Effects;
         self.questions.values().filter(out).count() < ASKS_PER_PEER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::SecretKey;
+
+    use super::*;
+    use crate::copy::limits::REST_BUSY;
+
+    const CHUNK: Subject = Subject::Chunk(ChunkIndex::FIRST);
+    const FAR: Duration = Duration::from_millis(80);
+
+    /// Ten near peers and twenty far ones.
+    fn three_sites() -> Sources {
+        let keys = Vec::from_iter((0..=30).map(|number| SecretKey::from_seed(&[number; 32]).public()));
+        let mut sources = Sources::new(keys[30], Time(0));
+        keys[..30].iter().for_each(|&peer| sources.connected(peer));
+        sources.locate(keys[..10].iter().copied().collect(), FAR);
+        sources
+    }
+
+    /// Asks thirty times, and says how many were near. Those take so long to answer, and then rest so long.
+    fn near_of_thirty(sources: &mut Sources, subject: Subject, takes: Duration, rest: Duration) -> usize {
+        let mut now = Time(sources.next_id * 10_000_000);
+        let mut is_near = || {
+            let (peer, id) = sources.ask(now, subject).unwrap();
+            let near = sources.near.contains(&peer);
+            now = now + takes;
+            sources.close(now, id, if near { rest } else { Duration::ZERO });
+            near
+        };
+        (0..30).filter(|_| is_near()).count()
+    }
+
+    #[test]
+    fn chunks_come_from_our_own_site_and_effects_from_everyone() {
+        assert_eq!(near_of_thirty(&mut three_sites(), CHUNK, FAR, Duration::ZERO), 30);
+        assert_eq!(near_of_thirty(&mut three_sites(), Subject::Effects, FAR, Duration::ZERO), 10);
+    }
+
+    #[test]
+    fn near_peers_that_refuse_or_dawdle_get_only_their_turn_until_they_do_better() {
+        for (takes, rest) in [(FAR, REST_BUSY), (10 * FAR, Duration::ZERO)] {
+            let mut sources = three_sites();
+            near_of_thirty(&mut sources, CHUNK, takes, rest);
+            assert_eq!(near_of_thirty(&mut sources, CHUNK, takes, rest), 10);
+            near_of_thirty(&mut sources, CHUNK, FAR, Duration::ZERO);
+            assert_eq!(near_of_thirty(&mut sources, CHUNK, FAR, Duration::ZERO), 30);
+        }
     }
 }

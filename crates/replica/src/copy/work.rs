@@ -28,8 +28,10 @@ pub enum CopyTask {
         effects: Vec<Effects>,
         except: Vec<Range<PageIndex>>,
     },
-    /// If the pages are now this tip's state, makes it durable and goes on from it.
+    /// If the pages, with these effects after `base`, are this tip's state, makes it durable and goes on from it.
     Finish {
+        base: Position,
+        effects: Vec<Effects>,
         tip: Tip,
         seal: Seal,
     },

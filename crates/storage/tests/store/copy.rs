@@ -1,12 +1,14 @@
 //! A copy's tasks, over an old state or none, cut short by a power loss at every point.
 
+use std::sync::Arc;
+
 use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Effects, Ledger};
 use epochal_protocol::Epoch;
 use epochal_replica::{CopyStored, CopyTask, Lane, Stored, Task};
-use epochal_storage::{FaultyDisk, StoreError};
+use epochal_storage::{Disk, FaultyDisk, Options, StoreError, copy_data, verify_data};
 
-use crate::chain::CHAIN;
-use crate::node::{Node, founded};
+use crate::chain::{BLOCKS, CHAIN};
+use crate::node::{Node, founded, hasty, options};
 
 const OLD: usize = 4;
 /// The chunks are of this height, and the effects lead on to the next.
@@ -30,8 +32,7 @@ fn run(node: &mut Node, task: CopyTask) -> Result<Stored, StoreError> {
     Ok(node.run(Lane::Background, vec![Task::Copy(task)])?.pop().unwrap())
 }
 
-/// Says whether the store took the copy.
-fn copy(node: &mut Node, server: &Ledger, effects: &[Effects]) -> Result<bool, StoreError> {
+fn write_chunks(node: &mut Node, server: &Ledger) -> Result<(), StoreError> {
     let (state, tip) = server.state_at_tip();
     run(node, CopyTask::Begin)?;
     for index in [ChunkIndex::FIRST, ChunkIndex::FIRST.sibling(CHUNK_DEPTH - 1)] {
@@ -39,9 +40,23 @@ fn copy(node: &mut Node, server: &Ledger, effects: &[Effects]) -> Result<bool, S
         let chunk = state.draft_chunk(index, &held).finish().unwrap();
         run(node, CopyTask::Write(chunk.verify(index, &held, &tip.statement.state_root).unwrap()))?;
     }
+    Ok(())
+}
+
+/// Says whether the store took the copy.
+fn copy(node: &mut Node, server: &Ledger, effects: &[Effects]) -> Result<bool, StoreError> {
+    write_chunks(node, server)?;
     run(node, CopyTask::Apply { effects: effects.to_vec(), except: Vec::new() })?;
-    let finish = CopyTask::Finish { tip: CHAIN.tips[COPIED].clone(), seal: CHAIN.seal(COPIED) };
-    Ok(matches!(run(node, finish)?, Stored::Copied(Some(_))))
+    finish(node, COPIED, &[])
+}
+
+/// The effects follow that height.
+fn finish(node: &mut Node, base: usize, effects: &[Effects]) -> Result<bool, StoreError> {
+    let (base, tip, seal) = (CHAIN.statement(base).position, CHAIN.tips[COPIED].clone(), CHAIN.seal(COPIED));
+    let finish = CopyTask::Finish { base, effects: effects.to_vec(), tip, seal };
+    let Stored::Copied(Some(state)) = run(node, finish)? else { return Ok(false) };
+    (node.ledger, node.committed, node.appended) = (Some(state.ledger), COPIED, COPIED);
+    Ok(true)
 }
 
 fn old_disk() -> FaultyDisk {
@@ -80,4 +95,49 @@ fn pages_that_do_not_give_the_root_are_not_taken_for_a_state() {
     let (server, disk) = (server().0, old_disk());
     assert!(!copy(&mut Node::open(&disk).unwrap(), &server, &[]).unwrap());
     assert!(Node::open(&disk).unwrap().ledger.is_none());
+}
+
+/// Its last effects are not in the log, and are in no page on file either.
+#[test]
+fn a_copy_that_ends_in_memory_survives_a_power_loss_at_any_write_of_its_end_or_of_the_blocks_after() {
+    let (server, effects) = server();
+    for options in [hasty(), Options { cache_bytes: 4 << 10, ..options() }] {
+        for changes in 0.. {
+            let disk = old_disk().copy(changes);
+            let mut node = Node::open_with(&disk, options.clone()).unwrap();
+            write_chunks(&mut node, &server).unwrap();
+            disk.fail_after(changes);
+            let outcome = finish(&mut node, SERVED - 2, &effects);
+            assert!(!matches!(outcome, Ok(false)), "the copy was refused");
+            let copied = outcome.is_ok();
+            let finished = copied && node.run_to(BLOCKS).is_ok();
+            disk.lose_power();
+
+            let mut again = Node::open_with(&disk, options.clone()).unwrap();
+            assert!(!copied || again.committed >= node.promised.0.max(COPIED), "write {changes}");
+            again.assert_whole();
+            if finished {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn the_last_effects_of_a_copy_reach_a_backup_and_a_verdict_and_are_kept_only_until_the_pages_have_them() {
+    let ((server, effects), disk, backup) = (server(), old_disk(), FaultyDisk::new(0));
+    let mut node = Node::open_with(&disk, hasty()).unwrap();
+    write_chunks(&mut node, &server).unwrap();
+    assert!(finish(&mut node, SERVED - 2, &effects).unwrap());
+    assert!(node.dirty_pages() > 0);
+
+    let copied = CHAIN.statement(COPIED);
+    assert_eq!(verify_data(&disk, &CHAIN.checkpoint).unwrap().state, Some(copied.position));
+    assert_eq!(copy_data(&disk, Arc::new(backup), |_| ()).unwrap(), copied);
+    let damaged = disk.copy(0);
+    assert!(damaged.corrupt("state.trail", 100));
+    assert!(Node::open_with(&damaged, hasty()).unwrap().ledger.is_none());
+
+    node.run_to(BLOCKS).unwrap();
+    assert!(disk.open("state.trail").unwrap().is_none());
 }

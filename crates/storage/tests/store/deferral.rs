@@ -190,6 +190,22 @@ fn rounds_move_on_across_restarts_so_that_a_start_needs_only_the_recent_log() {
 }
 
 #[test]
+fn what_a_start_reads_does_not_grow_with_the_log() {
+    let (disk, _) = founded();
+    let read_by_a_start_after = |blocks| {
+        Busy::open(&disk, 64 << 20).unwrap().run(blocks).unwrap();
+        let writes_all = Options { rewritten_pages: usize::MAX, ..Options::default() };
+        Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), writes_all).unwrap();
+        let before = disk.bytes_moved();
+        Busy::open(&disk, 64 << 20).unwrap();
+        disk.bytes_moved() - before
+    };
+    let (short, long) = (read_by_a_start_after(10), read_by_a_start_after(200));
+    assert!(long < short + (50 << 10), "{short} bytes, and then {long}");
+    assert!(long < ACCOUNTS * 32 / 20, "it read the pages: {long} bytes");
+}
+
+#[test]
 fn a_chunk_that_was_drafted_before_a_commit_is_served_as_it_was() {
     let mut node = Busy::open(&founded().0, SMALL_CACHE).unwrap();
     node.run(10).unwrap();
@@ -213,7 +229,8 @@ fn pending_words_reach_a_backup_a_verdict_and_the_file_that_a_copy_starts_from()
     Busy::open(&backup, SMALL_CACHE).unwrap().assert_whole();
 
     let (mut node, complete) = (Busy::open(&disk, SMALL_CACHE).unwrap(), disk.copy(0));
-    Busy::open(&complete, 64 << 20).unwrap();
+    let writes_all = Options { rewritten_pages: usize::MAX, ..Options::default() };
+    Store::open(Arc::new(complete.clone()), Arc::new(FaultyDisk::new(0)), writes_all).unwrap();
     let begun = |stored| assert!(matches!(stored, Stored::Copy(CopyStored::Begun(..))));
     node.store.run(Lane::Background, vec![Task::Copy(CopyTask::Begin)], begun).unwrap();
     assert!(account_pages(&disk) == account_pages(&complete));

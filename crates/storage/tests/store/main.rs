@@ -9,4 +9,5 @@ mod format;
 mod history;
 mod node;
 mod power_loss;
+mod redo;
 mod verify;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::Ledger;
-use epochal_protocol::{Epoch, Excerpt, Position, Receipt, RequestId, Seal, Time};
+use epochal_protocol::{AccountId, Epoch, Excerpt, Position, Receipt, RequestId, Seal, Time};
 use epochal_replica::{Asker, Committed, Lane, Stored, Task, Ticket};
 use epochal_storage::{FaultyDisk, Options, Store, StoreError};
 
@@ -39,6 +39,11 @@ pub fn finished() -> FaultyDisk {
 
 pub fn options() -> Options {
     Options { segment_bytes: 8000, cache_bytes: 1 << 20, ..Options::default() }
+}
+
+/// Leaves even a few redone pages dirty.
+pub fn hasty() -> Options {
+    Options { rewritten_pages: 0, redo_threads: 2, ..options() }
 }
 
 impl Node {
@@ -117,6 +122,16 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Has the ledger hold each page against its tree, whose root the start held against the log.
+    pub fn assert_whole(&mut self) {
+        let Some(ledger) = &mut self.ledger else { return };
+        (0..ledger.accounts()).for_each(|account| _ = ledger.account(AccountId(account)).unwrap());
+    }
+
+    pub fn dirty_pages(&mut self) -> usize {
+        self.ledger.as_mut().unwrap().state().cached_and_dirty_pages().1
     }
 
     pub fn read(&mut self, from: u64, under: Position, limit: usize) -> Option<Excerpt> {

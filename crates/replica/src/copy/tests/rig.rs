@@ -263,7 +263,8 @@ impl Rig {
                 }
                 CopyStored::Applied
             }
-            CopyTask::Finish { tip, seal } => {
+            CopyTask::Finish { effects, tip, seal, .. } => {
+                self.store(CopyTask::Apply { effects, except: Vec::new() });
                 assert_eq!(state_root(self.file.hashes()), tip.statement.state_root);
                 assert_eq!(self.trust.open(&seal, self.now), Ok(tip.statement));
                 self.copied = Some((tip, seal));

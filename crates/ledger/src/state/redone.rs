@@ -1,0 +1,45 @@
+//! Pages that were brought up to date outside the file, and that a state takes over as dirty.
+
+use epochal_protocol::Position;
+
+use super::cache::{Cache, Frame};
+use super::hashing::{Node, hash_leaves};
+use super::page::join_pages;
+use super::{Page, PageIndex, State};
+
+/// Hashed and ready for the cache. It needs no state, so several can be made at once.
+pub struct Redone {
+    frames: Vec<(PageIndex, Box<Frame>)>,
+    hashes: Vec<Node>,
+}
+
+impl Redone {
+    /// The pages must ascend.
+    pub fn new(pages: &[PageIndex], contents: &[Page]) -> Self {
+        let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
+        let frame = |(&bytes, &leaves)| Box::new(Frame { bytes, leaves });
+        let frames = contents.iter().zip(leaves.as_chunks().0).map(frame);
+        Self { frames: pages.iter().copied().zip(frames).collect(), hashes: join_pages(&leaves) }
+    }
+
+    /// How many such pages a cache of this size can take, and still have room for blocks.
+    pub fn room_in(cache_bytes: usize) -> usize {
+        Cache::new(cache_bytes).roomy()
+    }
+}
+
+impl State {
+    /// Takes the pages in place of the source's, which may lack their changes after `since`. Nothing else may have
+    /// been done since [`Self::open`], and no page may come twice.
+    pub fn inherit(&mut self, Redone { frames, hashes }: Redone, since: Position) {
+        self.tree.update(frames.iter().map(|(page, _)| page.0).collect(), hashes);
+        self.tree.commit();
+        self.sweep.inherit(since);
+        for (page, frame) in frames {
+            let slot = self.cache.insert(page, frame);
+            self.cache.pin(slot);
+            self.cache[slot].dirty_after = Some(since);
+            self.sweep.mark(page, since);
+        }
+    }
+}

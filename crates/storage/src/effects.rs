@@ -1,0 +1,94 @@
+//! Reads effects back from the log, passing over the blocks, which are nine tenths of it.
+
+use std::ops::Range;
+
+use epochal_ledger::Effects;
+use epochal_protocol::Position;
+
+use crate::error::Result;
+use crate::frame::{self, Frame};
+use crate::index::IndexHead;
+use crate::names::SegmentName;
+use crate::record::LogRecord;
+use crate::{Advice, Disk, DiskFile, StoreError, table, trail};
+
+/// About how large a commit is, by itself and for each entry. A wrong guess costs only time.
+const COMMIT_BYTES: u64 = 2048;
+const BYTES_PER_ENTRY: u64 = 16;
+
+pub struct LogSegment {
+    pub name: SegmentName,
+    /// It holds no effects beyond this position.
+    pub until: Position,
+    pub index: Option<String>,
+}
+
+/// Visits in order the effects that lead from one position to another, each with a position by which it had
+/// happened, and says whether all were there. The segments are oldest first.
+pub fn between(
+    disk: &dyn Disk,
+    segments: &[LogSegment],
+    Range { start: mut done, end: until }: Range<Position>,
+    mut visit: impl FnMut(Position, &Effects) -> Result<()>,
+) -> Result<bool> {
+    if let Some((effects, end)) = trail::load(disk, done)?.filter(|&(_, end)| end <= until) {
+        effects.iter().try_for_each(|effects| visit(end, effects))?;
+        done = end;
+    }
+    let mut follow = |frame: Frame, done: &mut Position| {
+        if !LogRecord::is_block(&frame)
+            && let Some(LogRecord::Commit(_, steps)) = frame.decode()
+        {
+            for step in steps {
+                if step.after <= *done && *done < step.until && step.until <= until {
+                    visit(step.until, &step.effects)?;
+                    *done = step.until;
+                }
+            }
+        }
+        Ok(())
+    };
+    for segment in segments {
+        let end = segment.until.min(until);
+        if end <= done {
+            continue;
+        }
+        let Some(file) = disk.open(&segment.name.to_string())? else { continue };
+        for offset in announce_commits(disk, segment, &*file, done)? {
+            Frame::read(&*file, offset)?.map_or(Ok(()), |frame| follow(frame, &mut done))?;
+        }
+        if done < end {
+            frame::scan(&*file, segment.name.marker, |frame| follow(frame, &mut done))?;
+        }
+        // The newest is about to be searched for the requests that clients send again.
+        if done < until {
+            file.advise(Advice::Done);
+        }
+    }
+    Ok(done == until)
+}
+
+/// Begins to read the commits that go beyond `done`, and gives their offsets. None without a sound index.
+fn announce_commits(
+    disk: &dyn Disk,
+    segment: &LogSegment,
+    file: &dyn DiskFile,
+    done: Position,
+) -> Result<Vec<u64>> {
+    let index = segment.index.as_ref().map(|name| disk.open(name)).transpose()?.flatten();
+    let read = |index: &dyn DiskFile| table::read_head::<IndexHead>(index)?.records.rows::<u64>(index);
+    let records = match index.as_deref().map(read) {
+        None | Some(Err(StoreError::Damaged(_))) => return Ok(Vec::new()),
+        Some(records) => records?,
+    };
+    let ends = records.iter().skip(1).map(|&(first, _)| first).chain([segment.until.0]);
+    let wanted = records.iter().zip(ends).filter(|&(_, end)| done.0 < end);
+    file.advise(Advice::Scattered);
+    let announce = |(&(first, offset), end): (&(u64, u64), u64)| {
+        file.advise(Advice::Soon(
+            offset..offset + COMMIT_BYTES + end.saturating_sub(first) * BYTES_PER_ENTRY,
+        ));
+        offset
+    };
+    Ok(wanted.map(announce).collect())
+}

@@ -1,0 +1,23 @@
+//! Shares the work of a start among processors, which have nothing else to do until it ends.
+
+use parking_lot::Mutex;
+
+use crate::error::Result;
+
+/// Visits each item once, in no fixed order unless `threads` is 1, which starts none. It ends at a failure.
+pub fn for_each<T>(
+    threads: usize,
+    items: impl Iterator<Item = T> + Send,
+    visit: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let items = Mutex::new(Some(items));
+    let next = || items.lock().as_mut()?.next();
+    let work = || std::iter::from_fn(next).try_for_each(&visit).inspect_err(|_| *items.lock() = None);
+    std::thread::scope(|scope| {
+        // If the system gives no thread, there are only fewer to share the work.
+        let helpers: Vec<_> =
+            (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, work)).collect();
+        let join = |helper: std::thread::ScopedJoinHandle<_>| helper.join().expect("a helper panicked");
+        helpers.into_iter().map(join).fold(work(), Result::and)
+    })
+}

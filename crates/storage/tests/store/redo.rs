@@ -1,0 +1,97 @@
+//! A start that leaves the pages that it redoes dirty, and reads only the commits of the log.
+
+use epochal_protocol::Time;
+use epochal_replica::{Lane, Task};
+use epochal_storage::{Disk, FaultyDisk};
+
+use crate::chain::BLOCKS;
+use crate::node::{Node, founded, hasty};
+
+/// Its pages are still those of the genesis.
+fn unflushed(seed: u64, height: usize) -> FaultyDisk {
+    let disk = founded(seed);
+    let mut node = Node::open(&disk).unwrap();
+    while node.committed < height {
+        let mut tasks = node.next_tasks();
+        tasks.push(Task::Sync);
+        node.run(Lane::Log, tasks).unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
+    }
+    disk
+}
+
+fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
+    let mut bytes = vec![0; 8 * 4096];
+    disk.open("accounts.pages").unwrap().unwrap().read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+#[test]
+fn a_start_writes_no_page_and_an_idle_node_has_written_them_all_a_lap_later() {
+    let disk = unflushed(0, BLOCKS);
+    let mut node = Node::open_with(&disk, hasty()).unwrap();
+    assert!(node.dirty_pages() >= 8 && account_pages(&disk) == account_pages(&founded(0)));
+    for second in [10, 310] {
+        let flush = node.ledger.as_mut().unwrap().state().flush(Time(second * 1_000_000));
+        node.run(Lane::Background, Vec::from_iter(flush.map(Task::Flush))).unwrap();
+    }
+    disk.lose_power();
+    let mut node = Node::open_with(&disk, hasty()).unwrap();
+    assert_eq!((node.committed, node.dirty_pages()), (BLOCKS, 0));
+    node.assert_whole();
+}
+
+#[test]
+fn power_losses_in_a_row_at_any_write_of_such_a_start_or_of_what_follows_lose_nothing() {
+    let start = unflushed(0, 9);
+    for writes in 0.. {
+        let (disk, mut promised, mut finished) = (start.copy(writes), 9, false);
+        for life in 0..3 {
+            disk.fail_after(writes / (life + 1));
+            if let Ok(mut node) = Node::open_with(&disk, hasty()) {
+                assert!(node.committed >= promised, "write {writes}, life {life}");
+                node.assert_whole();
+                finished |= node.run_to(BLOCKS).is_ok() && life == 0;
+                promised = node.promised.0;
+            }
+            // The second life is only killed, so the third finds writes that were never synced.
+            if life == 1 { disk.mend() } else { disk.lose_power() }
+        }
+        let mut node = Node::open_with(&disk, hasty()).unwrap();
+        assert!(node.committed >= promised && node.serves_all(promised), "write {writes}");
+        node.assert_whole();
+        if finished {
+            assert!(writes > 60, "the run is too short to mean much");
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_bad_saved_hash_or_a_bad_index_costs_such_a_start_only_time() {
+    let start = unflushed(0, 4);
+    for hash in 0..8 {
+        let disk = start.copy(hash);
+        assert!(disk.corrupt("ledger.hashes", hash * 32) || disk.corrupt("accounts.hashes", hash * 32));
+        assert_eq!(Node::open_with(&disk, hasty()).unwrap().committed, 4);
+    }
+    let disk = unflushed(0, BLOCKS);
+    let indexes = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".index"));
+    assert!(indexes.filter(|name| disk.corrupt(name, 80)).count() > 3);
+    assert_eq!(Node::open_with(&disk, hasty()).unwrap().committed, BLOCKS);
+}
+
+#[test]
+fn a_start_does_not_read_the_blocks_of_sealed_segments() {
+    let disk = unflushed(0, BLOCKS);
+    Node::open_with(&disk, hasty()).unwrap();
+    let read_by_a_start = |disk: &FaultyDisk| {
+        let before = disk.bytes_moved();
+        assert_eq!(Node::open_with(disk, hasty()).unwrap().committed, BLOCKS);
+        disk.bytes_moved() - before
+    };
+    let (blind, indexes) = (disk.copy(0), disk.list().unwrap());
+    indexes.iter().filter(|name| name.ends_with(".index")).for_each(|name| _ = blind.corrupt(name, 80));
+    let blocks: usize = crate::chain::CHAIN.blocks.iter().map(|block| block.payload.bytes().len()).sum();
+    assert!(read_by_a_start(&disk) + blocks as u64 <= read_by_a_start(&blind));
+}
