@@ -127,11 +127,19 @@ impl Client {
             Box::pin(self.verify_receipt(answer, request.id(), seen, &connection)).await
         };
         let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), kind);
-        let mut place = self.0.pending.join(request.id());
+        let mut place = self.0.pending.join(request.id(), age);
+        let overtaken = async {
+            let receipt = place.overtaken().await;
+            // One that went straight out is owed its own validator's answer, which is what its caller asked for.
+            if kind == Kind::Resend && !was_held_back.load(Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            receipt
+        };
         let answer = tokio::select! {
             biased;
             answer = asking.run(deadline, attempt) => answer,
-            receipt = place.overtaken() => Ok((*receipt, asking.retries() + 1)),
+            receipt = overtaken => Ok((*receipt, asking.retries() + 1)),
         };
         let saved = Saved::new(answer.map_err(|error| match error {
             // It was never refused itself, but the cause is the same.

@@ -1,65 +1,49 @@
 //! The submissions that one client has under way. Under overload a request may be resent while the first call
-//! still waits its turn. Whichever gets the receipt, the first then has it too: sent in its turn, it would take
+//! still waits its turn. Whichever gets the receipt, the other then has it too: sent in its turn, it would take
 //! a place in a queue and a look-up on some validator's disk, for nothing.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use epochal_protocol::{Receipt, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// Holds only what some call is waiting for.
+/// Holds only what some call is waiting for, by its request and the call's own number.
 #[derive(Default)]
-pub struct Pending(Mutex<BTreeMap<RequestId, oneshot::Sender<Box<Receipt>>>>);
+pub struct Pending(Mutex<BTreeMap<(RequestId, u64), oneshot::Sender<Box<Receipt>>>>);
 
-/// One call's place. Only the first for each request has one that is ever filled.
+/// One call's place.
 pub struct Place<'a> {
     pending: &'a Pending,
-    id: RequestId,
-    receipt: Option<oneshot::Receiver<Box<Receipt>>>,
+    key: (RequestId, u64),
+    receipt: oneshot::Receiver<Box<Receipt>>,
 }
 
 impl Pending {
-    pub fn join(&self, id: RequestId) -> Place<'_> {
-        let receipt = match self.0.lock().entry(id) {
-            Entry::Occupied(_) => None,
-            Entry::Vacant(place) => {
-                let (sender, receiver) = oneshot::channel();
-                place.insert(sender);
-                Some(receiver)
-            }
-        };
-        Place { pending: self, id, receipt }
+    pub fn join(&self, id: RequestId, call: u64) -> Place<'_> {
+        let (sender, receipt) = oneshot::channel();
+        self.0.lock().insert((id, call), sender);
+        Place { pending: self, key: (id, call), receipt }
     }
 }
 
 impl Place<'_> {
-    /// The verified receipt that a later call got.
+    /// The verified receipt that another call got.
     pub async fn overtaken(&mut self) -> Box<Receipt> {
-        match &mut self.receipt {
-            Some(receipt) => receipt.await.expect("a sender leaves only by sending, or with its place"),
-            None => std::future::pending().await,
-        }
+        (&mut self.receipt).await.expect("a sender leaves only by sending, or with its place")
     }
 
-    /// Passes a verified receipt to the first call, unless this is it.
+    /// Passes a verified receipt to the other calls for the same request.
     pub fn share(&self, receipt: &Receipt) {
-        if self.receipt.is_none()
-            && let Some(first) = self.pending.0.lock().remove(&self.id)
-        {
-            _ = first.send(Box::new(receipt.clone()));
+        let (id, mut calls) = (self.key.0, self.pending.0.lock());
+        for (_, other) in calls.extract_if((id, 0)..=(id, u64::MAX), |key, _| *key != self.key) {
+            _ = other.send(Box::new(receipt.clone()));
         }
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        if self.receipt.take().is_some()
-            && let Entry::Occupied(place) = self.pending.0.lock().entry(self.id)
-            && place.get().is_closed()
-        {
-            place.remove();
-        }
+        self.pending.0.lock().remove(&self.key);
     }
 }

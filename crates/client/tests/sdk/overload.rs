@@ -73,3 +73,19 @@ async fn the_receipt_of_a_resend_ends_the_first_call_too() {
     let (first, again) = tokio::join!(client.submit(&request, DEADLINE), resend);
     assert_eq!(first.unwrap().receipt, again.receipt);
 }
+
+#[tokio::test]
+async fn a_resend_that_is_held_back_ends_with_the_first_call() {
+    let scene = Scene::new(2);
+    scene.validators[1].behave(Conduct::Says(Code::Busy));
+    scene.chain.lock().stalled = true;
+    let (client, request) = (scene.client(0), scene.request());
+    let end_stall = async {
+        until(|| scene.submissions()[1] > 1).await;
+        scene.chain.lock().stalled = false;
+    };
+    let resend = client.resend_elsewhere(&request, Duration::from_secs(2));
+    let (first, again, ()) = tokio::join!(client.submit(&request, DEADLINE), resend, end_stall);
+    assert_eq!(first.unwrap().receipt, again.unwrap().receipt);
+    assert_eq!(scene.submissions()[0], 1);
+}
