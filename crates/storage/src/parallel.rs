@@ -15,9 +15,9 @@ pub fn for_each<T>(
     let work = || std::iter::from_fn(next).try_for_each(&visit).inspect_err(|_| *items.lock() = None);
     std::thread::scope(|scope| {
         // If the system gives no thread, there are only fewer to share the work.
-        let helpers: Vec<_> =
+        let others: Vec<_> =
             (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, work)).collect();
-        let join = |helper: std::thread::ScopedJoinHandle<_>| helper.join().expect("a helper panicked");
-        helpers.into_iter().map(join).fold(work(), Result::and)
+        let join = |other: std::thread::ScopedJoinHandle<_>| other.join().expect("a thread panicked");
+        others.into_iter().map(join).fold(work(), Result::and)
     })
 }

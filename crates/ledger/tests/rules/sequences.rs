@@ -23,6 +23,16 @@ fn a_resend_is_used_in_the_same_block_in_a_later_epoch_and_after_its_key_is_gone
 }
 
 #[test]
+fn a_sequence_is_used_tentatively_from_its_execution_until_that_is_undone() {
+    let (Net { mut ledger, now, .. }, request) = (Net::new(&[10; 4]), void(client(0), 0));
+    let id = request.id();
+    ledger.execute(Epoch(1), now.next(), &[request]).unwrap();
+    assert_eq!((ledger.is_used(id).unwrap(), ledger.is_used_tentatively(id).unwrap()), (false, true));
+    ledger.roll_back();
+    assert!(!ledger.is_used_tentatively(id).unwrap());
+}
+
+#[test]
 fn skipped_requests_change_nothing_but_the_time() {
     let mut net = Net::new(&[10; 4]);
     let before = net.block(&[void(client(0), 0)]).statement;
