@@ -154,9 +154,6 @@ impl Replica {
         if page.len() > limits::CHECKPOINT_PAGE {
             return Err(Invalid::Shape("too many checkpoints"));
         }
-        if self.peers.is_shunned(&from, self.out.now) {
-            return Ok(());
-        }
         self.on_old_checkpoints(&page)?;
         for certified in page.iter().map(|certified| CertifiedCheckpoint::clone(certified)) {
             if self

@@ -256,7 +256,7 @@ impl Replica {
         match message.epoch() {
             Some(epoch) if epoch < self.committee.epoch() => return self.on_straggler(from),
             Some(epoch) if epoch > self.committee.epoch() => return self.on_early(from, epoch, message),
-            Some(_) if self.peers.is_shunned(&from, self.out.now) => return,
+            _ if message.can_be_false() && self.peers.is_shunned(&from, self.out.now) => return,
             _ => {}
         }
         if let Err(invalid) = self.dispatch(from, message) {

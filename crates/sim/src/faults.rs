@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochal_replica::{Event, Milestone, Tuning};
+use epochal_replica::{Event, Message, Milestone, Tuning};
 use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
 
@@ -152,6 +152,12 @@ impl World {
 
     pub fn lose_messages(&mut self, filter: Filter) {
         self.network.filter = Some(filter);
+    }
+
+    /// Hands a message over at once, past every cut and filter, as if the first machine had sent it.
+    pub fn slip(&mut self, from: MachineId, to: MachineId, message: Message) {
+        let Some(life) = self.machines[to].process.as_ref().map(|process| process.life) else { return };
+        self.post(to, life, Event::Message { from: self.machines[from].node_key, message });
     }
 
     pub fn heal_network(&mut self) {

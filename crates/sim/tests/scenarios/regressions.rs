@@ -1,8 +1,13 @@
 //! Bugs that the simulator or the audit found. Journals 018, 020 and 030 tell each one's story.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_replica::{CopyAnswer, CopyMessage, Message, Role, Tuning};
+use epochal_consensus::Opening;
+use epochal_protocol::{Qc, Seal};
+use epochal_replica::{Confirm, CopyAnswer, CopyMessage, Message, Role, Tuning};
 use epochal_sim::{Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -123,4 +128,67 @@ fn a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict
     world.crash(0, Crash::Kill);
     world.heal_network();
     settle(&mut world, Some(1)).map(drop)
+}
+
+#[test]
+fn a_copier_verifies_no_more_seals_from_a_server_that_sent_a_false_one() -> Verdict {
+    let mut world = four_equals()?;
+    world.wipe(3);
+    let latest = Rc::new(RefCell::new(None));
+    world.lose_messages({
+        let latest = latest.clone();
+        Box::new(move |_, to, message| {
+            if let Message::Certificate(Opening::Qc(qc)) = message
+                && qc.ballot.commits.is_some()
+            {
+                latest.replace(Some(Qc::clone(qc)));
+            }
+            to == 3
+        })
+    });
+    world.start(3)?;
+    world.run_for(seconds(2))?;
+    let truth = latest.take().expect("the others commit");
+    let mut lie = truth.clone();
+    lie.ballot.last ^= true;
+
+    // Only a seal that the copier verifies can move its view.
+    let mut is_moved_by = |from, qc: &Qc| {
+        let (seal, frontier) = (Seal::Commit(Arc::new(qc.clone())), Default::default());
+        let answer = CopyAnswer::Effects { effects: Vec::new(), seal, frontier };
+        world.slip(from, 3, Message::Copy(CopyMessage::Answer { id: 0, answer }));
+        world.run_for(ms(1)).map(|()| world.status(3).expect("running").view >= truth.ballot.view)
+    };
+    assert!(!is_moved_by(0, &lie)?);
+    assert!(!is_moved_by(0, &truth)?, "the liar is still heard");
+    assert!(is_moved_by(1, &truth)?);
+    Ok(())
+}
+
+/// Each asking once counted as the end of a round, and voters wait longer for a leader whose rounds are long.
+#[test]
+fn a_leader_gains_no_time_by_asking_again_to_have_a_block_confirmed() -> Verdict {
+    let mut plan = Plan::calm(&[25; 4]);
+    (plan.tuning.confirm, plan.tuning.term_ms) = (Confirm::Always, 1000);
+    let mut world = running(plan)?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    let asking = Rc::new(RefCell::new(None));
+    world.lose_messages({
+        let asking = asking.clone();
+        Box::new(move |from, _, message| {
+            let mut asking = asking.borrow_mut();
+            if from == 0 && matches!(message, Message::Confirm(_)) {
+                asking.get_or_insert(message.clone());
+            }
+            from == 0 && asking.is_some()
+        })
+    });
+    wait(&mut world, "m0 asks, and falls silent", |_| asking.borrow().is_some())?;
+    let (asking, began) = (asking.borrow().clone().expect("just seen"), world.elapsed());
+    while leader(&world, 1) == 0 {
+        (1..4).for_each(|id| world.slip(0, id, asking.clone()));
+        world.run_for(ms(5))?;
+        assert!(world.elapsed() - began < ms(2 * world.plan.tuning.timeout_ms), "m0 is still waited for");
+    }
+    Ok(())
 }
