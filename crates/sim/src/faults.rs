@@ -125,6 +125,11 @@ impl World {
         self.machines[id].slowness = times;
     }
 
+    pub fn delay_link(&mut self, id: MachineId, delay: Duration) {
+        self.note(id, "link delayed");
+        self.machines[id].link_delay = delay;
+    }
+
     /// Sets its clock so many microseconds ahead. A process never sees time run backwards, so that kills it.
     pub fn skew_clock(&mut self, id: MachineId, ahead: i64) {
         self.note(id, "clock skewed");
@@ -174,7 +179,7 @@ impl World {
         self.weather = self.plan.weather;
         self.traps.clear();
         for machine in &mut self.machines {
-            (machine.fuse, machine.slowness) = (None, 1);
+            (machine.fuse, machine.slowness, machine.link_delay) = (None, 1, Duration::ZERO);
             machine.data.mend();
             machine.keys.mend();
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::Signed;
-use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time};
+use epochal_protocol::{CertifiedCheckpoint, PublicKey, Time, View};
 use epochal_replica::{Action, Event, Lane, Message, Peer, Replica, Setup, Status, Stored, Task, Tuning};
 use epochal_storage::{FaultyDisk, Store};
 
@@ -36,6 +36,8 @@ pub(crate) struct Machine {
     pub skew: i64,
     /// How many times slower than planned its disks and jobs are.
     pub slowness: u32,
+    /// What its own link adds to every message to or from a peer.
+    pub link_delay: Duration,
     /// How it will go down when its disk fails, as it has been set to.
     pub fuse: Option<Crash>,
     /// Synced bytes have changed under it, so it may stop, and may have lost what it promised to keep.
@@ -84,6 +86,7 @@ impl World {
             backup: None,
             skew: 0,
             slowness: 1,
+            link_delay: Duration::ZERO,
             fuse: None,
             corrupted: false,
             keys_corrupted: false,
@@ -110,6 +113,16 @@ impl World {
 
     pub fn status(&self, id: MachineId) -> Option<Status> {
         self.machines[id].process.as_ref().map(|process| process.replica.status())
+    }
+
+    /// Who leads each view after the one that `observer` is in, if the epoch lasts.
+    pub fn next_leaders(&self, observer: MachineId) -> impl Iterator<Item = MachineId> {
+        let view = self.status(observer).expect("running").view;
+        let committee = self.history.latest_checkpoint().checkpoint.next_committee().expect("it sits");
+        (view.0 + 1..).map(move |view| {
+            let key = committee[committee.leader(View(view))].node_key;
+            self.machines().find(|&id| self.machines[id].node_key == key).expect("someone runs it")
+        })
     }
 
     pub(crate) fn describe(&self, id: MachineId) -> String {

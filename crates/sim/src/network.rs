@@ -84,7 +84,8 @@ impl World {
             return self.coverage.note("message lost");
         }
         let busy_until = &mut link.busy_until[usize::from(message.is_bulk())];
-        *busy_until = (self.now + weather.delay + self.chance.up_to(weather.jitter)).max(*busy_until);
+        let delay = weather.delay + self.machines[from].link_delay + self.machines[to].link_delay;
+        *busy_until = (self.now + delay + self.chance.up_to(weather.jitter)).max(*busy_until);
         let (mut arrival, connection) = (*busy_until, link.connection);
         let delivery = || Happening::Delivery { from, to, connection, message: message.clone() };
         if self.chance.percent(weather.duplication) {

@@ -12,6 +12,8 @@ const TICK: Duration = ms(5);
 const TICKS_PER_TRANSFER: u32 = 4;
 /// A transfer that is offered this long before a fault can still be caught by it.
 const IN_FLIGHT: Duration = seconds(1);
+const FIRST_NAP: Duration = ms(100);
+const NAP_GROWTH: Duration = ms(30);
 
 #[derive(Args, Clone, Debug)]
 pub struct Trial {
@@ -22,9 +24,15 @@ pub struct Trial {
     hop_ms: u64,
     #[arg(long, default_value_t = Tuning::default().term_ms)]
     term_ms: u64,
-    /// What the leader and others do, up to 30% of the stake.
+    /// What the leader and others do.
     #[arg(long, value_enum)]
     fault: Option<Fault>,
+    /// The most stake that they hold.
+    #[arg(long, default_value_t = 30)]
+    percent: u64,
+    /// They are instead so many leaders in a row, beginning with one of the next few.
+    #[arg(long, conflicts_with = "percent")]
+    in_a_row: Option<usize>,
     /// Calls a close just before the fault.
     #[arg(long)]
     close: bool,
@@ -36,8 +44,14 @@ enum Fault {
     Kill,
     /// Their connections stay open, as after a loss of power.
     Pause,
+    /// Their links add two hops to every message.
+    Lag,
     Censor,
     SlowCensor,
+    /// They censor, and never hand over.
+    Overstay,
+    /// They also grow slower by degrees, to stretch the voters' patience.
+    Creep,
 }
 
 impl Trial {
@@ -56,20 +70,36 @@ impl Trial {
         world.run_for(seconds(3) + chance.up_to(seconds(5)))?;
 
         // The leader at the time of the fault is not known yet, so room is left for it.
-        let mut room = (stakes.iter().sum::<u64>() * 3 / 10).saturating_sub(30);
+        let mut room = (stakes.iter().sum::<u64>() * self.percent / 100).saturating_sub(30);
         let mut order: Vec<_> = world.machines().collect();
         order.sort_by_cached_key(|_| chance.within(0..=u64::MAX));
-        let (faulty, mut sound): (Vec<_>, Vec<_>) =
-            order.into_iter().partition(|&id| room.checked_sub(stakes[id]).map(|rest| room = rest).is_some());
+        let row: Option<Vec<_>> =
+            self.in_a_row.map(|count| world.next_leaders(0).skip(2).take(count).collect());
+        let (faulty, mut sound): (Vec<_>, Vec<_>) = order.into_iter().partition(|id| match &row {
+            Some(row) => row.contains(id),
+            None => room.checked_sub(stakes[*id]).map(|rest| room = rest).is_some(),
+        });
 
         let (began, mut waiting, mut waits) = (world.elapsed(), Vec::new(), [Vec::new(), Vec::new()]);
+        let (mut nap, mut wakes) = (FIRST_NAP, Duration::ZERO);
         for tick in 0.. {
             let now = world.elapsed() - began;
             if tick * TICK == IN_FLIGHT {
                 let leader = world.status(sound[0]).expect("sound").leader;
-                let leader = sound.extract_if(.., |id| world.member(*id) == Some(leader)).next();
-                self.strike(&mut world, faulty.iter().copied().chain(leader));
+                let leader =
+                    sound.extract_if(.., |id| row.is_none() && world.member(*id) == Some(leader)).next();
+                self.strike(&mut world, faulty.iter().copied().chain(leader))?;
                 waiting.retain(|&(_, at, _)| Some(at) != leader);
+            }
+            if matches!(self.fault, Some(Fault::Creep)) && now >= wakes {
+                let leader = world.status(sound[0]).expect("sound").leader;
+                match faulty.iter().find(|&&id| world.member(id) == Some(leader)) {
+                    Some(&liar) if now >= IN_FLIGHT => {
+                        world.pause(liar, nap);
+                        (wakes, nap) = (now + nap + 3 * ms(self.hop_ms), nap + NAP_GROWTH);
+                    }
+                    _ => nap = FIRST_NAP,
+                }
             }
             if now < 2 * WINDOW && tick % TICKS_PER_TRANSFER == 0 {
                 let at = chance.pick(sound.clone()).expect("most are sound");
@@ -90,7 +120,7 @@ impl Trial {
         }))
     }
 
-    fn strike(&self, world: &mut World, victims: impl Iterator<Item = MachineId>) {
+    fn strike(&self, world: &mut World, victims: impl Iterator<Item = MachineId>) -> Verdict {
         if self.close {
             world.call_close();
         }
@@ -99,9 +129,16 @@ impl Trial {
                 None => {}
                 Some(Fault::Kill) => world.crash(id, Crash::Kill),
                 Some(Fault::Pause) => world.pause(id, 6 * WINDOW),
+                Some(Fault::Lag) => world.delay_link(id, 2 * ms(self.hop_ms)),
                 Some(Fault::Censor) => world.attack(id, &[Attack::Censor]),
                 Some(Fault::SlowCensor) => world.attack(id, &[Attack::Slow, Attack::Censor]),
+                Some(Fault::Overstay | Fault::Creep) => {
+                    let endless = Tuning { term_ms: 60_000, timeout_ms: 60_000, ..world.plan.tuning.clone() };
+                    world.retune(id, endless)?;
+                    world.attack(id, &[Attack::Censor]);
+                }
             }
         }
+        Ok(())
     }
 }
