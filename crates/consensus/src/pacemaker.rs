@@ -27,6 +27,8 @@ pub struct Patience {
     pub term: Duration,
     /// With the grace after its term, however slow its rounds. It is the leader who makes them so.
     pub turn: Duration,
+    /// What a round would take if everyone were as slow as we are. No shorter wait is the leader's fault.
+    pub least: Duration,
 }
 
 #[derive(Debug)]
@@ -36,10 +38,10 @@ pub struct Pacemaker {
     progressed: Time,
     /// A running mean of the time from one QC to the next.
     round: Duration,
-    /// For the views that have failed since the last commit.
+    /// For the views that have failed lately.
     strikes: u32,
-    /// The wait that applied, if we have given up on this view.
-    failing: Option<Duration>,
+    /// When we gave up on this view, if we have, and the wait that applied.
+    failing: Option<(Time, Duration)>,
     timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
 }
 
@@ -65,9 +67,13 @@ impl Pacemaker {
     }
 
     pub fn enter(&mut self, view: View, now: Time) {
-        if let Some(wait) = self.failing.take() {
-            let share = (now - self.entered).div_duration_f64(wait).min(1.0) * f64::from(WHOLE);
-            self.strikes = (self.strikes + share as u32).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
+        if let Some((gave_up, wait)) = self.failing.take() {
+            let strikes = |span: Duration, most: u32| {
+                (span.div_duration_f64(wait).min(most.into()) * f64::from(WHOLE)) as u32
+            };
+            // Leaving a view takes one hop and no leader. If that is slow, it is not bad luck with leaders.
+            let more = strikes(gave_up - self.entered, 1) + strikes(now - gave_up, BAD_LUCK);
+            self.strikes = (self.strikes + more).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
         }
         (self.view, self.entered, self.progressed) = (view, now, now);
         self.timeouts = self.timeouts.split_off(&view);
@@ -79,25 +85,22 @@ impl Pacemaker {
         self.progressed = now;
     }
 
-    /// Entries were committed.
-    pub fn committed(&mut self) {
-        self.strikes = 0;
-    }
-
-    /// A term ended in good order, but committed nothing. That says little of whether full blocks get through.
-    pub fn idle_term(&mut self) {
+    /// Entries were committed, or an idle term ended in good order. Under load this soon undoes a back-off, but
+    /// one lucky round does not.
+    pub fn relax(&mut self) {
         self.strikes = self.strikes.saturating_sub(WHOLE / 2);
     }
 
     /// We give up on a leader that may be sound. The view counts by how long it lasts, whoever ends it: a rush
     /// of skipped views says nothing of how slow the network is.
-    pub fn give_up(&mut self, patience: Patience) {
-        self.failing = Some(self.wait(patience));
+    pub fn give_up(&mut self, patience: Patience, now: Time) {
+        self.failing = Some((now, self.wait(patience)));
     }
 
     /// How long a leader, or a peer that was pinged, may now be silent.
     pub fn wait(&self, patience: Patience) -> Duration {
         self.back_off((3 * self.round).clamp(patience.stall, MAX_STRETCH * patience.stall))
+            .max(patience.least)
     }
 
     fn back_off(&self, span: Duration) -> Duration {
@@ -105,9 +108,16 @@ impl Pacemaker {
         (0..times).fold(span, |span, _| span * 3 / 2)
     }
 
+    /// When the leader should propose its last block.
+    pub fn term_ends(&self, patience: Patience) -> Time {
+        self.entered + self.back_off(patience.term)
+    }
+
     pub fn deadline(&self, patience: Patience) -> Time {
         let wait = self.wait(patience);
-        let turn = (patience.term + 2 * wait).min(self.back_off(patience.turn));
+        let turn = (self.back_off(patience.term) + 2 * wait).min(self.back_off(patience.turn));
+        // It takes three rounds to open a term and end it.
+        let turn = turn.max(patience.term + 3 * patience.least);
         (self.progressed + wait).min(self.entered + turn)
     }
 

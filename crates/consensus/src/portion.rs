@@ -1,4 +1,4 @@
-//! How large a block may be after views have failed.
+//! How large a block may be after views have failed, and how much is forwarded to its leader.
 //!
 //! Validators that are short of processors can take longer over a full block than they will wait for its QC.
 //! The view fails, the next leader offers the same backlog, and checking blocks that will be abandoned leaves
@@ -22,7 +22,12 @@ impl Portion {
         self.0
     }
 
-    /// A view failed with requests in its blocks. Once is more likely the leader's fault than the blocks'.
+    /// The same part of `full` as this is of a full block.
+    pub fn of(self, full: usize) -> usize {
+        full * self.0 / FULL
+    }
+
+    /// A view failed with requests in its blocks, or on their way to its leader. Once is more likely the leader's fault than the blocks'.
     pub fn abandoned(&mut self) {
         self.0 = (self.0 / if self.0 == FULL { 2 } else { 4 }).max(SMALLEST);
     }

@@ -35,6 +35,13 @@ impl<T> Queue<T> {
         self.stirred.notify_one();
     }
 
+    /// Adds an item in front of the first that it may pass.
+    pub fn push_past(&self, item: T, may_pass: impl Fn(&T) -> bool) {
+        let items = &mut self.inner.lock().items;
+        items.insert(items.iter().position(may_pass).unwrap_or(items.len()), item);
+        self.stirred.notify_one();
+    }
+
     /// Ends all waiting, once what is queued has been taken.
     pub fn close(&self) {
         self.inner.lock().closed = true;
@@ -63,5 +70,18 @@ impl<T> Queue<T> {
             None => self.stirred.wait_while(&mut inner, idle),
         }
         std::mem::take(&mut inner.items).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_that_pass_others_keep_their_own_order() {
+        let queue = Queue::default();
+        queue.extend([1, 2]);
+        [10, 20].into_iter().for_each(|urgent| queue.push_past(urgent, |&queued| queued < 10));
+        assert_eq!(queue.take_all(None), [10, 20, 1, 2]);
     }
 }

@@ -64,7 +64,8 @@ impl Threads {
     }
 
     pub fn work(&self, job: Job) {
-        self.jobs.push((job, Instant::now()));
+        let is_urgent = job.is_urgent();
+        self.jobs.push_past((job, Instant::now()), |(queued, _)| is_urgent && !queued.is_urgent());
     }
 
     /// Hands each lane its tasks together, so that they share one sync.

@@ -173,8 +173,9 @@ impl Replica {
         } else if !self.out.due(self.admission.next_forward) {
             return;
         }
-        let (base, now) =
-            ((limits::FORWARDED / self.committee.seats().len()).max(limits::CHECK_BATCH), self.out.now);
+        let share = (limits::FORWARDED / self.committee.seats().len()).max(limits::CHECK_BATCH);
+        // Votes queue behind what we forward, so a leader that makes small blocks gets as much less.
+        let (base, now) = (self.ordering.portion.of(share), self.out.now);
         let allowance = self.admission.holding.allowance(base, self.cadence.round());
         loop {
             let (mut batch, mut bytes) = (Vec::new(), 0);

@@ -163,10 +163,10 @@ impl Replica {
             self.ordering.chain.commit(commit.block, commit.statement);
             self.ordering.seals.retain(|seal| above(seal));
             if !committed.executions.is_empty() {
-                self.ordering.pacemaker.committed();
+                self.ordering.pacemaker.relax();
                 self.ordering.portion.committed();
             } else if qc.ballot.last {
-                self.ordering.pacemaker.idle_term();
+                self.ordering.pacemaker.relax();
             }
         }
         if !committed.executions.is_empty() {

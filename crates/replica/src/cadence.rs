@@ -48,10 +48,12 @@ impl Cadence {
         self.sighted.truncate(2 * limits::WINDOW as usize);
     }
 
-    pub fn certified(&mut self, block: BlockRef, now: Time) {
-        if let Some((_, sighted)) = self.sighted.iter().find(|(at, _)| *at == block) {
-            self.round = (3 * self.round + (now - *sighted).min(LONGEST_ROUND)) / 4;
-        }
+    /// Returns how long the block's round took, if its start was seen.
+    pub fn certified(&mut self, block: BlockRef, now: Time) -> Option<Duration> {
+        let (_, sighted) = self.sighted.iter().find(|(at, _)| *at == block)?;
+        let round = (now - *sighted).min(LONGEST_ROUND);
+        self.round = (3 * self.round + round) / 4;
+        Some(round)
     }
 
     pub fn checked(&mut self, waited: Duration) {

@@ -3,7 +3,7 @@
 //! leader sends each QC alone, and asks the voters to confirm it. It does the same for other blocks where that pays.
 
 use epochal_consensus::{Counted, Votes};
-use epochal_protocol::{Ballot, BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
+use epochal_protocol::{BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
 
 use crate::outbox::stage;
 use crate::replica::Fatal;
@@ -48,26 +48,26 @@ impl Replica {
 
     pub(crate) fn ask_to_confirm(&mut self, qc: &Qc) {
         self.out.send_all(self.peers.connected(), Message::Confirm(qc.clone()));
-        self.take_up(qc.ballot);
+        self.take_up(qc);
     }
 
     pub(crate) fn on_ask_to_confirm(&mut self, from: PublicKey, qc: &Qc) -> Result<(), Invalid> {
         self.learn_from(qc)?;
         // One that was no news has not been verified, so only its rank is looked at.
-        let held = self.safety.high_qc().ballot;
-        if qc.rank() == held.rank() && from == self.leader_of(held.view) {
-            self.take_up(held);
+        let held = self.safety.high_qc().clone();
+        if qc.rank() == held.rank() && from == self.leader_of(held.ballot.view) {
+            self.take_up(&held);
         }
         Ok(())
     }
 
     /// Once for each QC. By asking again, a liar could stretch our measure of a round, or have us undo and
     /// redo a rival branch.
-    fn take_up(&mut self, certified: Ballot) {
+    fn take_up(&mut self, certified: &Qc) {
         let Confirmations { asked, is_pending, .. } = &mut self.ordering.confirmations;
         if certified.rank() > *asked {
             (*asked, *is_pending) = (certified.rank(), true);
-            self.cadence.certified(certified.block, self.out.now);
+            self.time_round(certified);
         }
     }
 

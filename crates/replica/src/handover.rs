@@ -252,6 +252,7 @@ impl Replica {
         self.committee = self.trust.committee().clone();
         self.safety.begin_epoch(certified.clone(), self.committee.clone());
         self.out.store(Task::Keep(Arc::new(certified)));
+        self.form.end_views(1, true);
         self.ordering = Ordering::new(&self.safety, None, self.out.now);
         (self.arrivals, self.replay) = Default::default();
         self.attendance.begin_epoch();

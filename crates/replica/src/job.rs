@@ -64,6 +64,11 @@ impl Job {
         Self { network, entropy: Box::new(Entropy::from_rng(entropy)), work }
     }
 
+    /// Whether a vote waits for it. Other jobs only make more work for votes, and should not go ahead of it.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.work, Work::Payload(..) | Work::Stripes(..))
+    }
+
     /// The bytes of requests whose signatures it checks.
     pub fn signed_bytes(&self) -> usize {
         match &self.work {

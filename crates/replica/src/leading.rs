@@ -15,6 +15,8 @@ use crate::{Message, Replica, cadence};
 
 /// A request for one transfer is over twice this long, and can change two pages of accounts.
 const BYTES_PER_PAGE: usize = 64;
+/// Even a slow leader serves this part of a term. A shorter spell of slowness is not worth a change of leader.
+const SHORTEST_TERMS: u32 = 10;
 
 #[derive(Debug)]
 pub(crate) struct Term {
@@ -31,6 +33,9 @@ pub(crate) struct Term {
     light: bool,
     /// Our blocks that someone is waiting on, and that no proposal has yet set out to commit.
     awaited: VecDeque<Height>,
+    /// Whether a QC has been sent alone. A heartbeat would then bring no news, and voters would take us for
+    /// stalled, so every later QC is sent too.
+    announces: bool,
     /// Whether the `last` block has been proposed.
     over: bool,
     /// The term's first block, while its signature waits for the disk.
@@ -65,6 +70,11 @@ impl Replica {
         }
     }
 
+    /// A term that has begun is always ended in good order.
+    pub(crate) fn declines_to_lead(&self) -> bool {
+        self.ordering.term.is_none() && (self.recovery.resigned || self.form.should_sit_out())
+    }
+
     /// Those who forwarded the backlog still hold it, and will send it to the next leader.
     pub(crate) fn end_term(&mut self) {
         if self.ordering.term.take().is_some_and(|term| !term.over) {
@@ -80,6 +90,10 @@ impl Replica {
         if self.ordering.term.is_none() {
             self.begin_term();
         }
+        if let Some(term) = self.ordering.term.as_mut().filter(|_| self.form.should_yield()) {
+            let shortest = Duration::from_millis(self.tuning.term_ms) / SHORTEST_TERMS;
+            term.ends = term.ends.min(self.ordering.pacemaker.entered() + shortest);
+        }
         if self.next_proposal().is_some_and(|time| self.out.due(time)) {
             self.propose()?;
             self.out.wake_at(self.out.now);
@@ -90,14 +104,14 @@ impl Replica {
     /// The first block builds on the high QC's block, so that has to be fetched first.
     fn begin_term(&mut self) {
         let base = self.safety.high_qc().ballot.block;
-        if !self.ordering.chain.holds(base) || self.recovery.resigned {
+        if !self.ordering.chain.holds(base) || self.declines_to_lead() {
             return;
         }
         if let Opening::Tc(_) = self.safety.opening() {
             self.out.send_all(self.connected_seats(), Message::Certificate(self.safety.opening().clone()));
         }
         self.ordering.term = Some(Term {
-            ends: self.ordering.pacemaker.entered() + self.patience().term,
+            ends: self.ordering.pacemaker.term_ends(self.patience()),
             base: Qc::clone(self.safety.high_qc()),
             tip: base,
             tip_time: self.ordering.chain.time_of(base),
@@ -105,6 +119,7 @@ impl Replica {
             proposed_at: None,
             light: false,
             awaited: VecDeque::new(),
+            announces: false,
             over: false,
             unsigned: None,
             published: None,
@@ -231,15 +246,21 @@ impl Replica {
             Counted::Twice(votes) => self.accuse(seat, Offence::TwoVotes(votes)),
             Counted::Certified(qc) => {
                 stage("certified", qc.ballot.block.height);
-                let ours = self.ordering.term.is_some();
-                if ours && self.wants_confirming(qc.ballot.block) {
-                    self.ask_to_confirm(&qc);
-                } else if ours && (qc.ballot.last || self.seals_entries(&qc)) {
-                    // The next block will carry it too, but receipts and the next leader should not wait for that.
-                    self.out.send_all(self.peers.connected(), Message::certificate(&qc));
-                }
+                self.announce(&qc);
                 self.observe_qc(*qc);
             }
+        }
+    }
+
+    /// The next block will carry the QC too, but receipts and the next leader should not wait for that.
+    fn announce(&mut self, qc: &Qc) {
+        let (confirm, seals) = (self.wants_confirming(qc.ballot.block), self.seals_entries(qc));
+        let Some(term) = &mut self.ordering.term else { return };
+        term.announces |= confirm || seals || qc.ballot.last;
+        if confirm {
+            self.ask_to_confirm(qc);
+        } else if term.announces {
+            self.out.send_all(self.peers.connected(), Message::certificate(qc));
         }
     }
 }

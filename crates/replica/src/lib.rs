@@ -6,9 +6,9 @@
 //! |---|---|
 //! | `admission`, `holding` | takes it from a client, checks it, and holds it until it has an entry |
 //! | `backlog` | queues it at the leader, fairly, and checks it again |
-//! | `leading`, `cadence` | puts it in a block |
+//! | `leading`, `cadence`, `form` | puts it in a block |
 //! | `stripes`, `spreading` | bring the block to everyone, and check it |
-//! | `ordering` | votes, follows certificates, and times out |
+//! | `ordering`, `lag` | votes, follows certificates, and times out |
 //! | `books` | executes the block, and commits it; `admission` then hands out the receipt |
 //!
 //! An epoch ends by way of `roll_call` and `handover`. A node that was away comes back by way of
@@ -34,10 +34,12 @@ mod errand;
 mod event;
 mod fetching;
 mod few_stripes;
+mod form;
 mod handover;
 mod history;
 mod holding;
 mod job;
+mod lag;
 mod leading;
 pub mod limits;
 mod message;

@@ -115,7 +115,8 @@ impl Message {
 
     /// Whether it is of a kind that a liar can make us verify in vain. A shunned peer is not heard in these.
     pub(crate) fn can_be_false(&self) -> bool {
-        self.epoch().is_some() || matches!(self, Self::Checkpoints(_) | Self::Copy(CopyMessage::Answer { .. }))
+        self.epoch().is_some()
+            || matches!(self, Self::Checkpoints(_) | Self::Copy(CopyMessage::Answer { .. }))
     }
 
     pub(crate) fn certificate(qc: &Qc) -> Self {

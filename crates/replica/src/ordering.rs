@@ -16,10 +16,12 @@ use crate::peers::Absence;
 use crate::replica::Fatal;
 use crate::{Message, Milestone, Replica, limits};
 
-/// The longest round that timeouts and terms allow for. A leader that is slow on purpose can stretch them no further.
+/// The longest round that timeouts and terms allow for.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
 /// All that slow rounds may add to one leader's turn, so that no one liar keeps a client waiting five seconds.
-const MAX_OVERTIME: Duration = Duration::from_millis(2200);
+const MAX_EXTENSION: Duration = Duration::from_millis(2200);
+/// A round passes through about this many threads and disks, one after another.
+const LAGS_IN_A_ROUND: u32 = 5;
 
 /// One epoch's ordering.
 #[derive(Debug)]
@@ -27,6 +29,9 @@ pub(crate) struct Ordering {
     pub chain: Chain,
     pub pacemaker: Pacemaker,
     pub portion: Portion,
+    /// How long the last leader outstayed its term. It comes out of the present one, so liars in a row get one
+    /// grace between them.
+    overtime: Duration,
     /// While we lead.
     pub term: Option<Term>,
     /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
@@ -57,6 +62,7 @@ impl Ordering {
             chain,
             pacemaker: Pacemaker::new(safety.view(), now),
             portion: Portion::default(),
+            overtime: Duration::ZERO,
             term: None,
             baton: Votes::default(),
             confirmations: Confirmations::default(),
@@ -73,11 +79,20 @@ impl Replica {
         self.committee[self.committee.leader(view)].node_key
     }
 
+    /// Slow rounds excuse a leader's silences. Only those under earlier leaders lengthen its turn.
     pub(crate) fn patience(&self) -> Patience {
-        let (round_trip, round) = (self.peers.round_trip(), self.cadence.round().min(MAX_ALLOWANCE));
+        let round_trip = self.peers.round_trip();
+        let [round, usual] =
+            [self.cadence.round(), self.form.usual_round()].map(|span| span.min(MAX_ALLOWANCE));
         let stall = Duration::from_millis(self.tuning.timeout_ms) + round_trip;
         let term = Duration::from_millis(self.tuning.term_ms) + 4 * round_trip;
-        Patience { stall: stall + 2 * round, term: term + 2 * round, turn: term + 2 * stall + MAX_OVERTIME }
+        let term = term.saturating_sub(self.ordering.overtime.min(2 * stall));
+        Patience {
+            stall: stall + 2 * round,
+            term: term + 2 * usual,
+            turn: term + 2 * stall + (6 * usual).min(MAX_EXTENSION),
+            least: LAGS_IN_A_ROUND * self.lag.at(self.out.now),
+        }
     }
 
     /// How long a peer may be silent before it is given up on.
@@ -129,7 +144,7 @@ impl Replica {
 
     pub(crate) fn observe_qc(&mut self, qc: Verified<Qc>) {
         if !qc.ballot.is_confirmation() && self.seals_entries(&qc) {
-            self.cadence.certified(qc.ballot.block, self.out.now);
+            self.time_round(&qc);
         }
         let Ordering { pacemaker, seals, known_qcs, chain, .. } = &mut self.ordering;
         if qc.rank() > self.safety.high_qc().rank() && qc.ballot.view >= self.safety.view() {
@@ -150,6 +165,16 @@ impl Replica {
         self.follow_view();
     }
 
+    /// For a QC that its leader sent as soon as it was made.
+    pub(crate) fn time_round(&mut self, qc: &Qc) {
+        let Some(round) = self.cadence.certified(qc.ballot.block, self.out.now) else { return };
+        if qc.ballot.view == self.ordering.pacemaker.view() {
+            let seat = self.safety.seat();
+            let late = seat.is_some_and(|seat| qc.quorum.signers().all(|signer| signer != seat));
+            self.form.timed(qc.ballot.block.height, round, late);
+        }
+    }
+
     fn observe_tc(&mut self, tc: Verified<Tc>) {
         self.observe_qc(tc.high_qc());
         self.safety.observe_tc(tc);
@@ -157,8 +182,16 @@ impl Replica {
     }
 
     fn follow_view(&mut self) {
-        let view = self.safety.view();
-        if view > self.ordering.pacemaker.view() {
+        let (view, left) = (self.safety.view(), self.ordering.pacemaker.view());
+        if view > left {
+            let due = self.ordering.pacemaker.term_ends(self.patience()) + self.form.usual_round();
+            self.ordering.overtime = self.out.now - due;
+            self.form.end_views(view.0 - left.0, self.safety.high_qc().ballot.view >= left);
+            if self.declines_to_lead() && !self.recovery.resigned && self.leader_of(view) == self.me() {
+                tracing::warn!(
+                    "this node's votes keep coming too late to count, so it sits out its turn as leader"
+                );
+            }
             self.ordering.pacemaker.enter(view, self.out.now);
             self.ordering.baton = Votes::default();
             self.end_term();
@@ -228,7 +261,7 @@ impl Replica {
         let absence = match self.safety.seat() == Some(leader) {
             // With nobody to hand over to, it would only race through its own views.
             true if self.committee.seats().len() == 1 => None,
-            true => (self.recovery.resigned && self.ordering.term.is_none()).then_some(Absence::Certain),
+            true => self.declines_to_lead().then_some(Absence::Certain),
             false if self.arrivals.discredit(view) => Some(Absence::Certain),
             false => self.absence_of_leader(view),
         };
@@ -241,21 +274,23 @@ impl Replica {
             return;
         }
         if absence != Some(Absence::Certain) {
-            self.ordering.pacemaker.give_up(patience);
+            self.ordering.pacemaker.give_up(patience, self.out.now);
         }
-        if absence.is_none() && self.has_uncertified_requests() {
+        if absence.is_none() && self.has_requests_in_flight() {
             self.ordering.portion.abandoned();
         }
         self.time_out();
     }
 
-    fn has_uncertified_requests(&self) -> bool {
+    /// In blocks that are not certified, or with us and so with the leader.
+    fn has_requests_in_flight(&self) -> bool {
         let certified = self.safety.high_qc().rank();
         let linked = self.ordering.chain.ancestry(self.ordering.chain.head()).map(|link| link.header());
         let arriving = self.arrivals.blocks.values().map(|arrival| &arrival.proposal.header);
-        linked.chain(arriving).any(|header| {
-            header.view == self.safety.view() && header.rank() > certified && header.payload_len > 0
-        })
+        self.admission.holding.len() > 0
+            || linked.chain(arriving).any(|header| {
+                header.view == self.safety.view() && header.rank() > certified && header.payload_len > 0
+            })
     }
 
     pub(crate) fn time_out(&mut self) {

@@ -12,6 +12,8 @@ pub(crate) struct Outbox {
     pub actions: Vec<Action>,
     /// Pledges that the disk has not yet redeemed.
     pub pledges: usize,
+    /// Since when it has been at work on them.
+    pub pledged_at: Time,
 }
 
 /// Marks a step in a block's life. `RUST_LOG=blocks=trace` shows where the time goes.
@@ -21,7 +23,7 @@ pub(crate) fn stage(stage: &'static str, height: Height) {
 
 impl Outbox {
     pub fn new(now: Time) -> Self {
-        Self { now, deadline: now, actions: Vec::new(), pledges: 0 }
+        Self { now, deadline: now, actions: Vec::new(), pledges: 0, pledged_at: now }
     }
 
     /// Whether that time has come. If not, the replica will be woken when it does.
@@ -43,7 +45,7 @@ impl Outbox {
     }
 
     pub fn wake_at(&mut self, time: Time) {
-        self.deadline = self.deadline.min(time);
+        self.deadline = self.deadline.min(time.max(self.now));
     }
 
     pub fn push(&mut self, action: Action) {
@@ -65,6 +67,9 @@ impl Outbox {
     }
 
     pub fn pledge(&mut self, pledge: Pledge) {
+        if self.pledges == 0 {
+            self.pledged_at = self.now;
+        }
         self.pledges += 1;
         self.store(Task::Pledge(pledge));
     }

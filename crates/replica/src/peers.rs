@@ -317,7 +317,7 @@ impl Replica {
     }
 
     fn can_lead(&self) -> bool {
-        self.can_vote() && !self.recovery.resigned
+        self.can_vote() && !self.recovery.resigned && !self.declines_to_lead()
     }
 
     fn whereabouts(&self) -> Whereabouts {

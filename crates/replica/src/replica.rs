@@ -17,9 +17,11 @@ use crate::copy::CopyServer;
 use crate::copying::Copying;
 use crate::fetching::Counter;
 use crate::few_stripes::FewStripes;
+use crate::form::Form;
 use crate::handover::Handover;
 use crate::history::History;
 use crate::job::{Checker, Finding, Job, Work};
+use crate::lag::Lag;
 use crate::ordering::Ordering;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -69,6 +71,8 @@ pub struct Replica {
     pub(crate) admission: Admission,
     pub(crate) backlog: Backlog,
     pub(crate) cadence: Cadence,
+    pub(crate) form: Form,
+    pub(crate) lag: Lag,
     pub(crate) counter: Counter,
     pub(crate) reads: Reads,
     halted: bool,
@@ -122,6 +126,8 @@ impl Replica {
             admission: Admission::default(),
             backlog: Backlog::default(),
             cadence: Cadence::default(),
+            form: Form::default(),
+            lag: Lag::default(),
             counter: Counter::default(),
             reads: Reads::default(),
             replay: None,
@@ -177,6 +183,7 @@ impl Replica {
 
     /// Does all that can now be done. The actions should be on their way before it is called again.
     pub fn advance(&mut self, now: Time) -> Vec<Action> {
+        self.lag.note(self.out.deadline, now);
         (self.out.now, self.out.deadline) = (now, Time::NEVER);
         if !self.halted {
             let outcome = self.take_steps();
@@ -318,7 +325,10 @@ impl Replica {
     fn on_stored(&mut self, stored: Stored) {
         match stored {
             Stored::Logged { written, synced } => self.history.logged(written, synced, &mut self.out),
-            Stored::Signed(all) => all.into_iter().for_each(|signed| self.on_signed(signed)),
+            Stored::Signed(all) => {
+                self.lag.note(std::mem::replace(&mut self.out.pledged_at, self.out.now), self.out.now);
+                all.into_iter().for_each(|signed| self.on_signed(signed));
+            }
             Stored::Receipt { ticket, receipt } => self.on_receipt_found(ticket, receipt),
             Stored::Entries { asker, from, under, excerpt } => {
                 self.on_entries_read(asker, from, under, excerpt)

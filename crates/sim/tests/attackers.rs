@@ -153,7 +153,8 @@ fn a_late_qc_does_not_trip_the_next_leader() -> Verdict {
     spring_late_qcs(&LIARS)
 }
 
-/// Voters allow for the rounds that they measure, and a leader decides how long its own rounds take.
+/// Voters allow for the rounds that they measure, and a leader decides how long its own rounds take. Its naps
+/// outgrow the timeout, so it outlasts its term only by stretching their patience.
 #[test]
 fn a_leader_that_grows_ever_slower_is_ousted_in_time() -> Verdict {
     let (liar, tuning) = (LIARS[0], Tuning::default());
@@ -177,7 +178,7 @@ fn a_leader_that_grows_ever_slower_is_ousted_in_time() -> Verdict {
         nap = (nap + ms(100)).min(ms(900));
     }
     let turn = world.elapsed() - began;
-    assert!(turn > seconds(3), "it stretched nobody's patience, and lasted {turn:?}");
-    assert!(turn < ms(4500), "it lasted {turn:?}");
+    assert!(turn > ms(1500), "it stretched nobody's patience, and lasted {turn:?}");
+    assert!(turn < ms(2500), "it lasted {turn:?}");
     Ok(())
 }

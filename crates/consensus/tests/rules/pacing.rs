@@ -10,6 +10,7 @@ const PATIENCE: Patience = Patience {
     stall: Duration::from_millis(100),
     term: Duration::from_secs(1),
     turn: Duration::from_secs(4),
+    least: Duration::ZERO,
 };
 
 #[test]
@@ -54,8 +55,9 @@ fn even_the_longest_turn_grows_while_views_keep_failing() {
 /// Gives up on so many views, each of which lasts so long.
 fn fail(pacemaker: &mut Pacemaker, patience: Patience, views: u32, each: Duration) {
     for _ in 0..views {
-        pacemaker.give_up(patience);
-        pacemaker.enter(pacemaker.view().next(), pacemaker.entered() + each);
+        let end = pacemaker.entered() + each;
+        pacemaker.give_up(patience, end);
+        pacemaker.enter(pacemaker.view().next(), end);
     }
 }
 
@@ -69,16 +71,30 @@ fn a_rush_of_skipped_views_backs_off_only_by_the_time_that_it_took() {
 }
 
 #[test]
-fn idle_terms_undo_a_back_off_slowly_and_a_commit_at_once() {
+fn one_commit_does_not_undo_a_back_off_and_several_do() {
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
     fail(&mut pacemaker, PATIENCE, 100, PATIENCE.turn);
-    pacemaker.idle_term();
+    pacemaker.relax();
     assert!(pacemaker.wait(PATIENCE) > 4 * PATIENCE.stall);
-    (0..8).for_each(|_| pacemaker.idle_term());
+    (0..8).for_each(|_| pacemaker.relax());
     assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall);
-    fail(&mut pacemaker, PATIENCE, 100, PATIENCE.turn);
-    pacemaker.committed();
-    assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall);
+}
+
+#[test]
+fn a_view_that_is_slow_to_leave_backs_off_at_once_but_an_outage_no_further() {
+    for leaving in [3 * PATIENCE.stall, Duration::from_secs(3600)] {
+        let mut pacemaker = Pacemaker::new(View(1), Time(0));
+        let gave_up = pacemaker.deadline(PATIENCE);
+        pacemaker.give_up(PATIENCE, gave_up);
+        pacemaker.enter(View(2), gave_up + leaving);
+        assert_eq!(pacemaker.wait(PATIENCE), PATIENCE.stall * 3 / 2);
+    }
+}
+
+#[test]
+fn a_validator_that_is_slow_itself_waits_as_long_for_the_leader() {
+    let patience = Patience { least: 2 * PATIENCE.turn, ..PATIENCE };
+    assert_eq!(Pacemaker::new(View(1), Time(0)).deadline(patience), Time(0) + patience.least);
 }
 
 #[test]

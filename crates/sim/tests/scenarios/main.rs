@@ -5,6 +5,7 @@ mod coming_back;
 mod confirming;
 mod copying;
 mod handover;
+mod leaders;
 mod liars;
 mod ordering;
 mod regressions;

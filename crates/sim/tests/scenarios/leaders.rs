@@ -1,0 +1,139 @@
+//! Leaders that are slow, by nature or on purpose, and what happens when everyone is.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochal_protocol::View;
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{Attack, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const SLOW: MachineId = 1;
+
+/// Eight equal seats under load, with the real timers, and with several terms behind them.
+fn in_their_stride() -> Verdict<World> {
+    let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 8]) })?;
+    world.run_for(seconds(5))?;
+    Ok(world)
+}
+
+fn view(world: &World) -> View {
+    world.status(0).expect("running").view
+}
+
+/// How long m0 stays in the next view that this machine leads.
+fn next_turn(world: &mut World, id: MachineId) -> Verdict<Duration> {
+    wait(world, "another leads", |world| leader(world, 0) != id)?;
+    world.run_until("its turn comes", seconds(20), |world| leader(world, 0) == id)?;
+    let (began, its) = (world.elapsed(), view(world));
+    wait(world, "its turn ends", |world| view(world) > its)?;
+    Ok(world.elapsed() - began)
+}
+
+#[test]
+fn a_machine_sits_out_its_turns_for_as_long_as_its_votes_come_late() -> Verdict {
+    let mut world = in_their_stride()?;
+    world.delay_link(SLOW, ms(20));
+    world.run_for(seconds(6))?;
+    next_turn(&mut world, SLOW)?;
+    let turn = next_turn(&mut world, SLOW)?;
+    assert!(turn < ms(30), "{turn:?}");
+
+    world.delay_link(SLOW, Duration::ZERO);
+    world.run_for(seconds(3))?;
+    assert!(next_turn(&mut world, SLOW)? > ms(900));
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_turns_slow_hands_over_early_and_in_good_order() -> Verdict {
+    let mut world = in_their_stride()?;
+    wait(&mut world, "it is next", |world| world.next_leaders(0).next() == Some(SLOW))?;
+    let timeouts = world.coverage.count("TimedOut");
+    world.delay_link(SLOW, ms(20));
+    let turn = next_turn(&mut world, SLOW)?;
+    assert!(turn < ms(500), "{turn:?}");
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    Ok(())
+}
+
+#[test]
+fn when_all_turn_slow_at_once_nobody_is_timed_out_and_terms_stay_whole() -> Verdict {
+    let mut world = in_their_stride()?;
+    let (timeouts, before) = (world.coverage.count("TimedOut"), view(&world));
+    world.machines().for_each(|id| world.delay_link(id, ms(30)));
+    world.run_for(seconds(20))?;
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    assert!(view(&world).0 - before.0 <= 20);
+    Ok(())
+}
+
+/// A round then takes longer than the timeout, and only their own disks can tell the voters why.
+#[test]
+fn voters_whose_own_disks_turn_slow_bear_with_the_leader() -> Verdict {
+    let mut world = in_their_stride()?;
+    world.machines().for_each(|id| world.slow_down(id, 300));
+    world.run_for(seconds(2))?;
+    let timeouts = world.coverage.count("TimedOut");
+    world.run_for(seconds(20))?;
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    Ok(())
+}
+
+#[test]
+fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_five_seconds() -> Verdict {
+    let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 13]) })?;
+    world.run_for(seconds(2))?;
+    let row: Vec<_> = world.next_leaders(0).skip(1).take(4).collect();
+    for &id in &row {
+        world.retune(id, Tuning { term_ms: 60_000, timeout_ms: 60_000, ..Tuning::default() })?;
+        world.attack(id, &[Attack::Censor]);
+    }
+    let honest = world.machines().find(|id| !row.contains(id)).expect("most are");
+    wait(&mut world, "the first leads", |world| leader(world, honest) == row[0])?;
+    world.run_for(ms(200))?;
+    let (began, payment) = (world.elapsed(), world.pay(Some(honest)));
+    world.run_until("the transfer is saved", seconds(5), |world| world.saved(payment).is_some())?;
+    assert!(world.elapsed() - began > seconds(4), "they did not all lead: {:?}", world.elapsed() - began);
+    Ok(())
+}
+
+/// Votes share a link with what is forwarded, and a starved leader can take seconds to read a backlog.
+#[test]
+fn while_views_fail_each_leader_is_sent_only_what_its_small_blocks_could_use() -> Verdict {
+    const HELD: usize = 2000;
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    let forwarded = Rc::new(Cell::new(0));
+    world.lose_messages({
+        let forwarded = forwarded.clone();
+        Box::new(move |_, _, message| match message {
+            Message::Forward { requests, .. } => {
+                forwarded.set(forwarded.get() + requests.requests().len());
+                true
+            }
+            other => matches!(other, Message::Vote(_)),
+        })
+    });
+    (0..HELD).for_each(|_| _ = world.pay(Some(0)));
+    world.stop_retrying();
+    let later = view(&world).0 + 4;
+    wait(&mut world, "views fail", |world| view(world).0 >= later && leader(world, 0) == 0)?;
+    forwarded.set(0);
+    wait(&mut world, "another leader is sent requests", |_| forwarded.get() > 0)?;
+    assert!(forwarded.get() < HELD / 4, "{}", forwarded.get());
+    Ok(())
+}
+
+/// A heartbeat that carried a QC which voters had heard left them two heartbeats without news.
+#[test]
+fn a_leader_is_not_timed_out_in_the_lull_after_a_transfer() -> Verdict {
+    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&[25; 4]) })?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    let timeouts = world.coverage.count("TimedOut");
+    settle(&mut world, Some(1))?;
+    world.run_for(seconds(1))?;
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    Ok(())
+}
