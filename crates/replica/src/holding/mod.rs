@@ -14,6 +14,8 @@ use crate::{Ticket, limits};
 
 /// Each request that a sender already has here puts its next this much further back in the queue.
 const STEP_BACK: Duration = Duration::from_micros(50);
+/// A sender floods if it has this many more here than twice what another has.
+const FLOOD: usize = 1024;
 /// So many requests of one sender may leave together, ahead of their turns.
 const RUN: usize = 32;
 /// A request that has been in no block for this long was lost on the way, or skipped.
@@ -127,12 +129,22 @@ impl Holding {
             self.release(&request);
             return ousted;
         }
-        let turn = now + STEP_BACK * self.shares[&id.sender] as u32;
+        let turn = self.turn_for(id.sender, now);
         let waiters = vec![(ticket, now)];
         self.held.insert(id, Held { request, waiters, first, came: now, turn, stage: Stage::Queued });
         self.firsts += u128::from(first.0);
         self.queue.insert((turn, id));
         None
+    }
+
+    /// A flood may take seconds to drain, and a false age keeps it that deep. So beside one, turns count from the
+    /// front of the queue.
+    fn turn_for(&self, sender: Sender, now: Time) -> Time {
+        let share = self.shares[&sender];
+        let is_flooded =
+            self.queue.last().is_some_and(|(_, last)| self.shares[&last.sender] >= FLOOD + 2 * share);
+        let front = self.queue.first().filter(|_| is_flooded);
+        front.map_or(now, |&(turn, _)| turn.min(now)) + STEP_BACK * share as u32
     }
 
     /// The same bytes again need neither room nor a check.

@@ -141,3 +141,12 @@ fn a_flood_that_claims_a_great_age_shuts_nobody_out_either() {
     (0..500).for_each(|_| assert!(rig.offer_from(0, Time(0))));
     assert!((0..100).all(|_| rig.offer(1)));
 }
+
+#[test]
+fn a_flood_that_is_seconds_deep_stands_in_front_of_nobody() {
+    let mut rig = Rig::with(2 * FLOOD);
+    rig.settle(5, 8);
+    assert!(rig.offer(1) && rig.offer(2));
+    let next = senders(&rig.send(RUN + 2));
+    assert!([1, 2].iter().all(|&client| next.contains(&Sender::Client(ClientId(client)))), "{next:?}");
+}
