@@ -8,14 +8,17 @@ use epochal_protocol::{Receipt, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// Holds only what some call is waiting for, by its request and the call's own number.
+/// A request, and one call's own number.
+type Key = (RequestId, u64);
+
+/// Holds only what some call is waiting for.
 #[derive(Default)]
-pub struct Pending(Mutex<BTreeMap<(RequestId, u64), oneshot::Sender<Box<Receipt>>>>);
+pub struct Pending(Mutex<BTreeMap<Key, oneshot::Sender<Box<Receipt>>>>);
 
 /// One call's place.
 pub struct Place<'a> {
     pending: &'a Pending,
-    key: (RequestId, u64),
+    key: Key,
     receipt: oneshot::Receiver<Box<Receipt>>,
 }
 
