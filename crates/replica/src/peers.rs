@@ -216,9 +216,12 @@ impl Replica {
             .collect()
     }
 
-    /// A connected seat, or now and then any peer: a leaver may be the only one that can help.
+    /// A connected seat that is not known to be silent, or now and then any peer: a leaver may be the only one that
+    /// can help. A cut can leave most links up and dead, and each question put down one costs a whole timeout.
     pub(crate) fn pick_peer(&mut self) -> Option<PublicKey> {
-        let seats = self.connected_seats();
+        let (mut seats, patience) = (self.connected_seats(), PING_PERIOD + self.peers.round_trip());
+        let silent_since = |seat: &PublicKey| self.peers.known.get(seat)?.silent_since;
+        seats.retain(|seat| silent_since(seat).is_none_or(|since| self.out.now - since < patience));
         let anyone = seats.is_empty() || self.entropy.random_ratio(1, 4);
         pick(&if anyone { self.peers.connected() } else { seats }, &mut self.entropy)
     }

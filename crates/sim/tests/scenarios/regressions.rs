@@ -192,3 +192,27 @@ fn a_leader_gains_no_time_by_asking_again_to_have_a_block_confirmed() -> Verdict
     }
     Ok(())
 }
+
+/// Seed 28454: a cut had left most of its links up and dead, and it asked down one of them after another.
+#[test]
+fn a_replaying_validator_mostly_asks_the_one_peer_that_is_not_silent() -> Verdict {
+    let mut world = running(Plan::calm(&[50, 20, 4, 4, 4, 4, 4, 4, 4, 4]))?;
+    let is_history = |message: &Message| {
+        matches!(message, Message::Block(_) | Message::Stripe(_) | Message::Entries { .. })
+    };
+    world.lose_messages(Box::new(move |_, to, message| to == 1 && is_history(message)));
+    wait_for_role(&mut world, 1, Role::Replaying)?;
+
+    let asked = Rc::new(RefCell::new(Vec::new()));
+    let noted = asked.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        if from == 1 && matches!(message, Message::FetchEntries { .. }) {
+            noted.borrow_mut().push(to);
+        }
+        (from > 1) != (to > 1) || to == 1 && is_history(message)
+    }));
+    world.run_until("m1 has asked often", seconds(1000), |_| asked.borrow().len() >= 40)?;
+    let asked = asked.take();
+    assert!(asked.iter().filter(|&&to| to == 0).count() > asked.len() / 2, "{asked:?}");
+    Ok(())
+}
