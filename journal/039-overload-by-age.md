@@ -62,3 +62,18 @@ machines, as the median of their p99s in ms:
 
 **Not tried.** Making reads wait while there is a backlog. Each costs a call of its own, and in the storm there are about as many
 as there are transfers settled. But a client would then be unable to read for as long as an overload lasts.
+
+## A validator that dies with its queue
+
+**Found by accident.** In an overload of 420,000 a second, a machine with four of the 48 validators was lost. One large client then
+settled about 1,000 a second for half a minute. 222,458 transfers were left unresolved, and 872 had heard nothing, against promise 5.
+
+**Cause.** Journal 027 let calls rest while their validator is queueing. A dead one is not queueing, so each of 220,000 calls looked
+ten times a second for a reason to go elsewhere. That filled the client's thread, and its streams got a turn only between rounds.
+
+**Choice.** All of a client's calls together look at most 50,000 times a second, which changes nothing below 5,000 calls. Resting by
+each call's age would also have done, but would have slowed the failover of a single call that had waited two seconds.
+
+`bench/events/pause-under-backlog.csv` reproduces it on eight cores. Before, 7 of 7 runs left 32,205 to 753,783 unresolved, three
+of them at 361339e. After, 3 of 3 settled everything, with longest waits of 12 to 21 s. A burst of 130,000 from ten clients did not
+show it. Very many clients on one thread, each with a few thousand calls, could still fill it.

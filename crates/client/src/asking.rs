@@ -14,6 +14,7 @@ use crate::attempts::{Attempt, Attempts};
 use crate::connection::Connection;
 use crate::endpoint::{Endpoint, Fault};
 use crate::patience::Patience;
+use crate::pending::Pending;
 use crate::routes::{Routes, holds};
 use crate::setback::{Setback, retry_after};
 use crate::{Error, limits};
@@ -32,6 +33,7 @@ pub enum Kind {
 pub struct Asking<'a> {
     routes: &'a Mutex<Routes>,
     patience: &'a Patience,
+    pending: &'a Pending,
     kind: Kind,
     /// Those that have failed since all were last tried.
     failed: Vec<Arc<Endpoint>>,
@@ -52,11 +54,12 @@ enum Next {
 }
 
 impl<'a> Asking<'a> {
-    pub fn new(routes: &'a Mutex<Routes>, patience: &'a Patience, kind: Kind) -> Self {
+    pub fn new(routes: &'a Mutex<Routes>, patience: &'a Patience, pending: &'a Pending, kind: Kind) -> Self {
         let usual = (kind == Kind::Resend).then(|| routes.lock().choose(&[], Instant::now())).flatten();
         Self {
             routes,
             patience,
+            pending,
             kind,
             failed: usual.map(|connection| connection.endpoint.clone()).into_iter().collect(),
             refusers: Vec::new(),
@@ -123,7 +126,7 @@ impl<'a> Asking<'a> {
                             attempts.add(launch(connection, now, Duration::ZERO));
                         }
                     }
-                    timer.as_mut().reset(deadline.min(now + rest(attempts.all(), now)));
+                    timer.as_mut().reset(deadline.min(now + rest(attempts.all(), self.pending.calls(), now)));
                 }
             }
         }
@@ -299,12 +302,20 @@ impl<'a> Asking<'a> {
 }
 
 /// How long until a call looks at its attempts again. A backlog of a million calls that each looked ten times
-/// a second would leave no time for their receipts, so those in a queue look less often as they wait.
-fn rest<F>(waiting: &[Attempt<F>], now: Instant) -> Duration {
-    match waiting.last() {
+/// a second would leave no time for their receipts. So those in a queue look less often as they wait, and all look
+/// less often the more `calls` there are, since a validator can die with its queue.
+fn rest<F>(waiting: &[Attempt<F>], calls: usize, now: Instant) -> Duration {
+    let own = match waiting.last() {
         Some(last) if last.connection.endpoint.is_queueing(now) => {
             ((now - last.since) / 2).max(limits::RECHECK_IN_QUEUE)
         }
         _ => limits::RECHECK,
-    }
+    };
+    own.max(limits::RECHECK_GAP.saturating_mul(calls.try_into().unwrap_or(u32::MAX)))
+}
+
+#[test]
+fn a_backlog_looks_no_more_often_in_all_as_it_grows() {
+    let looks_a_second = |calls| calls as f64 / rest::<()>(&[], calls, Instant::now()).as_secs_f64();
+    assert_eq!([100, 10_000, 1_000_000].map(looks_a_second), [1000.0, 50_000.0, 50_000.0]);
 }

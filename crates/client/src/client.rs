@@ -126,7 +126,7 @@ impl Client {
             // Boxed, so that a million calls can wait without room for it.
             Box::pin(self.verify_receipt(answer, request.id(), seen, &connection)).await
         };
-        let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), kind);
+        let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, kind);
         let mut place = self.0.pending.join(request.id(), age);
         let overtaken = async {
             let receipt = place.overtaken().await;
@@ -317,7 +317,9 @@ impl Client {
         F: Future<Output = Result<T, Setback>>,
     {
         self.keep_trust_fresh()?;
-        Asking::new(&self.0.routes, self.0.network.patience(), Kind::Read).run(deadline, attempt).await
+        Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, Kind::Read)
+            .run(deadline, attempt)
+            .await
     }
 
     /// Nothing is sent once trust has failed, since no answer could be verified.
@@ -375,5 +377,8 @@ async fn ask_status(routes: &Mutex<Routes>, deadline: Duration) -> Result<Status
     let attempt = |connection: Arc<Connection>| async move {
         Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
     };
-    Ok(Asking::new(routes, &Patience::default(), Kind::Read).run(deadline, attempt).await?.0)
+    Ok(Asking::new(routes, &Patience::default(), &Pending::default(), Kind::Read)
+        .run(deadline, attempt)
+        .await?
+        .0)
 }

@@ -15,6 +15,8 @@ pub const LONGEST_SILENCE: Duration = ms(6_000);
 pub const RECHECK: Duration = ms(100);
 /// The same, at most, while its validator is working through a queue.
 pub const RECHECK_IN_QUEUE: Duration = ms(1_000);
+/// The least that is left, on average, between the looks that one client's submissions take.
+pub const RECHECK_GAP: Duration = Duration::from_micros(20);
 /// While nobody is being served, the gap between the submissions that try another validator anyway.
 pub const SCOUT_GAP: Duration = ms(50);
 /// Validators that one call waits for at once.

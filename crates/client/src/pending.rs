@@ -23,6 +23,10 @@ pub struct Place<'a> {
 }
 
 impl Pending {
+    pub fn calls(&self) -> usize {
+        self.0.lock().len()
+    }
+
     pub fn join(&self, id: RequestId, call: u64) -> Place<'_> {
         let (sender, receipt) = oneshot::channel();
         self.0.lock().insert((id, call), sender);
