@@ -5,6 +5,7 @@ mod bad_input;
 mod cluster;
 mod command;
 mod documents;
+mod flooding;
 mod history;
 mod localnet;
 mod manual;

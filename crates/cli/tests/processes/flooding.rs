@@ -1,0 +1,86 @@
+//! One client sends all that it can, with no SDK to hold it back, while another pays as usual.
+
+use std::time::{Duration, Instant};
+
+use epochal_api::SubmitRequest;
+use epochal_api::ledger_client::LedgerClient;
+use epochal_node::read_key;
+use epochal_protocol::{ClientId, NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence};
+use futures_util::future::join_all;
+use futures_util::stream::poll_fn;
+use tokio::sync::mpsc::unbounded_channel;
+
+use crate::cluster::Cluster;
+use crate::command::DEADLINE;
+use crate::traffic::transfer;
+
+const NODES: usize = 4;
+/// For each node. They are signed beforehand, since signing is slower than settling.
+const REQUESTS: usize = 200_000;
+/// More than a node will hold for one client.
+const UNANSWERED: usize = 20_000;
+
+fn sign_for(node: usize, network: NetworkId, key: &SecretKey) -> Vec<Request> {
+    let id = |nth| RequestId {
+        sender: Sender::Client(ClientId(0)),
+        sequence: Sequence((nth * NODES + node) as u64),
+    };
+    (0..REQUESTS).map(|nth| Request::sign(network, key, id(nth), &Operation::Void).unwrap()).collect()
+}
+
+/// Sends what is refused again at once, and claims ever greater ages, so that each call seems older than the last.
+/// Returns how many were refused.
+async fn flood(endpoint: String, requests: Vec<Request>) -> usize {
+    let (began, (calls, mut outbox)) = (Instant::now(), unbounded_channel());
+    let send = |nth: usize| {
+        let waited_ms = 10 * began.elapsed().as_millis() as u32;
+        calls
+            .send(SubmitRequest { request: requests[nth].bytes().clone(), tag: nth as u64, waited_ms })
+            .unwrap();
+    };
+    (0..UNANSWERED).for_each(send);
+    let mut api = LedgerClient::connect(endpoint).await.unwrap();
+    let answers = api.submit_stream(poll_fn(move |context| outbox.poll_recv(context))).await;
+    let (mut answers, mut next, mut refused) = (answers.unwrap().into_inner(), UNANSWERED, 0);
+    while next < REQUESTS {
+        let answer = answers.message().await.unwrap().unwrap();
+        if answer.problem.is_some() {
+            refused += 1;
+            send(answer.tag as usize);
+        } else {
+            send(next);
+            next += 1;
+        }
+    }
+    refused
+}
+
+#[test]
+#[ignore = "it takes every processor for a minute"]
+fn one_clients_flood_at_every_node_does_not_starve_another() {
+    let cluster = Cluster::running(&[1000; NODES], "");
+    let clients: Vec<_> = (0..NODES).map(|n| cluster.client([n])).collect();
+    let (network, key) = (clients[0].network().id(), &read_key(cluster.path().join("client-0.key")).unwrap());
+    let signed: Vec<_> = std::thread::scope(|scope| {
+        let signers: Vec<_> = (0..NODES).map(|n| scope.spawn(move || sign_for(n, network, key))).collect();
+        signers.into_iter().map(|signer| signer.join().unwrap()).collect()
+    });
+    let (elsewhere, began) = (tokio::runtime::Runtime::new().unwrap(), Instant::now());
+    let start = |(n, requests)| elsewhere.spawn(flood(cluster.endpoint(n), requests));
+    let floods: Vec<_> = signed.into_iter().enumerate().map(start).collect();
+
+    let (signer, mut waits) = (cluster.signer(&clients[0]), Vec::new());
+    for client in clients.iter().cycle().take_while(|_| !floods.iter().all(|flood| flood.is_finished())) {
+        let sent = Instant::now();
+        cluster.runtime.block_on(client.submit(&transfer(&signer), DEADLINE)).unwrap();
+        waits.push(sent.elapsed());
+    }
+    let refused: usize = elsewhere.block_on(join_all(floods)).into_iter().map(Result::unwrap).sum();
+
+    waits.sort();
+    let (count, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+    println!("the flood took {:.1?}, with {refused} refusals", began.elapsed());
+    println!("meanwhile {count} transfers waited {median:.2?} at the median, and {longest:.2?} at most");
+    assert!(refused > NODES * UNANSWERED, "that was no flood");
+    assert!(longest < Duration::from_secs(5));
+}
