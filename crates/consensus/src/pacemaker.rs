@@ -103,7 +103,8 @@ impl Pacemaker {
             .max(patience.least)
     }
 
-    fn back_off(&self, span: Duration) -> Duration {
+    /// The span, lengthened for the views that have failed lately.
+    pub fn back_off(&self, span: Duration) -> Duration {
         let times = (self.strikes / WHOLE).saturating_sub(BAD_LUCK);
         (0..times).fold(span, |span, _| span * 3 / 2)
     }

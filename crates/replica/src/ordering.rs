@@ -22,6 +22,9 @@ const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
 const MAX_EXTENSION: Duration = Duration::from_millis(2200);
 /// A round passes through about this many threads and disks, one after another.
 const LAGS_IN_A_ROUND: u32 = 5;
+/// The longest round that our own delays excuse until views fail. A turn is three of them and a term, so no one liar
+/// can spend a hiccup that all have shared on keeping a client waiting five seconds.
+const MAX_EXCUSED: Duration = Duration::from_secs(1);
 
 /// One epoch's ordering.
 #[derive(Debug)]
@@ -91,7 +94,8 @@ impl Replica {
             stall: stall + 2 * round,
             term: term + 2 * usual,
             turn: term + 2 * stall + (6 * usual).min(MAX_EXTENSION),
-            least: LAGS_IN_A_ROUND * self.lag.at(self.out.now),
+            least: (LAGS_IN_A_ROUND * self.lag.at(self.out.now))
+                .min(self.ordering.pacemaker.back_off(MAX_EXCUSED)),
         }
     }
 

@@ -137,3 +137,19 @@ fn a_leader_is_not_timed_out_in_the_lull_after_a_transfer() -> Verdict {
     assert_eq!(world.coverage.count("TimedOut"), timeouts);
     Ok(())
 }
+
+#[test]
+fn a_censor_that_leads_just_after_everyone_has_stalled_keeps_nobody_waiting_five_seconds() -> Verdict {
+    let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 4]) })?;
+    world.run_for(seconds(2))?;
+    let censor = world.next_leaders(0).nth(1).expect("views go on");
+    world.retune(censor, Tuning { term_ms: 60_000, timeout_ms: 60_000, ..Tuning::default() })?;
+    world.attack(censor, &[Attack::Censor]);
+    let honest = world.machines().find(|&id| id != censor).expect("most are");
+    wait(&mut world, "it is next", |world| world.next_leaders(honest).next() == Some(censor))?;
+    world.machines().for_each(|id| world.pause(id, ms(1500)));
+    wait(&mut world, "it leads", |world| leader(world, honest) == censor)?;
+    world.run_for(ms(50))?;
+    let payment = world.pay(Some(honest));
+    world.run_until("the transfer is saved", seconds(5), |world| world.saved(payment).is_some())
+}
