@@ -57,3 +57,7 @@ remembered and the ledger rightly did not.
 **A second pass over 101,400 seeds**, at 91ccfca, found two stalls of a bare quorum. In seed 5395 too few had signed to choose relays
 among them, so the leader chose among all, half of whom were silent. In seed 65529 a copier began at a commit that only one server
 had heard of. That server went, and the others could commit no further without the copier's vote. Each now has a script.
+
+**A third pass over 100,800 seeds**, at e8d2ca8, found one more. In seed 28454 a bare quorum needed a node that was replaying, and a cut
+had left most of its links up and dead. It drew a peer at random for each question, and waited out a long timeout on a silent one each
+time. It now passes over seats that owe it a pong (e218c73), and a script counts whom it asks.
