@@ -81,3 +81,23 @@ passed, and 60 are kept.
 |---|---|
 | The filter in `confirmations_alone_save_transfers_and_close_an_epoch` | As strict as it claims. No ordinary QC commits an entry first; it fails with confirmations off, with them lost, and with them lost only from the close on |
 | A set-up assertion in `a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them` was moved earlier | As strict. Without its fix the script still fails, at its last step |
+
+## The fourth check, after ages, redo in memory and slow leaders
+
+A fourth reader went through all that had changed since 361339e. It found no way to fork the log or lose data, and two delays.
+
+8. *A deep flood stood in front of other clients* (by reading, then in a unit test). A false age passes the test of congestion, so
+   one client could keep 16,384 requests in a node's queue, and others were put ahead of only the last 0.8 s of them. Beside a flood,
+   turns now count from the front (4f8bcb4). Four real validators drain too fast to show much: on two cores the other client's
+   longest wait was 2.7 s before and 2.1 s after, in one run each.
+9. *One censor held a transfer for 7.4 s* (by reading, then in the simulator), if all had just stalled for 1.5 s. Otherwise it
+   was 1.8 s. Each voter excused three rounds of five times its own delay. That round is now at most a second until views fail
+   (6d16e04). In [the starved run](038-starvation.md), eight times each, the longest gap was 0.5 to 4.7 s before. After, it was
+   0.4 to 3.1 s, and once 9.3 s.
+
+| Change to a test | Verdict |
+|---|---|
+| The leader that grows ever slower must last 1.5 to 2.5 s, where it was 3 to 4.5 | Stricter. The attack is the same, and the lower bound only shows that it bites |
+| Another client follows 32 of a flood's requests, where it followed one | Looser, as requests now leave in runs. It is within one forward, and the test of a deep flood was added |
+| One commit no longer undoes a back-off, and a refused window stays wary for longer | The rules changed, and the tests are as exact |
+| The soak counts clients' connections apart from other files | It had no rule for flatness before, and its workload is the same |

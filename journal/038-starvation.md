@@ -44,3 +44,4 @@ The longest gap in receipts, in seconds, in every run. The machine was busy with
 
 **Not cured.** So starved, the network settles 200 to 5,000 transfers in 24 s, and the rest wait until the loops end. The price of the
 third change is that for up to 12 s after a hiccup which most validators share, a leader that falls silent is waited for longer, by up to 6 s.
+[The audit](020-the-audit.md#the-fourth-check-after-ages-redo-in-memory-and-slow-leaders) found that a censor gained more still, and that is now capped.
