@@ -98,6 +98,6 @@ A fourth reader went through all that had changed since 361339e. It found no way
 | Change to a test | Verdict |
 |---|---|
 | The leader that grows ever slower must last 1.5 to 2.5 s, where it was 3 to 4.5 | Stricter. The attack is the same, and the lower bound only shows that it bites |
-| Another client follows 32 of a flood's requests, where it followed one | Looser, as requests now leave in runs. It is within one forward, and the test of a deep flood was added |
+| Another client follows 32 of a flood's requests, where it followed one | Looser, as requests left in runs. The runs were taken out, and the test is as it was |
 | One commit no longer undoes a back-off, and a refused window stays wary for longer | The rules changed, and the tests are as exact |
 | The soak counts clients' connections apart from other files | It had no rule for flatness before, and its workload is the same |

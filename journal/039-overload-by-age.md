@@ -55,8 +55,9 @@ machines, as the median of their p99s in ms:
 - **Sending on a beat** (d458f10, removed in 344b556). The SDK let new calls to a queueing validator leave together, four times a
   second. The API's threads took 0.8 to 1.0 of six cores with it and without, over six machines. Their cost is in each call, and in
   each of 4,000 connections, more than in each packet.
-- **Forwarding each client's requests in runs of 32** should make blocks with fewer keys, which are cheaper to check. It was kept, but
-  the runs that compared it were too noisy to show a gain.
+- **Forwarding each client's requests in runs of 32** should make blocks with fewer keys, which are cheaper to check. It is in 67bccb2
+  and 6d16e04, and so in most figures here. No comparison showed a gain, the best run above was without it, and it let a flood put 32
+  requests in front of another client's. So it was taken out.
 - **Wrong guess:** that the best rate is one number. A backlog clears up to half as fast again as the same network can settle fresh
   traffic, since it comes in large batches over a few busy connections, and from fewer keys. Serving by age narrowed that gap and did not close it.
 

@@ -180,10 +180,10 @@ impl Replica {
         loop {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < limits::FORWARD_BYTES
-                && let run @ [_, ..] = &self.admission.holding.send_run(allowance, now)[..]
+                && let Some(request) = self.admission.holding.send_next(allowance, now)
             {
-                bytes += run.iter().map(|request| request.bytes().len()).sum::<usize>();
-                batch.extend_from_slice(run);
+                bytes += request.bytes().len();
+                batch.push(request);
             }
             if batch.is_empty() {
                 return;

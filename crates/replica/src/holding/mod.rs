@@ -16,8 +16,6 @@ use crate::{Ticket, limits};
 const STEP_BACK: Duration = Duration::from_micros(50);
 /// A sender floods if it has this many more here than twice what another has.
 const FLOOD: usize = 1024;
-/// So many requests of one sender may leave together, ahead of their turns.
-const RUN: usize = 32;
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
 /// A client that has waited this long is told to retry. Its request is still held.
@@ -188,15 +186,11 @@ impl Holding {
         base + self.appetite.in_flight(round)
     }
 
-    /// The next for the leader, and those of the same sender that follow it. A block with fewer senders is cheaper
-    /// to check and to execute, and its receipts share packets.
-    pub fn send_run(&mut self, allowance: usize, now: Time) -> Vec<Request> {
-        let Some(&(_, first)) = self.queue.first() else { return Vec::new() };
-        let run = self.held.range(first..).take(RUN.min(allowance.saturating_sub(self.sent)));
-        let run = run.take_while(|(id, held)| id.sender == first.sender && held.stage == Stage::Queued);
-        let run: Vec<_> = run.map(|(_, held)| Request::clone(&held.request)).collect();
-        run.iter().for_each(|request| _ = self.set_stage(request.id(), Stage::Sent(now)));
-        run
+    /// The next for the leader.
+    pub fn send_next(&mut self, allowance: usize, now: Time) -> Option<Request> {
+        let &(_, id) = self.queue.first().filter(|_| self.sent < allowance)?;
+        self.set_stage(id, Stage::Sent(now));
+        Some(Request::clone(&self.held[&id].request))
     }
 
     /// With `all`, every request counts as overdue.

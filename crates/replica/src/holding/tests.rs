@@ -48,8 +48,7 @@ impl Rig {
             time: Time(0),
             content: Content::Request { request, outcome: Outcome::Done },
         };
-        let runs = std::iter::repeat_with(|| self.holding.send_run(allowance, self.now));
-        runs.take_while(|run| !run.is_empty()).flatten().map(entry).collect()
+        std::iter::from_fn(|| self.holding.send_next(allowance, self.now)).map(entry).collect()
     }
 
     /// So many are settled between each two of so many reviews.
@@ -125,8 +124,8 @@ fn a_congested_queue_takes_what_has_waited_longer_than_its_own() {
 fn a_flood_neither_shuts_another_client_out_nor_stands_in_front_of_it() {
     let mut rig = Rig::with(200);
     assert!(rig.offer(1));
-    let sent = rig.send(RUN + 1);
-    assert_eq!(senders(&sent)[RUN], Sender::Client(ClientId(1)));
+    let sent = rig.send(2);
+    assert_eq!(senders(&sent)[1], Sender::Client(ClientId(1)));
 
     rig.holding.recall();
     rig.settle(5, 8);
@@ -147,6 +146,6 @@ fn a_flood_that_is_seconds_deep_stands_in_front_of_nobody() {
     let mut rig = Rig::with(2 * FLOOD);
     rig.settle(5, 8);
     assert!(rig.offer(1) && rig.offer(2));
-    let next = senders(&rig.send(RUN + 2));
+    let next = senders(&rig.send(4));
     assert!([1, 2].iter().all(|&client| next.contains(&Sender::Client(ClientId(client)))), "{next:?}");
 }
