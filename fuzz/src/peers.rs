@@ -158,7 +158,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let scripts = [
         vec![enter(header.view), block, FetchBlocks { epoch, newest: header.reference(), count: 2 }],
         vec![enter(header.view), Stripe(stripe(&header, &payload)), Confirm(seal.clone())],
-        vec![enter(first_view(true)), Forward(payload), Answer(answer), Vote(vote.clone())],
+        vec![
+            enter(first_view(true)),
+            Forward { requests: payload, waited_ms: 1500 },
+            Answer(answer),
+            Vote(vote.clone()),
+        ],
         vec![
             Timeout { timeout: network.timeout(SeatIndex(1), View(1)), high_qc: root },
             Ping(1, theirs),
