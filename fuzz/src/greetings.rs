@@ -1,6 +1,6 @@
 //! What a peer shows and says before it has a link: its key, and its hello.
 
-use epochal_node::{Hello, key_in};
+use epochal_node::{Hello, WIRE_VERSION, key_in};
 use epochal_protocol::codec;
 use futures_util::FutureExt;
 
@@ -21,7 +21,7 @@ pub fn feed(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let hello = |channel: u8| codec::encode(&(1u16, NETWORK.id(), channel, 3u64, 4u64));
+    let hello = |channel: u8| codec::encode(&(WIRE_VERSION, NETWORK.id(), channel, 3u64, 4u64));
     vec![[&KEY_PREFIX[..], &[7; 32]].concat(), hello(0), [hello(1), vec![9; 8]].concat()]
 }
 

@@ -48,7 +48,7 @@ pub use error::{Error, Result};
 pub use home::Home;
 pub use import::Import;
 pub use key_file::{read_key, write_key};
-pub use peers::{Hello, key_in};
+pub use peers::{Hello, WIRE_VERSION, key_in};
 pub use run::{run, run_with};
 
 /// Randomness from the operating system.

@@ -86,9 +86,15 @@ impl Greeter {
         if !admits(&peer) {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
         }
-        let hello = Hello::hear(&mut stream, self.network).await;
-        let Hello { channel, stamp: theirs, .. } = hello
-            .map_err(|error| if error.kind() == io::ErrorKind::Other { error } else { OVERTAKEN.into() })?;
+        let Hello { channel, stamp: theirs, .. } = match Hello::hear(&mut stream, self.network).await {
+            Ok(hello) => hello,
+            // It is the caller that tells its operator, and from our hello it can say what differs.
+            Err(error) if error.kind() == io::ErrorKind::Other => {
+                _ = self.say_hello(&mut stream, Channel::Consensus).await;
+                return Err(error);
+            }
+            Err(_) => return Err(OVERTAKEN.into()),
+        };
         // Only the lower key declines to answer, or each might decline the other.
         if !self.claim(peer, channel, (self.key < peer).then_some(began)) {
             return Err(OVERTAKEN.into());

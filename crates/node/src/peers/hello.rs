@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use super::channel::Channel;
 
 /// Changes when the framing or any message does. It is the first field of every hello, for ever.
-const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 const HELLO_BYTES: usize = 51;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -60,5 +60,5 @@ impl Hello {
 fn the_hello_has_not_changed() {
     let (network, stamp) = (NetworkId([2; 32]), Stamp { process: 3, serial: 4 });
     let hello = codec::encode(&Hello { version: WIRE_VERSION, network, channel: Channel::Bulk, stamp });
-    assert_eq!(hello, [&[1, 0][..], &[2; 32], &[1], &3u64.to_le_bytes(), &4u64.to_le_bytes()].concat());
+    assert_eq!(hello, [&[2, 0][..], &[2; 32], &[1], &3u64.to_le_bytes(), &4u64.to_le_bytes()].concat());
 }

@@ -31,8 +31,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::channel::Channel;
 use self::handshake::{Connection, Greeter, OVERTAKEN};
-pub use self::hello::Hello;
 use self::hello::Stamp;
+pub use self::hello::{Hello, WIRE_VERSION};
 pub use self::link::{Credit, Frame};
 use self::link::{Outbox, Unsent};
 pub use self::raw_keys::key_in;

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use super::*;
@@ -151,6 +152,23 @@ async fn strangers_other_networks_and_impostors_get_no_link() {
         assert!(caller.peers.dial(key(expected), &host.address, Channel::Consensus).await.is_err());
     }
     until(|| host.peers.traffic.refused.load(Relaxed) >= 2).await;
+    assert!(host.heard.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_member_that_speaks_another_wire_version_gets_no_link_and_is_told_ours() {
+    let mut host = Node::start(1).await;
+    host.peers.admit(vec![Peer { key: key(2), address: None }]);
+    let (client, _) = raw_keys::configs(&SecretKey::from_seed(&[2; 32])).unwrap();
+    let socket = tokio::net::TcpStream::connect(&host.address).await.unwrap();
+    let name = socket.peer_addr().unwrap().ip().into();
+    let mut stream = tokio_rustls::TlsConnector::from(Arc::new(client)).connect(name, socket).await.unwrap();
+    let hello = epochal_protocol::codec::encode(&(WIRE_VERSION - 1, NETWORK, Channel::Consensus, 3u64, 4u64));
+    stream.write_all(&hello).await.unwrap();
+    stream.flush().await.unwrap();
+
+    assert_eq!(stream.read_u16_le().await.unwrap(), WIRE_VERSION);
+    until(|| host.peers.traffic.refused.load(Relaxed) == 1).await;
     assert!(host.heard.try_recv().is_err());
 }
 

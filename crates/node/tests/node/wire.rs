@@ -1,5 +1,6 @@
 //! Pins what peers say to one another. If this fails, old and new nodes cannot talk during an upgrade: raise
-//! `WIRE_VERSION` and add a fixture. Before a release, `EPOCHAL_BLESS=1` rewrites this one.
+//! `WIRE_VERSION`, so that they refuse each other. `EPOCHAL_BLESS=1` writes a new version's fixture, and never
+//! rewrites an old one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,13 +8,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::Opening;
 use epochal_ledger::{ChunkIndex, Held};
+use epochal_node::WIRE_VERSION;
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::*;
 use epochal_replica::{CopyAnswer, CopyMessage, Message, Stripe, Want, Whereabouts};
 
 use crate::solo::{key, voting_key};
-
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/wire-1.txt");
 
 fn hash(byte: u8) -> Hash {
     Hash([byte; 32])
@@ -126,10 +126,11 @@ fn samples() -> Vec<(&'static str, Message)> {
 fn every_message_is_written_and_read_as_pinned() {
     let line = |name: &str, message: &Message| format!("{name} {}\n", hex::encode(codec::encode(message)));
     let written: String = samples().iter().map(|(name, message)| line(name, message)).collect();
-    if std::env::var_os("EPOCHAL_BLESS").is_some() {
-        std::fs::write(FIXTURE, &written).unwrap();
+    let fixture = format!("{}/tests/fixtures/wire-{WIRE_VERSION}.txt", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("EPOCHAL_BLESS").is_some() && !std::fs::exists(&fixture).unwrap() {
+        std::fs::write(&fixture, &written).unwrap();
     }
-    let pinned = std::fs::read_to_string(FIXTURE).unwrap();
+    let pinned = std::fs::read_to_string(&fixture).expect("a new version needs a fixture");
     assert_eq!(written.lines().count(), pinned.lines().count());
     for (written, pinned) in written.split_inclusive('\n').zip(pinned.split_inclusive('\n')) {
         assert_eq!(written, pinned, "a message has changed; see the top of this file");
