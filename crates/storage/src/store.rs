@@ -137,15 +137,6 @@ impl Store {
         }
     }
 
-    /// Goes on from a state that was put in place: the pages and their hashes must be those of `tip`.
-    /// The entries in between become a gap. All of it has been synced when this returns.
-    pub fn rebase(&self, tip: Tip, seal: Seal) -> Result<(), StoreError> {
-        let (state_file, position) = (&mut self.background.lock().0, tip.statement.position);
-        state_file.set_redo_from(None)?;
-        self.log.lock().0.rebase(tip, seal)?;
-        state_file.set_redo_from(Some(position))
-    }
-
     pub fn has_archive(&self) -> bool {
         self.volume.options.archive.is_some()
     }

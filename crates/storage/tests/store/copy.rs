@@ -141,3 +141,24 @@ fn the_last_effects_of_a_copy_reach_a_backup_and_a_verdict_and_are_kept_only_unt
     node.run_to(BLOCKS).unwrap();
     assert!(disk.open("state.trail").unwrap().is_none());
 }
+
+/// A random power loss seldom drops one name, and a later sync of the folder hides that it could have.
+#[test]
+fn a_copy_that_is_reported_outlives_the_loss_of_every_name_that_was_not_synced() {
+    let ((server, effects), disk) = (server(), old_disk());
+    let mut node = Node::open_with(&disk, hasty()).unwrap();
+    write_chunks(&mut node, &server).unwrap();
+    let mut worst = None;
+    let (base, tip) = (CHAIN.statement(SERVED - 2).position, CHAIN.tips[COPIED].clone());
+    let finish = Task::Copy(CopyTask::Finish { base, effects, tip, seal: CHAIN.seal(COPIED) });
+    let report = |stored| {
+        if let Stored::Copied(Some(_)) = stored {
+            worst = Some(disk.synced_copy());
+        }
+    };
+    node.store.run(Lane::Background, vec![finish], report).unwrap();
+
+    let mut again = Node::open_with(&worst.expect("the copy was taken"), hasty()).unwrap();
+    assert!(again.ledger.is_some() && again.committed == COPIED);
+    again.assert_whole();
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_protocol::{ClientId, Content, Epoch, Outcome, Position, RequestId, Sender, Sequence};
-use epochal_replica::{Asker, Lane, Stored, Task, Ticket};
+use epochal_replica::{Asker, CopyTask, Lane, Stored, Task, Ticket};
 use epochal_storage::{Disk, FaultyDisk, Folder, Store, StoreError};
 
 use crate::chain::{BLOCKS, CHAIN};
@@ -16,6 +16,7 @@ fn rebased(from: usize, to: usize) -> FaultyDisk {
     Node::open(&peer).unwrap();
     let mut node = Node::open(&disk).unwrap();
     node.run_to(from).unwrap();
+    node.run(Lane::Background, vec![Task::Copy(CopyTask::Begin)]).unwrap();
     for name in ["ledger.pages", "ledger.hashes", "accounts.pages", "accounts.hashes"] {
         let (source, target) = (peer.open(name).unwrap().unwrap(), disk.open(name).unwrap().unwrap());
         let mut bytes = vec![0; source.size().unwrap() as usize];
@@ -25,7 +26,10 @@ fn rebased(from: usize, to: usize) -> FaultyDisk {
             (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| page.iter().any(|&b| b != 0));
         pages.for_each(|(offset, page)| target.write_at(offset, page).unwrap());
     }
-    node.store.rebase(CHAIN.tips[to].clone(), CHAIN.seal(to)).unwrap();
+    let (base, tip) = (CHAIN.statement(to).position, CHAIN.tips[to].clone());
+    let finish = CopyTask::Finish { base, effects: Vec::new(), tip, seal: CHAIN.seal(to) };
+    let stored = node.run(Lane::Background, vec![Task::Copy(finish)]).unwrap();
+    assert!(matches!(stored.last(), Some(Stored::Copied(Some(_)))));
     disk.lose_power();
     disk
 }
