@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CertifiedCheckpoint, Checkpoint, Committee, Epoch, Hash, Invalid, Seal, Statement, Time};
+use crate::{CertifiedCheckpoint, Checkpoint, Committee, Epoch, Invalid, Seal, Statement, Time};
 
 /// Why [`Trust`] would not accept something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,14 +66,6 @@ impl Trust {
     pub fn new(pinned: Checkpoint) -> Result<Self, Invalid> {
         let committee = Arc::new(pinned.next_committee()?);
         Ok(Self { pinned: Arc::new(pinned), heard: Vec::new(), committee, conflict: None })
-    }
-
-    /// Starts from a digest given out of band, and a checkpoint from anywhere.
-    pub fn from_digest(digest: Hash, checkpoint: Checkpoint) -> Result<Self, Invalid> {
-        if checkpoint.digest() != digest {
-            return Err(Invalid::Shape("the checkpoint does not have the trusted digest"));
-        }
-        Self::new(checkpoint)
     }
 
     /// Takes up again checkpoints whose signatures were checked when they were heard. The first is pinned.

@@ -54,7 +54,8 @@ fn trust_gives_every_verdict_that_the_scenarios_expect() {
     for (name, scenario) in vectors["scenarios"].as_object().unwrap() {
         let pinned: CertifiedCheckpoint = codec::decode(&blob(&scenario["pinned"])).unwrap();
         let digest = scenario["digest"].as_str().unwrap().parse().unwrap();
-        let mut trust = Trust::from_digest(digest, pinned.checkpoint).unwrap();
+        assert_eq!(pinned.checkpoint.digest(), digest);
+        let mut trust = Trust::new(pinned.checkpoint).unwrap();
         for step in scenario["steps"].as_array().unwrap() {
             let verdict =
                 judge(&mut trust, step, &blob(&step["blob"])).unwrap_or_else(|error| error.0.into());

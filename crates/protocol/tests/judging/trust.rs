@@ -118,9 +118,3 @@ fn resumed_trust_is_still_open_to_evidence_and_needs_an_unbroken_chain() {
     assert!(trust.open(&line[1].seal(0), NOW).is_ok());
     assert!(matches!(hear(&mut trust, &founders.line(1, 1)), Err(Distrust::Conflict(_))));
 }
-
-#[test]
-fn a_digest_admits_only_its_own_checkpoint() {
-    let (ours, theirs) = (Office::founders(0), Office::founders(1));
-    assert!(Trust::from_digest(ours.committee.checkpoint(), theirs.checkpoint.checkpoint).is_err());
-}
