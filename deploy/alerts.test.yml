@@ -27,6 +27,7 @@ tests:
       - {series: 'epochal_milestones_total{milestone="found_evidence", instance="ill"}', values: 0 1x19}
       - {series: 'epochal_milestones_total{milestone="timed_out", instance="well"}', values: 0+1x20}
       - {series: 'epochal_milestones_total{milestone="timed_out", instance="ill"}', values: 0+30x20}
+      - {series: 'epochal_milestones_total{milestone="turn_declined", instance="well"}', values: 0+30x20}
       - {series: 'epochal_problems_total{code="BUSY", instance="well"}', values: 5x20}
       - {series: 'epochal_problems_total{code="BUSY", instance="ill"}', values: 0+600x20}
       - {series: 'epochal_wait_seconds_bucket{le="0.16", instance="well"}', values: 0+100x20}

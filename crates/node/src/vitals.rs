@@ -49,7 +49,8 @@ impl Vitals {
             milestones: Labelled::default(),
         };
         // An alert on an increase would miss the first, unless the series had been there at zero.
-        for milestone in [Milestone::FoundEvidence, Milestone::TimedOut(Default::default())] {
+        let timed_out = Milestone::TimedOut { view: Default::default(), declined: false };
+        for milestone in [Milestone::FoundEvidence, timed_out] {
             drop(vitals.milestones.get_or_create(&[("milestone", milestone_name(milestone))]));
         }
         drop(vitals.problems.get_or_create(&[("code", code_name(Problem::Busy))]));
@@ -118,7 +119,8 @@ fn milestone_name(milestone: Milestone) -> &'static str {
     match milestone {
         Milestone::Recovered => "recovered",
         Milestone::EnteredView(_) => "entered_view",
-        Milestone::TimedOut(_) => "timed_out",
+        Milestone::TimedOut { declined: false, .. } => "timed_out",
+        Milestone::TimedOut { declined: true, .. } => "turn_declined",
         Milestone::Committed(_) => "committed",
         Milestone::RolledBack => "rolled_back",
         Milestone::FetchedBlock => "fetched_block",

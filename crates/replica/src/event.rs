@@ -63,7 +63,11 @@ pub enum Milestone {
     /// A quorum has answered the challenge.
     Recovered,
     EnteredView(View),
-    TimedOut(View),
+    /// A view is `declined` if its leader had said that it would not lead, so that nobody waited for it.
+    TimedOut {
+        view: View,
+        declined: bool,
+    },
     Committed(Position),
     /// Blocks were executed, and then abandoned.
     RolledBack,

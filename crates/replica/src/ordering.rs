@@ -303,7 +303,11 @@ impl Replica {
         self.out.pledge(pledge);
         self.out.wake_at(again);
         if self.ordering.resend.replace((view, again)).is_none_or(|(before, _)| before != view) {
-            self.out.reached(Milestone::TimedOut(view));
+            let declined = match self.leader_of(view) {
+                leader if leader == self.me() => self.declines_to_lead(),
+                leader => self.peers.has_declined(&leader, self.committee.epoch(), self.out.now),
+            };
+            self.out.reached(Milestone::TimedOut { view, declined });
         }
     }
 

@@ -160,16 +160,20 @@ impl Peers {
 
     pub fn absence(&self, peer: &PublicKey, epoch: Epoch, now: Time, wait: Duration) -> Option<Absence> {
         let known = self.known.get(peer)?;
-        let unable =
-            known.cannot_lead.is_some_and(|(said_in, at)| said_in == epoch && now - at < 2 * PING_PERIOD);
         match known.link {
             Link::Down => Some(Absence::Certain),
-            Link::Up if unable => Some(Absence::Certain),
+            Link::Up if self.has_declined(peer, epoch, now) => Some(Absence::Certain),
             Link::Up => {
                 known.silent_since.is_some_and(|since| now - since >= wait).then_some(Absence::Suspected)
             }
             Link::Expected(since) => (now - since >= wait).then_some(Absence::Suspected),
         }
+    }
+
+    /// Whether it has just said that it cannot lead.
+    pub fn has_declined(&self, peer: &PublicKey, epoch: Epoch, now: Time) -> bool {
+        let said = self.known.get(peer).and_then(|known| known.cannot_lead);
+        said.is_some_and(|(said_in, at)| said_in == epoch && now - at < 2 * PING_PERIOD)
     }
 }
 

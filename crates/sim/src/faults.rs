@@ -87,6 +87,9 @@ impl World {
         let name = text.split(['(', ' ']).next().unwrap_or_default();
         self.trace.step(self.now, format_args!("m{id} {text}"));
         self.coverage.note(name);
+        if matches!(milestone, Milestone::TimedOut { declined: true, .. }) {
+            self.coverage.note("turn declined");
+        }
         let Some(trap) = self.traps.extract_if(.., |trap| trap.at == name).next() else { return };
         let victims = match trap.victims {
             Victims::WhoeverReachedIt => vec![id],

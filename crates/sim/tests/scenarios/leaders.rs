@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_protocol::View;
 use epochal_replica::{Message, Tuning};
-use epochal_sim::{Attack, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_sim::{Attack, Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -44,6 +44,28 @@ fn a_machine_sits_out_its_turns_for_as_long_as_its_votes_come_late() -> Verdict 
     world.delay_link(SLOW, Duration::ZERO);
     world.run_for(seconds(3))?;
     assert!(next_turn(&mut world, SLOW)? > ms(900));
+    Ok(())
+}
+
+/// Operators are alerted to the timeouts that remain.
+#[test]
+fn a_turn_that_is_sat_out_is_told_apart_from_that_of_a_dead_leader() -> Verdict {
+    let mut world = in_their_stride()?;
+    let count_for_a_lap = |world: &mut World| -> Verdict<[u64; 2]> {
+        let counts = |world: &World| ["TimedOut", "turn declined"].map(|what| world.coverage.count(what));
+        let before = counts(world);
+        world.run_for(seconds(15))?;
+        Ok([0, 1].map(|nth| counts(world)[nth] - before[nth]))
+    };
+    world.delay_link(SLOW, ms(20));
+    world.run_for(seconds(8))?;
+    let [timeouts, declined] = count_for_a_lap(&mut world)?;
+    assert!(timeouts > 0 && declined == timeouts, "{declined} of {timeouts}");
+
+    world.crash(SLOW, Crash::Kill);
+    world.run_for(seconds(1))?;
+    let [timeouts, declined] = count_for_a_lap(&mut world)?;
+    assert!(timeouts > 0 && declined == 0, "{declined} of {timeouts}");
     Ok(())
 }
 
