@@ -53,7 +53,7 @@ pub use plan::Plan;
 pub use storm::{Storm, run_seed};
 pub use trace::Trace;
 pub use violation::{Promise, Verdict, Violation};
-pub use waits::Trial;
+pub use waits::{Trial, Waits};
 pub use world::World;
 
 /// A machine's place among those of its [`World`].

@@ -79,11 +79,17 @@ fn main() -> ExitCode {
 fn waits(trial: &Trial, seeds: NonZeroU64) -> Verdict {
     let runs = (0..seeds.get()).map(|seed| trial.run(seed)).collect::<Verdict<Vec<_>>>()?;
     for (window, name) in ["first", "next"].into_iter().enumerate() {
-        let mut p99s: Vec<_> = runs.iter().map(|run| run[window].as_millis()).collect();
+        let mut p99s: Vec<_> = runs.iter().map(|run| run.p99[window].as_millis()).collect();
         p99s.sort();
         let (median, worst) = (p99s[p99s.len() / 2], p99s[p99s.len() - 1]);
         println!("p99 of the {name} 10 s: {median} ms in the median seed, {worst} in the worst");
     }
+    let longest = runs.iter().map(|run| run.longest.as_millis());
+    let over = longest.clone().filter(|&ms| ms > 5000).count();
+    println!(
+        "longest wait: {} ms, and over 5 s in {over} of {seeds} seeds",
+        longest.max().unwrap_or_default()
+    );
     Ok(())
 }
 

@@ -33,6 +33,9 @@ pub struct Trial {
     /// They are instead so many leaders in a row, beginning with one of the next few.
     #[arg(long, conflicts_with = "percent")]
     in_a_row: Option<usize>,
+    /// They are instead so many, drawn at random, and all stakes are equal.
+    #[arg(long, conflicts_with_all = ["percent", "in_a_row"])]
+    equals: Option<usize>,
     /// Calls a close just before the fault.
     #[arg(long)]
     close: bool,
@@ -54,11 +57,18 @@ enum Fault {
     Creep,
 }
 
+pub struct Waits {
+    /// Of the ten seconds around the fault, and of the ten after.
+    pub p99: [Duration; 2],
+    pub longest: Duration,
+}
+
 impl Trial {
-    /// The p99 of the ten seconds around the fault, and of the ten after. Transfers go only to sound validators.
-    pub fn run(&self, seed: u64) -> Verdict<[Duration; 2]> {
+    /// Transfers go only to sound validators.
+    pub fn run(&self, seed: u64) -> Verdict<Waits> {
         let chance = &mut Chance::new(seed, "trial");
-        let stakes: Vec<_> = (0..self.validators).map(|_| chance.within(10..=30)).collect();
+        let heaviest = if self.equals.is_some() { 10 } else { 30 };
+        let stakes: Vec<_> = (0..self.validators).map(|_| chance.within(10..=heaviest)).collect();
         let mut world = World::new(Plan {
             seed,
             tuning: Tuning { term_ms: self.term_ms, ..Tuning::default() },
@@ -73,10 +83,11 @@ impl Trial {
         let mut room = (stakes.iter().sum::<u64>() * self.percent / 100).saturating_sub(30);
         let mut order: Vec<_> = world.machines().collect();
         order.sort_by_cached_key(|_| chance.within(0..=u64::MAX));
-        let row: Option<Vec<_>> =
-            self.in_a_row.map(|count| world.next_leaders(0).skip(2).take(count).collect());
-        let (faulty, mut sound): (Vec<_>, Vec<_>) = order.into_iter().partition(|id| match &row {
-            Some(row) => row.contains(id),
+        let row = self.in_a_row.map(|count| world.next_leaders(0).skip(2).take(count).collect());
+        let chosen: Option<Vec<_>> =
+            row.or(self.equals.map(|count| order.iter().copied().take(count).collect()));
+        let (faulty, mut sound): (Vec<_>, Vec<_>) = order.into_iter().partition(|id| match &chosen {
+            Some(chosen) => chosen.contains(id),
             None => room.checked_sub(stakes[*id]).map(|rest| room = rest).is_some(),
         });
 
@@ -87,7 +98,7 @@ impl Trial {
             if tick * TICK == IN_FLIGHT {
                 let leader = world.status(sound[0]).expect("sound").leader;
                 let leader =
-                    sound.extract_if(.., |id| row.is_none() && world.member(*id) == Some(leader)).next();
+                    sound.extract_if(.., |id| chosen.is_none() && world.member(*id) == Some(leader)).next();
                 self.strike(&mut world, faulty.iter().copied().chain(leader))?;
                 waiting.retain(|&(_, at, _)| Some(at) != leader);
             }
@@ -114,10 +125,9 @@ impl Trial {
             ensure!(now < 6 * WINDOW, Progress, "{} transfers are still waiting", waiting.len());
             world.run_for(TICK)?;
         }
-        Ok(waits.map(|mut waits| {
-            waits.sort();
-            waits[waits.len() * 99 / 100]
-        }))
+        waits.iter_mut().for_each(|waits| waits.sort());
+        let longest = waits.iter().flatten().copied().max().unwrap_or_default();
+        Ok(Waits { p99: waits.map(|waits| waits[waits.len() * 99 / 100]), longest })
     }
 
     fn strike(&self, world: &mut World, victims: impl Iterator<Item = MachineId>) -> Verdict {
