@@ -45,16 +45,18 @@ pub enum Lie {
     FalseConfirmations,
     /// Shows one peer alone that its block is confirmed, and is silent for the rest of its term.
     HideCommits,
+    /// Tells the leader that what it forwards has waited longer than anything else.
+    FalseAge,
 }
 
 impl Lie {
     #[rustfmt::skip]
-    pub const ALL: [Self; 21] = {
+    pub const ALL: [Self; 22] = {
         use Lie::*;
         [
             Equivocate, Withhold, Censor, ForgeReads, CorruptChunks, StaleKeys, Slow, BadStripes, BadRequests,
             WrongStatements, WrongTimes, SilentRelay, SpoilVotes, RogueKeys, AnswerAndVanish, Flood, DropRequests,
-            EarlyBlocks, LateQc, FalseConfirmations, HideCommits,
+            EarlyBlocks, LateQc, FalseConfirmations, HideCommits, FalseAge,
         ]
     };
 }

@@ -36,6 +36,9 @@ impl Liar {
             (Lie::BadRequests, Message::Forward { requests, waited_ms }) => {
                 vec![Message::Forward { requests: with_forgery(&requests)?, waited_ms }]
             }
+            (Lie::FalseAge, Message::Forward { requests, .. }) => {
+                vec![Message::Forward { requests, waited_ms: u32::MAX }]
+            }
             (Lie::WrongStatements, Message::Vote(vote)) => vec![self.vote(misstate(vote.ballot)?)?],
             (Lie::WrongStatements, Message::Certificate(Opening::Qc(qc))) => {
                 let qc = Qc { ballot: misstate(qc.ballot)?, quorum: qc.quorum.clone() };

@@ -195,7 +195,11 @@ impl Storm {
                     world.partition(&side, chance.percent(50));
                 }
             }
-            (Fault::Attack, Some(id)) => world.attack(id, &[chance.one_of(Attack::ALL)]),
+            (Fault::Attack, Some(id)) => {
+                // A false age changes nothing without a deep backlog, which no storm makes.
+                let attacks = Attack::ALL.into_iter().filter(|&attack| attack != Attack::FalseAge);
+                world.attack(id, chance.pick(attacks).as_slice());
+            }
             (Fault::Lie, Some(id)) => world.lie(id, chance.one_of(LIES)),
             _ => {}
         }

@@ -90,6 +90,7 @@ outlasts! {
     late_qcs: LateQc,
     false_confirmations: FalseConfirmations,
     hidden_commits: HideCommits,
+    false_ages: FalseAge,
 }
 
 #[test]

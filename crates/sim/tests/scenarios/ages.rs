@@ -1,0 +1,61 @@
+//! A leader gives half of its blocks to the peers whose clients have waited longest, and has only their word for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochal_protocol::Entry;
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{Attack, Plan, Verdict, ms};
+
+use crate::script::*;
+
+/// As many as a leader takes for the eldest, and just under a third of the stake.
+const FLOODERS: usize = 4;
+const FLOOD: usize = 1000;
+const PATIENT: usize = 256;
+/// So many peers' requests come first and take all the leader's workers, so that the rest must queue.
+const EARLY: usize = 3;
+
+/// One validator's clients have truly waited longest, and its requests reach the leader together with four floods.
+/// Gives the part that they have of the queue, up to the last of them.
+fn share_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<f64> {
+    let (tuning, checking) = (Tuning::default(), Duration::from_nanos(200));
+    let mut world = running(Plan { tuning, checking, load: None, ..Plan::calm(&[10; 13]) })?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    let next = world.next_leaders(0).next().expect("views go on");
+    let mut others = world.machines().filter(|&id| id != 0 && id != next);
+    let honest = others.next().expect("there are enough");
+
+    // So all of it sets out for the next leader at once.
+    world.lose_messages(Box::new(|_, to, message| to == 0 && matches!(message, Message::Forward { .. })));
+    world.delay_link(honest, ms(EARLY as u64));
+    let patient: BTreeSet<_> = (0..PATIENT).map(|_| world.pay(Some(honest))).collect();
+    world.run_for(ms(300))?;
+    for (nth, early) in (0..).zip(others.by_ref().take(EARLY)) {
+        world.delay_link(early, ms(nth));
+        (0..PATIENT).for_each(|_| _ = world.pay(Some(early)));
+    }
+    for flooder in others.take(FLOODERS) {
+        world.delay_link(flooder, ms(EARLY as u64));
+        world.attack(flooder, attacks);
+        (0..FLOOD).for_each(|_| _ = world.pay(Some(flooder)));
+    }
+    world.stop_retrying();
+    let before = world.history.entries().len() + EARLY * PATIENT;
+    let all = before + PATIENT + FLOODERS * FLOOD;
+    wait(&mut world, "all is on the log", |world| world.history.entries().len() >= all)?;
+
+    let is_patient = |entry: &Entry| entry.request().is_some_and(|(sent, _)| patient.contains(&sent.id()));
+    let last = world.history.entries().iter().rposition(is_patient).expect("all is on the log");
+    Ok(PATIENT as f64 / (last + 1 - before) as f64)
+}
+
+#[test]
+fn four_false_ages_take_the_half_that_goes_by_age_and_leave_an_honest_peer_its_turns() -> Verdict {
+    let by_turns = 0.5 / (FLOODERS + 1) as f64;
+    let (among_the_truthful, among_liars) =
+        (share_of_the_truly_eldest(&[])?, share_of_the_truly_eldest(&[Attack::FalseAge])?);
+    assert!(among_the_truthful > 2.0 * by_turns, "its age gained it nothing: {among_the_truthful}");
+    assert!((by_turns..1.25 * by_turns).contains(&among_liars), "{among_liars}");
+    Ok(())
+}
