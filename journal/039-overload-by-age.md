@@ -78,3 +78,20 @@ each call's age would also have done, but would have slowed the failover of a si
 `bench/events/pause-under-backlog.csv` reproduces it on eight cores. Before, 7 of 7 runs left 32,205 to 753,783 unresolved, three
 of them at 361339e. After, 3 of 3 settled everything, with longest waits of 12 to 21 s. A burst of 130,000 from ten clients did not
 show it. Very many clients on one thread, each with a few thousand calls, could still fill it.
+
+## Ordinary loads, before and after
+
+**e8d2ca8, alternately with 361339e**, which is older, on a 32-core EPYC without IFMA, for 15 s each. The host grew busy, so only the first run of e8d2ca8 and the
+second of 361339e were undisturbed throughout. Over each run's three loads, the processors together waited for the host for 101, 4 and 725 s
+at 361339e, and for 5, 331 and 555 s at e8d2ca8. Where a run is marked †, the load generator fell behind too.
+
+| Validators, rate | Commit | p50, ms | p99, ms | Worst 10 s p99, ms | CPU µs a transfer |
+|---|---|---|---|---|---|
+| 16, 40,000 | 361339e | 232, 173, 2,332† | 379, 272, **11,231**† | 386, 270, 11,997† | 30.6, 30.8, 33.4† |
+| | e8d2ca8 | 180, 158, 2,073† | 280, 254, **5,907**† | 285, 256, 6,193† | 29.2, 30.6, 30.8† |
+| 50, 16,000 | 361339e | 583, 398, 4,193† | 944, 603, **16,109**† | 969, 614, 16,316† | 26.6, 26.3, 32.1† |
+| | e8d2ca8 | 347, 1,202†, 1,686† | 526, **2,390**†, **5,191**† | 530, 2,456†, 6,049† | 25.8, 27.9†, 28.3† |
+| 150, 3,000 | 361339e | 342, 241, 2,887† | 561, 432, **8,203**† | 580, 454, 9,693† | 45.8, 50.0, 51.5† |
+| | e8d2ca8 | 240, 1,507†, 1,523† | 395, **2,840**†, **2,673**† | 404, 2,940†, 2,714† | 50.9, 42.6†, 46.5† |
+
+The two undisturbed runs are within 15% of each other, so no gain or loss is shown at these rates.
