@@ -23,6 +23,8 @@ const S3_PART_BYTES: u64 = 5 << 20;
 /// has run out of time the rest fail at once for a while.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
+/// One to write and one to read. Left alone the pool grows by chance, and each thread leaves a heap behind.
+const THREADS: usize = 2;
 
 pub struct Bucket {
     location: String,
@@ -54,7 +56,8 @@ impl Bucket {
                 (Box::new(folder), Path::default(), FOLDER_PART_BYTES)
             }
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(THREADS).enable_all().build()?;
         Ok(Self {
             location: location.to_owned(),
             store,

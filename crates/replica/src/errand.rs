@@ -7,6 +7,7 @@ use epochal_protocol::{Excerpt, Position, PublicKey, Statement, Time};
 use rand::RngExt;
 
 use crate::job::Work;
+use crate::peers::ONE_SITE;
 use crate::{Message, Replica};
 
 /// After a peer says that it lacks the entries, which it may have a moment later.
@@ -77,7 +78,8 @@ impl Replica {
             // After a refusal or a silence, who will give the entries matters more than who is near.
             let draws = if errand.lacking.is_empty() && errand.stage == Stage::Idle { DRAWS } else { 1 };
             let drawn: Vec<_> = (0..draws).filter_map(|_| self.pick_peer()).collect();
-            drawn.into_iter().min_by_key(|peer| self.peers.distance(peer))
+            // Those at our own site are all as near, or one of them would serve the whole history.
+            drawn.into_iter().min_by_key(|peer| self.peers.distance(peer).max(ONE_SITE))
         });
         // A new link takes several round trips to open, and several more to come up to speed.
         let patience = self.wait() + 8 * self.peers.round_trip();

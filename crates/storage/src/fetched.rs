@@ -1,14 +1,26 @@
-//! The chunks lately read from the archive. A reader takes a page at a time, and comes back for the next.
+//! What was lately read from the archive. A reader takes a page at a time, and comes back for the next.
 
+use std::collections::VecDeque;
+
+use epochal_protocol::Hash;
+use epochal_protocol::log_tree::Subtree;
 use parking_lot::Mutex;
 
-const MAX_CHUNKS: usize = 24;
+/// Enough for a page of entries, and for the two ends of their index.
+const MAX_CHUNKS: usize = 6;
 /// Old history is read now and then, so its chunks are not kept for long.
-const MAX_AGE: u8 = 3;
+const MAX_AGE: u8 = 2;
+/// Enough for the proofs of a dozen readers.
+const MAX_NODES: usize = 256;
 
-/// The newest is first.
+/// In each, the newest is first.
 #[derive(Default)]
-pub struct Fetched(Mutex<Vec<Chunk>>);
+pub struct Fetched {
+    chunks: Mutex<Vec<Chunk>>,
+    /// A proof takes one node of the log tree from each of several later segments, and the next page's takes the
+    /// same. Each would otherwise keep its index's chunks here, and a longer log has more of them (journal 040).
+    nodes: Mutex<VecDeque<(Subtree, Hash)>>,
+}
 
 struct Chunk {
     object: String,
@@ -20,21 +32,35 @@ struct Chunk {
 impl Fetched {
     pub fn take(&self, object: &str, start: u64) -> Option<Vec<u8>> {
         let is_wanted = |chunk: &mut Chunk| chunk.start == start && chunk.object == object;
-        self.0.lock().extract_if(.., is_wanted).next().map(|chunk| chunk.bytes)
+        self.chunks.lock().extract_if(.., is_wanted).next().map(|chunk| chunk.bytes)
     }
 
     pub fn keep(&self, object: &str, start: u64, bytes: Vec<u8>) {
-        let mut chunks = self.0.lock();
+        let mut chunks = self.chunks.lock();
         chunks.insert(0, Chunk { object: object.into(), start, bytes, age: 0 });
         chunks.truncate(MAX_CHUNKS);
     }
 
-    /// Drops those that have not been read over the last few calls.
+    /// Drops the chunks that have not been read over the last few calls.
     pub fn age(&self) {
-        self.0.lock().retain_mut(|chunk| {
+        self.chunks.lock().retain_mut(|chunk| {
             chunk.age += 1;
             chunk.age < MAX_AGE
         });
+    }
+
+    pub fn node(&self, subtree: Subtree) -> Option<Hash> {
+        let mut nodes = self.nodes.lock();
+        let at = nodes.iter().position(|(held, _)| *held == subtree)?;
+        let node = nodes.remove(at)?;
+        nodes.push_front(node);
+        Some(node.1)
+    }
+
+    pub fn keep_node(&self, subtree: Subtree, hash: Hash) {
+        let mut nodes = self.nodes.lock();
+        nodes.truncate(MAX_NODES - 1);
+        nodes.push_front((subtree, hash));
     }
 }
 
@@ -52,5 +78,16 @@ mod tests {
             fetched.keep("read", 0, fetched.take("read", 0).unwrap());
         }
         assert_eq!(fetched.take("left", 0), None);
+    }
+
+    #[test]
+    fn the_nodes_in_use_outlast_any_number_of_others() {
+        let (fetched, node) = (Fetched::default(), |index| Subtree { level: 5, index });
+        fetched.keep_node(node(0), Hash::ZERO);
+        for index in 1..=MAX_NODES as u64 {
+            fetched.keep_node(node(index), Hash::ZERO);
+            assert!(fetched.node(node(0)).is_some());
+        }
+        assert_eq!(fetched.node(node(1)), None);
     }
 }

@@ -11,7 +11,7 @@ use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
 use epochal_protocol::{Domain, Entry, Excerpt, Hash, Position, Receipt, RequestId, Seal};
 use epochal_replica::Ticket;
 
-use crate::catalog::Segment;
+use crate::catalog::{Segment, Stage};
 use crate::error::Result;
 use crate::index::{Index, LOWEST_KEPT_LEVEL, leaves_of};
 use crate::names::SegmentName;
@@ -167,13 +167,8 @@ impl<'a> Reader<'a> {
             if near.segment.leaves.contains(&last) { Some(near.segment.clone()) } else { self.holding(last) };
         let near = match held {
             Some(_) if subtree.level == 0 => return Ok(self.entry(last)?.hash()),
-            Some(segment) => {
-                let opened = self.open(segment)?;
-                if subtree.level >= LOWEST_KEPT_LEVEL {
-                    return self.check(&opened.segment, opened.index.node(subtree));
-                }
-                opened
-            }
+            Some(segment) if subtree.level >= LOWEST_KEPT_LEVEL => return self.kept_node(subtree, segment),
+            Some(segment) => self.open(segment)?,
             None => {
                 let next = self.volume.catalog.lock().at_or_after(last).cloned();
                 if let Some(hash) =
@@ -191,6 +186,17 @@ impl<'a> Reader<'a> {
         let level = subtree.level.checked_sub(1).ok_or(Unreadable::Missing)?;
         let left = self.node(Subtree { level, index: 2 * subtree.index }, &near)?;
         Ok(Domain::LOG_NODE.join(&left, &self.node(Subtree { level, index: 2 * subtree.index + 1 }, &near)?))
+    }
+
+    fn kept_node(&mut self, subtree: Subtree, segment: Segment) -> Result<Hash, Unreadable> {
+        let fetched = matches!(segment.stage, Stage::Pruned).then_some(&self.volume.fetched);
+        if let Some(hash) = fetched.and_then(|fetched| fetched.node(subtree)) {
+            return Ok(hash);
+        }
+        let opened = self.open(segment)?;
+        let hash = self.check(&opened.segment, opened.index.node(subtree))?;
+        fetched.inspect(|fetched| fetched.keep_node(subtree, hash));
+        Ok(hash)
     }
 
     fn entry(&mut self, leaf: u64) -> Result<Entry, Unreadable> {

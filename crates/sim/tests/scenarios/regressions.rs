@@ -216,3 +216,28 @@ fn a_replaying_validator_mostly_asks_the_one_peer_that_is_not_silent() -> Verdic
     assert!(asked.iter().filter(|&&to| to == 0).count() > asked.len() / 2, "{asked:?}");
     Ok(())
 }
+
+/// The soak: whoever measured a hair nearer than the rest served a newcomer nearly all of the history.
+#[test]
+fn entries_are_asked_of_all_who_are_at_the_same_site_and_not_of_those_far_away() -> Verdict {
+    let mut world = World::new(Plan::calm(&[20, 20, 20, 20, 10, 10]))?;
+    (1..4).for_each(|id| world.delay_link(id, ms(1)));
+    world.delay_link(4, ms(15));
+    world.crash(5, Crash::Kill);
+    world.start(5)?;
+    world.run_for(seconds(1))?;
+
+    let asked = Rc::new(RefCell::new(Vec::new()));
+    let noted = asked.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        if from == 5 && matches!(message, Message::FetchEntries { .. }) {
+            noted.borrow_mut().push(to);
+        }
+        to == 5 && matches!(message, Message::Block(_) | Message::Stripe(_))
+    }));
+    world.run_until("m5 has asked often", seconds(1000), |_| asked.borrow().len() >= 60)?;
+    let asked = asked.take();
+    let times = |id| asked.iter().filter(|&&to| to == id).count();
+    assert!(times(0) < asked.len() / 2 && times(4) < asked.len() / 10, "{asked:?}");
+    Ok(())
+}
