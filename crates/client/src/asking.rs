@@ -35,6 +35,8 @@ pub struct Asking<'a> {
     patience: &'a Patience,
     pending: &'a Pending,
     kind: Kind,
+    /// Whom to ask first, if that has been settled.
+    first: Option<Arc<Connection>>,
     /// Those that have failed since all were last tried.
     failed: Vec<Arc<Endpoint>>,
     refusers: Vec<Arc<Endpoint>>,
@@ -61,6 +63,7 @@ impl<'a> Asking<'a> {
             patience,
             pending,
             kind,
+            first: None,
             failed: usual.map(|connection| connection.endpoint.clone()).into_iter().collect(),
             refusers: Vec::new(),
             refusal: None,
@@ -73,6 +76,18 @@ impl<'a> Asking<'a> {
 
     pub fn retries(&self) -> u32 {
         self.retries
+    }
+
+    /// Waits until the validator of choice has room for a submission of this age.
+    pub async fn take_turn(&mut self, age: u64, lined_up: impl Fn()) {
+        while let Some(choice) = self.choose::<()>(&[], Instant::now())
+            && self.first.replace(choice.clone()).is_none_or(|caller| !Arc::ptr_eq(&caller, &choice))
+            && let Ok(stream) = choice.submissions()
+            && let Some(place) = stream.line_up(age)
+        {
+            lined_up();
+            place.called().await;
+        }
     }
 
     /// Returns the first answer, and how often the call was repeated to get it.
@@ -98,7 +113,8 @@ impl<'a> Asking<'a> {
         let start = Instant::now();
         let deadline = start + deadline.min(limits::MAX_DEADLINE);
         let mut attempts = Attempts::new();
-        let first = self.choose(attempts.all(), start);
+        let _watching = self.pending.watch();
+        let first = self.first.take().or_else(|| self.choose(attempts.all(), start));
         let first = first.ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
         attempts.add(launch(first, start, Duration::ZERO));
         let mut timer = pin!(sleep_until(deadline.min(start + limits::MIN_PATIENCE)));
@@ -126,7 +142,7 @@ impl<'a> Asking<'a> {
                             attempts.add(launch(connection, now, Duration::ZERO));
                         }
                     }
-                    timer.as_mut().reset(deadline.min(now + rest(attempts.all(), self.pending.calls(), now)));
+                    timer.as_mut().reset(deadline.min(now + rest(attempts.all(), self.pending.watchers(), now)));
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochal_api::problem::Code;
 use epochal_api::{
     GetBalanceRequest, GetLogRequest, GetReceiptRequest, GetSequenceRequest, GetStatementRequest,
-    GetStatusRequest, ReceiptResponse, StatusResponse,
+    GetStatusRequest, ReceiptResponse, StatusResponse, SubmitRequest,
 };
 use epochal_protocol::{
     Account, AccountId, Balance, CertifiedCheckpoint, Entry, Epoch, Line, LogPage, Position, Posting,
@@ -37,7 +37,8 @@ struct Shared {
     routes: Mutex<Routes>,
     /// The highest position verified. No read that starts now may be older.
     seen: AtomicU64,
-    submissions: AtomicU64,
+    /// Submissions and readings so far. It gives each its age.
+    calls: AtomicU64,
     pending: Pending,
 }
 
@@ -74,8 +75,8 @@ impl Client {
     pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
         let options = Arc::new(options);
         let routes = Mutex::new(Routes::new(options.clone()));
-        let (seen, submissions, pending) = Default::default();
-        let client = Self(Arc::new(Shared { network, options, routes, seen, submissions, pending }));
+        let (seen, calls, pending) = Default::default();
+        let client = Self(Arc::new(Shared { network, options, routes, seen, calls, pending }));
         client.set_endpoints(endpoints);
         client
     }
@@ -113,17 +114,17 @@ impl Client {
 
     async fn submit_as(&self, kind: Kind, request: &Request, deadline: Duration) -> Result<Saved, Error> {
         self.keep_trust_fresh()?;
-        let (age, since) = (self.0.submissions.fetch_add(1, Relaxed), Instant::now());
+        let (age, since) = self.begin_call();
         let (seen, was_held_back) = (self.seen(), &AtomicBool::new(false));
         let attempt = |connection: Arc<Connection>| async move {
-            let stream = connection.stream()?;
+            let stream = connection.submissions()?;
             let is_held_back = stream.is_holding_back();
             was_held_back.fetch_or(is_held_back, Relaxed);
-            let answer = stream.submit(request.bytes().clone(), age, since).await?;
+            let call = SubmitRequest { request: request.bytes().clone(), ..SubmitRequest::default() };
+            let answer = stream.ask(call, age, since).await?;
             if is_held_back {
                 connection.endpoint.found_busy(Instant::now());
             }
-            // Boxed, so that a million calls can wait without room for it.
             Box::pin(self.verify_receipt(answer, request.id(), seen, &connection)).await
         };
         let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, kind);
@@ -136,16 +137,20 @@ impl Client {
             }
             receipt
         };
+        let answer = async {
+            let turn = asking.take_turn(age, || was_held_back.store(true, Relaxed));
+            timeout(deadline, turn).await.map_err(|_| held_back())?;
+            // Boxed, so that a million calls can wait in line without room for it.
+            Box::pin(asking.run(deadline.saturating_sub(since.elapsed()), attempt)).await
+        };
         let answer = tokio::select! {
             biased;
-            answer = asking.run(deadline, attempt) => answer,
+            answer = answer => answer,
             receipt = overtaken => Ok((*receipt, asking.retries() + 1)),
         };
         let saved = Saved::new(answer.map_err(|error| match error {
             // It was never refused itself, but the cause is the same.
-            Error::Unknown { code: None, .. } if was_held_back.load(Relaxed) => {
-                Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
-            }
+            Error::Unknown { code: None, .. } if was_held_back.load(Relaxed) => held_back(),
             error => error,
         })?);
         place.share(&saved.receipt);
@@ -185,10 +190,10 @@ impl Client {
     }
 
     async fn read(&self, account: AccountId, deadline: Duration) -> Result<(Reading, Seal), Error> {
-        let seen = self.seen();
+        let (seen, (age, since)) = (self.seen(), self.begin_call());
         let attempt = |connection: Arc<Connection>| async move {
-            let call = GetBalanceRequest { account: account.0, min_position: seen.0 };
-            let answer = connection.api()?.get_balance(call).await?.into_inner();
+            let call = GetBalanceRequest { account: account.0, min_position: seen.0, tag: 0 };
+            let answer = connection.balances()?.ask(call, age, since).await?;
             Setback::if_any(answer.problem)?;
             let balance: Balance = codec::decode(&answer.proof)?;
             let statement = self.open(&balance.seal, &connection).await?;
@@ -308,6 +313,10 @@ impl Client {
         }
     }
 
+    fn begin_call(&self) -> (u64, Instant) {
+        (self.0.calls.fetch_add(1, Relaxed), Instant::now())
+    }
+
     async fn ask<T, F>(
         &self,
         deadline: Duration,
@@ -360,6 +369,10 @@ impl Client {
         self.has_seen(statement.position);
         Ok(receipt)
     }
+}
+
+fn held_back() -> Error {
+    Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
 }
 
 /// What the first of these nodes to answer says of itself. It is not proved, so it takes no trust.

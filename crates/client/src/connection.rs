@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochal_api::ledger_client::LedgerClient;
-use epochal_api::{GetCheckpointsRequest, GetStatusRequest};
+use epochal_api::{GetBalanceRequest, GetCheckpointsRequest, GetStatusRequest, SubmitRequest};
 use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -13,7 +13,8 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use crate::bearer::{Api, Bearer};
 use crate::endpoint::Endpoint;
 use crate::setback::Setback;
-use crate::stream::SubmitStream;
+use crate::stream::Stream;
+use crate::streamed::Streamed;
 use crate::{Error, limits};
 
 /// How to get past a validator's door. A localnet needs none of it.
@@ -28,8 +29,11 @@ pub struct Options {
 pub struct Connection {
     pub endpoint: Arc<Endpoint>,
     api: Result<Api, Error>,
-    stream: Mutex<Option<Arc<SubmitStream>>>,
+    submissions: Slot<SubmitRequest>,
+    balances: Slot<GetBalanceRequest>,
 }
+
+type Slot<Q> = Mutex<Option<Arc<Stream<Q>>>>;
 
 impl Connection {
     pub fn new(endpoint: Arc<Endpoint>, options: &Options) -> Self {
@@ -39,18 +43,26 @@ impl Connection {
                 endpoint.url
             ))
         });
-        Self { endpoint, api, stream: Mutex::default() }
+        Self { endpoint, api, submissions: Slot::default(), balances: Slot::default() }
     }
 
     pub fn api(&self) -> Result<Api, Setback> {
         self.api.clone().map_err(Setback::Final)
     }
 
+    pub fn submissions(&self) -> Result<Arc<Stream<SubmitRequest>>, Setback> {
+        self.stream(&self.submissions)
+    }
+
+    pub fn balances(&self) -> Result<Arc<Stream<GetBalanceRequest>>, Setback> {
+        self.stream(&self.balances)
+    }
+
     /// It is opened on first use, and again after it breaks.
-    pub fn stream(&self) -> Result<Arc<SubmitStream>, Setback> {
-        Ok(match &mut *self.stream.lock() {
+    fn stream<Q: Streamed>(&self, slot: &Slot<Q>) -> Result<Arc<Stream<Q>>, Setback> {
+        Ok(match &mut *slot.lock() {
             Some(stream) if stream.is_open() => stream.clone(),
-            slot => slot.insert(Arc::new(SubmitStream::open(self.api()?))).clone(),
+            slot => slot.insert(Arc::new(Stream::open(self.api()?))).clone(),
         })
     }
 

@@ -28,6 +28,7 @@ mod endpoint;
 mod error;
 mod follower;
 mod limits;
+mod line;
 mod network;
 mod patience;
 mod pending;
@@ -37,6 +38,7 @@ mod saved;
 mod setback;
 mod signer;
 mod stream;
+mod streamed;
 pub mod trust_file;
 mod window;
 

@@ -3,6 +3,7 @@
 //! a place in a queue and a look-up on some validator's disk, for nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use epochal_protocol::{Receipt, RequestId};
 use parking_lot::Mutex;
@@ -13,7 +14,11 @@ type Key = (RequestId, u64);
 
 /// Holds only what some call is waiting for.
 #[derive(Default)]
-pub struct Pending(Mutex<BTreeMap<Key, oneshot::Sender<Box<Receipt>>>>);
+pub struct Pending {
+    calls: Mutex<BTreeMap<Key, oneshot::Sender<Box<Receipt>>>>,
+    /// Each call that keeps watch on a validator holds a copy.
+    watching: Arc<()>,
+}
 
 /// One call's place.
 pub struct Place<'a> {
@@ -23,13 +28,18 @@ pub struct Place<'a> {
 }
 
 impl Pending {
-    pub fn calls(&self) -> usize {
-        self.0.lock().len()
+    /// Counts a call among the watchers for as long as the result is held.
+    pub fn watch(&self) -> Arc<()> {
+        self.watching.clone()
+    }
+
+    pub fn watchers(&self) -> usize {
+        Arc::strong_count(&self.watching) - 1
     }
 
     pub fn join(&self, id: RequestId, call: u64) -> Place<'_> {
         let (sender, receipt) = oneshot::channel();
-        self.0.lock().insert((id, call), sender);
+        self.calls.lock().insert((id, call), sender);
         Place { pending: self, key: (id, call), receipt }
     }
 }
@@ -42,7 +52,7 @@ impl Place<'_> {
 
     /// Passes a verified receipt to the other calls for the same request.
     pub fn share(&self, receipt: &Receipt) {
-        let (id, mut calls) = (self.key.0, self.pending.0.lock());
+        let (id, mut calls) = (self.key.0, self.pending.calls.lock());
         for (_, other) in calls.extract_if((id, 0)..=(id, u64::MAX), |key, _| *key != self.key) {
             _ = other.send(Box::new(receipt.clone()));
         }
@@ -51,6 +61,6 @@ impl Place<'_> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.pending.0.lock().remove(&self.key);
+        self.pending.calls.lock().remove(&self.key);
     }
 }

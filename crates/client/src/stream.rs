@@ -1,4 +1,4 @@
-//! Many submissions over one gRPC stream.
+//! Many calls of one kind over one gRPC stream.
 //!
 //! The oldest always leaves first, and when the validator says that it is busy, new requests are held back
 //! along with the refused ones. Otherwise new ones would take each place that came free, and the sender's
@@ -8,42 +8,45 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use bytes::Bytes;
 use epochal_api::problem::Code;
-use epochal_api::{ReceiptResponse, SubmitRequest};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
 use crate::bearer::Api;
+use crate::limits;
+use crate::line::Line;
 use crate::setback::{Setback, retry_after};
+use crate::streamed::Streamed;
 use crate::window::Window;
 
-pub struct SubmitStream {
-    outbox: Arc<Mutex<Outbox>>,
+pub struct Stream<Q: Streamed> {
+    outbox: Arc<Mutex<Outbox<Q>>>,
     task: JoinHandle<()>,
 }
 
 /// Holds only what some caller is waiting for. A request's age is its tag.
-struct Outbox {
-    unsent: BTreeMap<u64, (Bytes, Instant, Reply)>,
-    unanswered: BTreeMap<u64, Reply>,
+struct Outbox<Q: Streamed> {
+    unsent: BTreeMap<u64, (Q, Instant, Reply<Q>)>,
+    unanswered: BTreeMap<u64, Reply<Q>>,
     window: Window,
+    line: Line,
     /// Nothing leaves until then, or until a receipt shows that there is room.
     held_until: Option<Instant>,
     sending: Option<Waker>,
     broken: Option<Setback>,
 }
 
-type Reply = oneshot::Sender<ReceiptResponse>;
+type Reply<Q> = oneshot::Sender<<Q as Streamed>::Answer>;
 
-impl SubmitStream {
+impl<Q: Streamed> Stream<Q> {
     pub fn open(api: Api) -> Self {
         let outbox = Arc::new(Mutex::new(Outbox {
             unsent: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             window: Window::new(),
+            line: Line::default(),
             held_until: None,
             sending: None,
             broken: None,
@@ -66,8 +69,19 @@ impl SubmitStream {
         outbox.held_until.is_some() || outbox.unsent.len() + outbox.unanswered.len() >= outbox.window.size()
     }
 
+    /// A place in line, unless a request may be handed in at once.
+    pub fn line_up(&self, age: u64) -> Option<Place<'_, Q>> {
+        let mut outbox = self.outbox.lock();
+        let must_wait = outbox.vacancies() == 0 || !outbox.line.is_empty();
+        must_wait.then(|| {
+            outbox.line.join(age);
+            outbox.wake();
+            Place { outbox: &self.outbox, age }
+        })
+    }
+
     /// Requests leave in order of `age`, the lowest first. Each says how long it has waited `since`.
-    pub async fn submit(&self, request: Bytes, age: u64, since: Instant) -> Result<ReceiptResponse, Setback> {
+    pub async fn ask(&self, request: Q, age: u64, since: Instant) -> Result<Q::Answer, Setback> {
         let (reply, answer) = oneshot::channel();
         self.outbox.lock().push(age, request, since, reply);
         let _withdraw = Withdraw { outbox: &self.outbox, age };
@@ -75,20 +89,40 @@ impl SubmitStream {
     }
 }
 
-impl Drop for SubmitStream {
+impl<Q: Streamed> Drop for Stream<Q> {
     fn drop(&mut self) {
         self.task.abort();
         self.outbox.lock().close(hung_up());
     }
 }
 
-/// Takes a request out when its caller stops waiting.
-struct Withdraw<'a> {
-    outbox: &'a Mutex<Outbox>,
+/// Dropping it makes way for the next in line.
+pub struct Place<'a, Q: Streamed> {
+    outbox: &'a Mutex<Outbox<Q>>,
     age: u64,
 }
 
-impl Drop for Withdraw<'_> {
+impl<Q: Streamed> Place<'_, Q> {
+    pub async fn called(self) {
+        std::future::poll_fn(|context| self.outbox.lock().line.poll_called(self.age, context)).await;
+    }
+}
+
+impl<Q: Streamed> Drop for Place<'_, Q> {
+    fn drop(&mut self) {
+        let mut outbox = self.outbox.lock();
+        outbox.line.leave(self.age);
+        outbox.wake();
+    }
+}
+
+/// Takes a request out when its caller stops waiting.
+struct Withdraw<'a, Q: Streamed> {
+    outbox: &'a Mutex<Outbox<Q>>,
+    age: u64,
+}
+
+impl<Q: Streamed> Drop for Withdraw<'_, Q> {
     fn drop(&mut self) {
         let mut outbox = self.outbox.lock();
         outbox.unsent.remove(&self.age);
@@ -101,10 +135,10 @@ fn hung_up() -> Setback {
     Setback::Broken("it ended the stream".into())
 }
 
-async fn exchange(mut api: Api, outbox: &Arc<Mutex<Outbox>>) -> Result<(), tonic::Status> {
+async fn exchange<Q: Streamed>(api: Api, outbox: &Arc<Mutex<Outbox<Q>>>) -> Result<(), tonic::Status> {
     let source = outbox.clone();
     let requests = futures_util::stream::poll_fn(move |context| source.lock().poll_next(context));
-    let mut answers = api.submit_stream(requests).await?.into_inner();
+    let mut answers = Q::open(api, requests).await?.into_inner();
     loop {
         let held_until = outbox.lock().held_until;
         let hold = async {
@@ -123,8 +157,8 @@ async fn exchange(mut api: Api, outbox: &Arc<Mutex<Outbox>>) -> Result<(), tonic
     }
 }
 
-impl Outbox {
-    fn push(&mut self, age: u64, request: Bytes, since: Instant, reply: Reply) {
+impl<Q: Streamed> Outbox<Q> {
+    fn push(&mut self, age: u64, request: Q, since: Instant, reply: Reply<Q>) {
         if self.broken.is_none() {
             self.unsent.insert(age, (request, since, reply));
             self.wake();
@@ -135,7 +169,12 @@ impl Outbox {
         self.held_until.is_none() && self.unanswered.len() < self.window.size()
     }
 
-    fn poll_next(&mut self, context: &Context) -> Poll<Option<SubmitRequest>> {
+    /// How many more may be handed in.
+    fn vacancies(&self) -> usize {
+        (self.window.size() + limits::BEYOND_WINDOW).saturating_sub(self.unsent.len() + self.unanswered.len())
+    }
+
+    fn poll_next(&mut self, context: &Context) -> Poll<Option<Q>> {
         if self.broken.is_some() {
             return Poll::Ready(None);
         }
@@ -143,16 +182,16 @@ impl Outbox {
             && let Some((tag, (request, since, reply))) = self.unsent.pop_first()
         {
             self.unanswered.insert(tag, reply);
-            let waited_ms = since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
-            return Poll::Ready(Some(SubmitRequest { request, tag, waited_ms }));
+            return Poll::Ready(Some(request.stamped(tag, since.elapsed())));
         }
         self.sending = Some(context.waker().clone());
         Poll::Pending
     }
 
-    fn deliver(&mut self, answer: ReceiptResponse) {
-        let Some(reply) = self.unanswered.remove(&answer.tag) else { return };
-        match &answer.problem {
+    fn deliver(&mut self, answer: Q::Answer) {
+        let (tag, problem) = Q::heading(&answer);
+        let Some(reply) = self.unanswered.remove(&tag) else { return };
+        match problem {
             None => {
                 self.window.served(Instant::now());
                 self.release();
@@ -182,6 +221,7 @@ impl Outbox {
     }
 
     fn wake(&mut self) {
+        self.line.call(self.vacancies());
         let has_news = self.broken.is_some() || (self.has_room() && !self.unsent.is_empty());
         if let Some(waker) = self.sending.take_if(|_| has_news) {
             waker.wake();

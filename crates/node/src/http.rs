@@ -22,6 +22,8 @@ pub async fn serve<F>(
     builder
         .http2()
         .max_concurrent_streams(limits::STREAMS_PER_CONNECTION)
+        // A client that has gone elsewhere withdraws all its calls at once, and must not lose its connection for that.
+        .max_pending_accept_reset_streams(limits::STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(limits::HEADER_BYTES as u32);
     let served = builder.serve_connection(TokioIo::new(stream), hyper::service::service_fn(respond));
     if let Err(error) = served.await {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochal_protocol::Time;
+use epochal_protocol::{AccountId, Time};
 use epochal_replica::{Call, Event, Problem, Reply, Ticket};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -27,12 +27,20 @@ pub struct Waiter {
 
 pub enum ReplyTo {
     Call(oneshot::Sender<Reply>),
-    Stream { replies: mpsc::UnboundedSender<Tagged>, tag: u64 },
+    Stream { replies: mpsc::UnboundedSender<Labelled>, label: Label },
+}
+
+/// All that is kept of a call on a stream, to word its response.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub tag: u64,
+    /// If a balance was asked for, whose.
+    pub account: AccountId,
 }
 
 /// A reply on its way to a stream. It keeps its slots until the caller has read it.
-pub struct Tagged {
-    pub tag: u64,
+pub struct Labelled {
+    pub label: Label,
     pub reply: Reply,
     _slots: Arc<Slots>,
 }
@@ -46,7 +54,9 @@ impl Waiter {
     fn tell(self, reply: Reply) {
         match self.reply_to {
             ReplyTo::Call(caller) => _ = caller.send(reply),
-            ReplyTo::Stream { replies, tag } => _ = replies.send(Tagged { tag, reply, _slots: self.slots }),
+            ReplyTo::Stream { replies, label } => {
+                _ = replies.send(Labelled { label, reply, _slots: self.slots })
+            }
         }
     }
 }

@@ -12,6 +12,7 @@ use epochal_protocol::{BlockRef, Payload, PublicKey, Request, Time, Verified};
 
 use crate::job::{Checker, Work};
 use crate::replica::Fatal;
+use crate::runs::Runs;
 use crate::{Replica, limits};
 
 /// Requests that came for a term which is still not the next by now were misdirected.
@@ -54,7 +55,7 @@ pub(crate) struct Backlog {
 
 #[derive(Debug, Default)]
 struct Origin {
-    queue: VecDeque<Request>,
+    queue: Runs,
     /// Apart, so that no transfer waits for a pairing.
     costly: VecDeque<Request>,
     bytes: usize,
@@ -80,7 +81,7 @@ impl Backlog {
         let origin = self.origins.entry(from).or_default();
         self.since = self.since.or(Some(now));
         origin.since = Time(now.0.saturating_sub(1000 * u64::from(waited_ms)));
-        let queued = origin.queue.len();
+        let mut kept = Vec::new();
         for request in requests {
             let crowded = self.unchecked_bytes >= limits::BACKLOG_BYTES / 2 && origin.bytes >= share;
             let full = self.unchecked_bytes >= limits::BACKLOG_BYTES;
@@ -91,14 +92,13 @@ impl Backlog {
                 origin.bytes += request.bytes().len();
                 self.unchecked_bytes += request.bytes().len();
                 self.unchecked += 1;
-                origin.queue.push_back(request.clone());
+                kept.push(request);
             } else if origin.costly.len() < limits::COSTLY_PER_BLOCK {
                 origin.costly.push_back(detached(request));
             }
         }
-        if origin.queue.len() - queued < requests.len() {
-            origin.queue.range_mut(queued..).for_each(|request| *request = detached(request));
-        }
+        let keep = if kept.len() < requests.len() { detached } else { Request::clone };
+        kept.into_iter().for_each(|request| origin.queue.push(keep(request)));
     }
 
     pub fn push_answer(&mut self, answer: Request, now: Time) {
@@ -196,7 +196,7 @@ impl Backlog {
         {
             for key in std::iter::once(next).chain(eldest.next()) {
                 let origin = self.origins.get_mut(&key).expect("just seen");
-                for request in origin.queue.drain(..origin.queue.len().min(HELPING)) {
+                for request in std::iter::from_fn(|| origin.queue.pop()).take(HELPING) {
                     origin.bytes -= request.bytes().len();
                     bytes += request.bytes().len();
                     batch.push(request);

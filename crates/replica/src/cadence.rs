@@ -22,7 +22,7 @@ const SLOWEST_PACE: Duration = Duration::from_millis(400);
 /// It takes this many full blocks in flight to keep every stage busy.
 const FULL_BLOCKS: u64 = 6;
 /// Full blocks may queue for this long. A longer queue keeps no stage busier, and only delays their commits.
-const QUEUE: Duration = Duration::from_millis(200);
+const QUEUE: Duration = Duration::from_millis(120);
 /// One to work on, and one on its way.
 const FEWEST_BLOCKS: u64 = 2;
 /// A longer round is an outage, and says no more about the next than this one would.
@@ -82,11 +82,6 @@ impl Cadence {
         let delay = self.round.saturating_sub(travel(round_trip));
         let room = QUEUE.div_duration_f64(delay).min(1.0);
         ((window.max(FULL_BLOCKS) as f64 * room * room) as u64).max(FEWEST_BLOCKS)
-    }
-
-    /// Whether full blocks take so long that a pairing more is nothing beside one.
-    pub fn is_toiling(&self, round_trip: Duration) -> bool {
-        self.round.saturating_sub(travel(round_trip)) >= 3 * QUEUE / 2
     }
 }
 

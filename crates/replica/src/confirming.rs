@@ -2,18 +2,27 @@
 //! The final blocks of a term have no such successor, and would wait two rounds for the next leader's. So their
 //! leader sends each QC alone, and asks the voters to confirm it. It does the same for other blocks where that pays.
 
+use std::time::Duration;
+
 use epochal_consensus::{Counted, Votes};
-use epochal_protocol::{BlockRef, Invalid, Offence, PublicKey, Qc, Rank, View, Vote};
+use epochal_protocol::{BlockRef, Invalid, Offence, PublicKey, Qc, Rank, Time, View, Vote};
 
 use crate::outbox::stage;
 use crate::replica::Fatal;
 use crate::{Confirm, Message, Replica};
+
+/// Beside checking a block of this many bytes, a pairing more is little, however short processors are.
+const LARGE: u32 = 192 << 10;
+/// Where even those follow one another fast, asking no more often than this keeps the cost to a few percent.
+const REST: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(crate) struct Confirmations {
     /// The latest view that we led. The count outlasts the term, for the sake of its `last` block.
     led: View,
     votes: Votes,
+    /// When we may next ask merely because a block is large.
+    rested: Time,
     /// The highest QC that its leader has asked us to confirm, and whether we have yet to act on that.
     asked: Rank,
     is_pending: bool,
@@ -36,7 +45,12 @@ impl Replica {
             Confirm::Never => false,
             Confirm::Ending => !self.is_leading(),
             Confirm::Gainful if !self.is_leading() => true,
-            Confirm::Gainful if self.backlog.has_plenty() => self.cadence.is_toiling(self.peers.round_trip()),
+            Confirm::Gainful
+                if self.is_large(block) && self.out.now >= self.ordering.confirmations.rested =>
+            {
+                true
+            }
+            Confirm::Gainful if self.backlog.has_plenty() => false,
             Confirm::Gainful => {
                 self.cadence.favours_confirming(self.tuning.pace(self.committee.seats().len()))
             }
@@ -46,7 +60,12 @@ impl Replica {
         wanted && statement.is_none_or(|statement| statement.position > self.sealed_position())
     }
 
+    fn is_large(&self, block: BlockRef) -> bool {
+        self.ordering.chain.get(block).is_some_and(|link| link.header().payload_len >= LARGE)
+    }
+
     pub(crate) fn ask_to_confirm(&mut self, qc: &Qc) {
+        self.ordering.confirmations.rested = self.out.now + REST;
         self.out.send_all(self.peers.connected(), Message::Confirm(qc.clone()));
         self.take_up(qc);
     }

@@ -53,6 +53,7 @@ mod relays;
 mod replay;
 mod replica;
 mod roll_call;
+mod runs;
 mod spreading;
 mod status;
 mod stripes;

@@ -43,7 +43,7 @@ pub enum Confirm {
     Never,
     /// Those that are certified once it has proposed its last.
     Ending,
-    /// Those, and any other while rounds are long and processors are to spare, or blocks are full and slow.
+    /// Those, large ones, and any other while rounds are long and processors are to spare.
     Gainful,
     Always,
 }

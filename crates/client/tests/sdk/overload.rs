@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use epochal_client::{Code, Error};
+use epochal_client::{Code, Error, Saved};
 use futures_util::future::join_all;
+use tokio::task::JoinHandle;
 
 use crate::validator::Conduct;
 use crate::{DEADLINE, Scene, until};
@@ -88,4 +89,50 @@ async fn a_resend_that_is_held_back_ends_with_the_first_call() {
     let (first, again, ()) = tokio::join!(client.submit(&request, DEADLINE), resend, end_stall);
     assert_eq!(first.unwrap().receipt, again.unwrap().receipt);
     assert_eq!(scene.submissions()[0], 1);
+}
+
+/// A backlog behind a validator that has said that it is busy, and that holds four of its requests.
+async fn lined_up(scene: &Scene) -> Vec<JoinHandle<Result<Saved, Error>>> {
+    scene.validators[0].behave(Conduct::Holds(4));
+    scene.chain.lock().stalled = true;
+    let client = scene.client(0);
+    let submit = || {
+        let (client, request) = (client.clone(), scene.request());
+        tokio::spawn(async move { client.submit(&request, DEADLINE).await })
+    };
+    let mut calls: Vec<_> = (0..4).map(|_| submit()).collect();
+    until(|| scene.submissions()[0] == 4).await;
+    assert!(is_put_off(&client.submit(&scene.request(), Duration::from_millis(300)).await));
+    calls.extend((0..500).map(|_| submit()));
+    // Calls run in turn, so the others are in line by the time that this one has given up.
+    assert!(is_put_off(&client.submit(&scene.request(), Duration::from_millis(50)).await));
+    calls
+}
+
+#[tokio::test]
+async fn those_in_line_go_elsewhere_when_their_validator_dies() {
+    let mut scene = Scene::new(2);
+    let calls = lined_up(&scene).await;
+    scene.validators[0].kill();
+    scene.chain.lock().stalled = false;
+    assert!(join_all(calls).await.into_iter().all(|call| call.unwrap().is_ok()));
+}
+
+#[tokio::test]
+async fn those_in_line_go_elsewhere_when_their_validator_falls_silent() {
+    let scene = Scene::new(2);
+    let calls = lined_up(&scene).await;
+    scene.validators[0].behave(Conduct::Drops);
+    scene.chain.lock().stalled = false;
+    assert!(join_all(calls).await.into_iter().all(|call| call.unwrap().is_ok()));
+    assert!(scene.submissions()[0] < 100, "{:?}", scene.submissions());
+}
+
+#[tokio::test]
+async fn calls_that_are_given_up_make_way_for_those_behind_them() {
+    let scene = Scene::new(1);
+    let mut calls = lined_up(&scene).await;
+    calls.drain(..400).for_each(|call| call.abort());
+    scene.chain.lock().stalled = false;
+    assert!(join_all(calls).await.into_iter().all(|call| call.unwrap().is_ok()));
 }

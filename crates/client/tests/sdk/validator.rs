@@ -191,6 +191,7 @@ type Answer<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Ledger for Service {
     type SubmitStreamStream = BoxStream<'static, Result<ReceiptResponse, Status>>;
+    type BalanceStreamStream = BoxStream<'static, Result<BalanceResponse, Status>>;
     type FollowLogStream = stream::Empty<Result<LogResponse, Status>>;
 
     async fn submit(&self, call: Call<SubmitRequest>) -> Answer<ReceiptResponse> {
@@ -213,10 +214,21 @@ impl Ledger for Service {
             .into())
     }
 
-    /// It pays no heed to `min_position`.
     async fn get_balance(&self, _: Call<GetBalanceRequest>) -> Answer<BalanceResponse> {
-        let proof = self.with(|chain| codec::encode(&chain.history.balance())).into();
-        Ok(BalanceResponse { proof, ..Default::default() }.into())
+        Err(Status::unimplemented("the SDK uses the stream"))
+    }
+
+    /// It pays no heed to `min_position`.
+    async fn balance_stream(
+        &self,
+        call: Call<Streaming<GetBalanceRequest>>,
+    ) -> Answer<Self::BalanceStreamStream> {
+        let service = self.clone();
+        let answers = call.into_inner().map(move |call| {
+            let proof = service.with(|chain| codec::encode(&chain.history.balance())).into();
+            Ok(BalanceResponse { proof, tag: call?.tag, ..Default::default() })
+        });
+        Ok(answers.boxed().into())
     }
 
     async fn get_log(&self, call: Call<GetLogRequest>) -> Answer<LogResponse> {

@@ -10,7 +10,7 @@ use futures_util::stream::{self, BoxStream};
 use tonic::{Request, Status, Streaming};
 
 use super::methods;
-use super::submit_stream::SubmitStream;
+use super::streams::Answers;
 use crate::desk::Caller;
 use crate::limits;
 
@@ -31,15 +31,19 @@ async fn call<Q, A>(request: Request<Q>, method: impl AsyncFnOnce(Caller, Q) -> 
 
 #[tonic::async_trait]
 impl Ledger for Grpc {
-    type SubmitStreamStream = SubmitStream;
+    type SubmitStreamStream = Answers<SubmitRequest>;
+    type BalanceStreamStream = Answers<GetBalanceRequest>;
     type FollowLogStream = BoxStream<'static, Result<LogResponse, Status>>;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Answer<ReceiptResponse> {
         call(request, methods::submit).await
     }
 
-    async fn submit_stream(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitStream> {
-        call(request, async |caller, requests| SubmitStream::new(caller, requests)).await
+    async fn submit_stream(
+        &self,
+        request: Request<Streaming<SubmitRequest>>,
+    ) -> Answer<Self::SubmitStreamStream> {
+        call(request, async |caller, calls| Answers::new(caller, calls)).await
     }
 
     async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Answer<ReceiptResponse> {
@@ -48,6 +52,13 @@ impl Ledger for Grpc {
 
     async fn get_balance(&self, request: Request<GetBalanceRequest>) -> Answer<BalanceResponse> {
         call(request, methods::get_balance).await
+    }
+
+    async fn balance_stream(
+        &self,
+        request: Request<Streaming<GetBalanceRequest>>,
+    ) -> Answer<Self::BalanceStreamStream> {
+        call(request, async |caller, calls| Answers::new(caller, calls)).await
     }
 
     async fn get_log(&self, request: Request<GetLogRequest>) -> Answer<LogResponse> {

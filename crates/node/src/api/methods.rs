@@ -35,11 +35,18 @@ pub async fn get_receipt(caller: Caller, call: GetReceiptRequest) -> ReceiptResp
 }
 
 pub async fn get_balance(caller: Caller, call: GetBalanceRequest) -> BalanceResponse {
+    let response = match reading(&call) {
+        Ok(reading) => responses::balance(AccountId(call.account), caller.ask(reading).await),
+        Err(flaw) => malformed(&caller, flaw),
+    };
+    BalanceResponse { tag: call.tag, ..response }
+}
+
+pub fn reading(call: &GetBalanceRequest) -> Result<Call, String> {
     let (account, min_position) = (AccountId(call.account), Position(call.min_position));
-    if state_tree::address_of(account).is_none() {
-        return malformed(&caller, format!("account numbers are below {}", state_tree::FIRST_ACCOUNT));
-    }
-    responses::balance(account, caller.ask(Call::Balance { account, min_position }).await)
+    state_tree::address_of(account)
+        .ok_or_else(|| format!("account numbers are below {}", state_tree::FIRST_ACCOUNT))?;
+    Ok(Call::Balance { account, min_position })
 }
 
 pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {

@@ -5,7 +5,7 @@ mod grpc;
 mod json;
 mod methods;
 mod responses;
-mod submit_stream;
+mod streams;
 
 use std::sync::Arc;
 

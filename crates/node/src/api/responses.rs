@@ -65,6 +65,7 @@ pub fn balance(id: AccountId, reply: Reply) -> BalanceResponse {
         balance: account.map_or(0, |account| account.balance),
         currency: account.map(|account| account.currency.to_string()).unwrap_or_default(),
         owner: account.map_or(0, |account| account.owner.0),
+        tag: 0,
     }
 }
 

@@ -82,6 +82,30 @@ async fn a_stream_answers_every_tag_once_and_outlives_a_malformed_request() {
 }
 
 #[tokio::test]
+async fn a_stream_of_balances_answers_as_single_calls_do_and_a_call_that_waits_holds_up_no_other() {
+    let solo = Solo::ready();
+    let mut api = grpc(&solo).await;
+    api.submit(SubmitRequest { request: solo.transfer(0, 7).bytes().clone(), tag: 0, waited_ms: 0 })
+        .await
+        .unwrap();
+    let call = |tag, account, min_position| GetBalanceRequest { account, min_position, tag };
+    let calls = [call(0, 0, 99), call(1, 0, 1), call(2, 1, 1), call(3, u64::MAX, 1)];
+    let mut stream = api.balance_stream(futures_util::stream::iter(calls)).await.unwrap().into_inner();
+    let mut answers = Vec::new();
+    while let Some(answer) = stream.message().await.unwrap() {
+        answers.push(answer);
+    }
+    assert_eq!(answers.pop().unwrap().problem.unwrap().code(), Code::NotYet);
+    assert_eq!(answers.len(), 3);
+    for streamed in answers {
+        let single = api.get_balance(calls[streamed.tag as usize]).await.unwrap().into_inner();
+        let [streamed, single] =
+            [streamed, single].map(|answer| (answer.tag, answer.problem, answer.exists, answer.balance));
+        assert_eq!(streamed, single);
+    }
+}
+
+#[tokio::test]
 async fn following_the_log_waits_at_its_head_and_leaves_no_gaps() {
     let solo = Solo::ready();
     let mut api = grpc(&solo).await;
