@@ -32,10 +32,6 @@ pub(crate) struct Admission {
     pub holding: Holding,
     /// The term whose leader has what has been sent.
     sent_to: Option<(Epoch, View)>,
-    /// When any was last sent.
-    forwarded: Time,
-    /// What was sent by then went to an earlier leader, and has yet to be recalled.
-    stale: Option<Time>,
     /// Until then, only a vote or a new leader makes us forward.
     next_forward: Time,
     next_review: Time,
@@ -153,16 +149,10 @@ impl Replica {
         if let Some(first) = self.first_leader_after_close() {
             return first;
         }
-        let first =
-            self.safety.view().0.saturating_add((self.is_term_over() || self.is_term_ending()).into());
+        let first = self.safety.view().0.saturating_add(self.is_term_over().into());
         let mut views = (first..first.saturating_add(LEADERS_SKIPPED)).map(View);
         let view = views.find(|&view| self.absence_of_leader(view).is_none()).unwrap_or(View(first));
         ((self.committee.epoch(), view), self.leader_of(view))
-    }
-
-    /// Whether the present leader's `last` block has been sighted, and it is not yet known what that holds.
-    fn is_term_ending(&self) -> bool {
-        self.ordering.ending == Some(self.safety.view()) && !self.is_term_over()
     }
 
     /// Requests travel to it, and are checked there, while the checkpoint is being signed.
@@ -179,11 +169,7 @@ impl Replica {
         }
         let (term, leader) = self.next_leader();
         if self.admission.sent_to.replace(term) != Some(term) {
-            (self.admission.stale, self.admission.next_forward) = (Some(self.admission.forwarded), Time(0));
-        }
-        let is_known = !self.is_term_ending();
-        if let Some(sent_by) = self.admission.stale.take_if(|_| is_known) {
-            self.admission.holding.recall(sent_by);
+            self.admission.holding.recall();
         } else if !self.out.due(self.admission.next_forward) {
             return;
         }
@@ -202,7 +188,6 @@ impl Replica {
             if batch.is_empty() {
                 return;
             }
-            self.admission.forwarded = now;
             let waited_ms = self.admission.holding.mean_wait(now).as_millis() as u32;
             self.deliver(leader, Message::Forward { requests: Payload::new(&batch), waited_ms });
             if self.committee.seats().len() > FEW_SEATS {

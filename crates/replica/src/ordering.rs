@@ -35,8 +35,6 @@ pub(crate) struct Ordering {
     /// How long the last leader outstayed its term. It comes out of the present one, so liars in a row get one
     /// grace between them.
     overtime: Duration,
-    /// The latest view whose `last` block has been sighted.
-    pub ending: Option<View>,
     /// While we lead.
     pub term: Option<Term>,
     /// The votes on a `last` block, while we are next to lead. Counting them ourselves saves a hop.
@@ -68,7 +66,6 @@ impl Ordering {
             pacemaker: Pacemaker::new(safety.view(), now),
             portion: Portion::default(),
             overtime: Duration::ZERO,
-            ending: None,
             term: None,
             baton: Votes::default(),
             confirmations: Confirmations::default(),

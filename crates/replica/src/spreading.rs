@@ -203,9 +203,6 @@ impl Replica {
                 self.verify_qc(&proposal.header.justify)?;
                 stage("sighted", at.height);
                 self.cadence.sighted(at, self.out.now);
-                if proposal.header.last {
-                    self.ordering.ending = self.ordering.ending.max(Some(proposal.header.view));
-                }
                 if proposal.header.last && self.leader_of(proposal.header.view.next()) == self.me() {
                     self.ordering.baton.open(at);
                 }

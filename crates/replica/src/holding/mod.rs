@@ -175,9 +175,8 @@ impl Holding {
     }
 
     /// The leader that had some of them will make no more blocks.
-    pub fn recall(&mut self, sent_by: Time) {
-        let sent =
-            self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(at) if at <= sent_by));
+    pub fn recall(&mut self) {
+        let sent = self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
         sent.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.requeue(id));
     }
 

@@ -90,7 +90,7 @@ fn a_new_leader_gets_only_what_is_in_no_block() {
     let sent = rig.send(10);
     rig.holding.placed(&sent[..2]);
     rig.holding.displaced(&sent[1..2]);
-    rig.holding.recall(Time::NEVER);
+    rig.holding.recall();
     assert_eq!(rig.send(10), sent[1..]);
 }
 
@@ -127,7 +127,7 @@ fn a_flood_neither_shuts_another_client_out_nor_stands_in_front_of_it() {
     let sent = rig.send(2);
     assert_eq!(senders(&sent)[1], Sender::Client(ClientId(1)));
 
-    rig.holding.recall(Time::NEVER);
+    rig.holding.recall();
     rig.settle(5, 8);
     assert!(!rig.offer(0));
     assert!(rig.offer(1) && rig.offer(2));
