@@ -46,6 +46,8 @@ pub const SPARE_CONNECTION: Duration = ms(10_000);
 pub const OVERFLOW_GAP: Duration = ms(5_000);
 /// Unanswered submissions on one connection.
 pub const MAX_WINDOW: usize = 1 << 17;
+/// Unanswered readings on one connection. A validator takes no more.
+pub const MAX_READINGS: usize = 256;
 /// So many more may be ready to go. The rest wait in line.
 pub const BEYOND_WINDOW: usize = 16;
 /// For how long after the validator has said that it is busy their number grows slowly, and how slowly.

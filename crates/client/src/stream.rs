@@ -45,7 +45,7 @@ impl<Q: Streamed> Stream<Q> {
         let outbox = Arc::new(Mutex::new(Outbox {
             unsent: BTreeMap::new(),
             unanswered: BTreeMap::new(),
-            window: Window::new(),
+            window: Window::new(Q::WINDOW),
             line: Line::default(),
             held_until: None,
             sending: None,

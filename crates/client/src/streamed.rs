@@ -7,9 +7,12 @@ use futures_util::Stream;
 use tonic::{Response, Status, Streaming};
 
 use crate::bearer::Api;
+use crate::limits;
 
 pub trait Streamed: Send + Sized + 'static {
     type Answer: Send;
+    /// The most that may be unanswered.
+    const WINDOW: usize;
 
     fn open(
         api: Api,
@@ -25,6 +28,7 @@ pub trait Streamed: Send + Sized + 'static {
 
 impl Streamed for SubmitRequest {
     type Answer = ReceiptResponse;
+    const WINDOW: usize = limits::MAX_WINDOW;
 
     async fn open(
         mut api: Api,
@@ -44,6 +48,7 @@ impl Streamed for SubmitRequest {
 
 impl Streamed for GetBalanceRequest {
     type Answer = BalanceResponse;
+    const WINDOW: usize = limits::MAX_READINGS;
 
     async fn open(
         mut api: Api,

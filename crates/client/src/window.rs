@@ -1,4 +1,4 @@
-//! How many submissions one connection may have unanswered.
+//! How many calls one stream may have unanswered.
 //!
 //! A refusal costs both ends about as much as a receipt. So the window shrinks to what a busy validator has
 //! taken, and for a while then tries for one more place only after several receipts.
@@ -9,13 +9,14 @@ use crate::limits;
 
 pub struct Window {
     size: usize,
+    largest: usize,
     /// While it grows slowly: when it was last refused, and the receipts since.
     wary: Option<(Instant, usize)>,
 }
 
 impl Window {
-    pub fn new() -> Self {
-        Self { size: limits::MAX_WINDOW, wary: None }
+    pub fn new(largest: usize) -> Self {
+        Self { size: largest, largest, wary: None }
     }
 
     pub fn size(&self) -> usize {
@@ -23,7 +24,7 @@ impl Window {
     }
 
     pub fn refused(&mut self, taken: usize, now: Instant) {
-        *self = Self { size: taken.max(1), wary: Some((now, 0)) };
+        (self.size, self.wary) = (taken.max(1), Some((now, 0)));
     }
 
     pub fn served(&mut self, now: Instant) {
@@ -36,13 +37,13 @@ impl Window {
                 return;
             }
         }
-        self.size = (self.size + 1).min(limits::MAX_WINDOW);
+        self.size = (self.size + 1).min(self.largest);
     }
 }
 
 #[test]
 fn it_creeps_after_a_refusal_and_doubles_once_that_is_past() {
-    let (mut window, now) = (Window::new(), Instant::now());
+    let (mut window, now) = (Window::new(limits::MAX_WINDOW), Instant::now());
     window.refused(100, now);
     (0..limits::RECEIPTS_PER_TRY).for_each(|_| window.served(now));
     assert_eq!(window.size(), 101);

@@ -76,14 +76,20 @@ impl Desk {
 impl Caller {
     /// Says `Busy` at once if the connection has too much in flight.
     pub fn hand_in(&self, call: Call, reply_to: ReplyTo) -> Option<Reply> {
-        let bytes = match &call {
-            Call::Submit(request, _) => request.bytes().len(),
-            Call::Log { limit, .. } => limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES),
+        let allowance = &self.allowance;
+        let slots = match &call {
+            Call::Submit(request, _) => allowance.take(request.bytes().len()),
+            Call::Log { limit, .. } => {
+                allowance.take(limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES))
+            }
             // These must fit in a connection's own slots, or a flood would keep clients from the next epoch.
-            Call::Checkpoints { .. } | Call::Status => limits::OWN_SLOTS / 4 * limits::SLOT_BYTES,
-            Call::Receipt(_) | Call::Balance { .. } | Call::Sequences(_) => 0,
+            Call::Checkpoints { .. } | Call::Status => {
+                allowance.take(limits::OWN_SLOTS / 4 * limits::SLOT_BYTES)
+            }
+            Call::Balance { .. } => allowance.take_for_reading(),
+            Call::Receipt(_) | Call::Sequences(_) => allowance.take(0),
         };
-        let taken = self.allowance.take(bytes).is_some_and(|slots| {
+        let taken = slots.is_some_and(|slots| {
             let waiter = Waiter::new(&call, slots, reply_to);
             self.desk.calls.send((call, waiter)).is_ok()
         });

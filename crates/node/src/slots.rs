@@ -13,6 +13,7 @@ pub struct Pool(Arc<Semaphore>);
 pub struct Allowance {
     own: Arc<Semaphore>,
     credit: Arc<Semaphore>,
+    readings: Arc<Semaphore>,
     pool: Arc<Semaphore>,
 }
 
@@ -20,6 +21,7 @@ pub struct Allowance {
 pub struct Slots {
     _of_connection: OwnedSemaphorePermit,
     _of_pool: Option<OwnedSemaphorePermit>,
+    _reading: Option<OwnedSemaphorePermit>,
 }
 
 impl Default for Pool {
@@ -30,9 +32,10 @@ impl Default for Pool {
 
 impl Pool {
     pub fn allowance(&self) -> Allowance {
-        let [own, credit] =
-            [limits::OWN_SLOTS, limits::CONNECTION_SLOTS].map(|slots| Arc::new(Semaphore::new(slots)));
-        Allowance { own, credit, pool: self.0.clone() }
+        let [own, credit, readings] =
+            [limits::OWN_SLOTS, limits::CONNECTION_SLOTS, limits::CONNECTION_READINGS]
+                .map(|slots| Arc::new(Semaphore::new(slots)));
+        Allowance { own, credit, readings, pool: self.0.clone() }
     }
 }
 
@@ -41,10 +44,17 @@ impl Allowance {
     pub fn take(&self, bytes: usize) -> Option<Slots> {
         let count = (1 + bytes / limits::SLOT_BYTES) as u32;
         let from = |slots: &Arc<Semaphore>| slots.clone().try_acquire_many_owned(count).ok();
-        Some(match from(&self.own) {
-            Some(own) => Slots { _of_connection: own, _of_pool: None },
-            None => Slots { _of_connection: from(&self.credit)?, _of_pool: Some(from(&self.pool)?) },
-        })
+        let (_of_connection, _of_pool) = match from(&self.own) {
+            Some(own) => (own, None),
+            None => (from(&self.credit)?, Some(from(&self.pool)?)),
+        };
+        Some(Slots { _of_connection, _of_pool, _reading: None })
+    }
+
+    /// Room for a call that asks for a balance.
+    pub fn take_for_reading(&self) -> Option<Slots> {
+        let reading = self.readings.clone().try_acquire_owned().ok()?;
+        Some(Slots { _reading: Some(reading), ..self.take(0)? })
     }
 }
 

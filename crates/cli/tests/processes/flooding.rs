@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use epochal_api::SubmitRequest;
 use epochal_api::ledger_client::LedgerClient;
+use epochal_api::{GetBalanceRequest, SubmitRequest};
 use epochal_node::read_key;
 use epochal_protocol::{ClientId, NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence};
 use futures_util::future::join_all;
-use futures_util::stream::poll_fn;
+use futures_util::stream::{self, poll_fn};
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::cluster::Cluster;
@@ -83,4 +83,36 @@ fn one_clients_flood_at_every_node_does_not_starve_another() {
     println!("meanwhile {count} transfers waited {median:.2?} at the median, and {longest:.2?} at most");
     assert!(refused > NODES * UNANSWERED, "that was no flood");
     assert!(longest < Duration::from_secs(5));
+}
+
+/// Asks for balances on many streams of one connection, as fast as the node will take the calls.
+async fn flood_with_reads(endpoint: String) {
+    let api = LedgerClient::connect(endpoint).await.unwrap();
+    let read_on = async |mut api: LedgerClient<_>| {
+        let calls = (0..).map(|tag| GetBalanceRequest { account: tag % 100, min_position: 0, tag });
+        let mut answers = api.balance_stream(stream::iter(calls)).await.unwrap().into_inner();
+        while let Ok(Some(_)) = answers.message().await {}
+    };
+    join_all(vec![api; 16].into_iter().map(read_on)).await;
+}
+
+#[test]
+#[ignore = "it takes every processor"]
+fn one_clients_reads_at_every_node_do_not_hold_up_the_log() {
+    let cluster = Cluster::running(&[1000; NODES], "");
+    let (client, elsewhere) = (cluster.client([0]), tokio::runtime::Runtime::new().unwrap());
+    let floods: Vec<_> = (0..NODES).map(|n| elsewhere.spawn(flood_with_reads(cluster.endpoint(n)))).collect();
+
+    let (signer, began, mut waits) = (cluster.signer(&client), Instant::now(), Vec::new());
+    while began.elapsed() < Duration::from_secs(10) {
+        let sent = Instant::now();
+        cluster.runtime.block_on(client.submit(&transfer(&signer), DEADLINE)).unwrap();
+        waits.push(sent.elapsed());
+    }
+    assert!(!floods.iter().any(|flood| flood.is_finished()), "that was no flood");
+
+    waits.sort();
+    let (count, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+    println!("{count} transfers waited {median:.2?} at the median, and {longest:.2?} at most");
+    assert!(longest < Duration::from_millis(250));
 }

@@ -136,3 +136,18 @@ async fn calls_that_are_given_up_make_way_for_those_behind_them() {
     scene.chain.lock().stalled = false;
     assert!(join_all(calls).await.into_iter().all(|call| call.unwrap().is_ok()));
 }
+
+#[tokio::test]
+async fn a_validator_gets_no_more_readings_than_it_takes_and_the_rest_go_elsewhere_if_it_is_silent() {
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Drops);
+    let client = scene.client(0);
+    let burst = join_all((0..1000).map(|_| client.seal(Duration::from_millis(300))));
+    let sent = async {
+        until(|| scene.validators[0].readings() >= 256).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        scene.validators[0].readings()
+    };
+    assert_eq!(tokio::join!(burst, sent).1, 256);
+    assert!(join_all((0..1000).map(|_| client.seal(DEADLINE))).await.iter().all(Result::is_ok));
+}

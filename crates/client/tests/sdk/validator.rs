@@ -60,7 +60,7 @@ impl Chain {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
     Honest,
-    /// Takes submissions and never answers them.
+    /// Takes submissions and readings, and never answers them.
     Drops,
     /// Passes no submission on, but gives the receipt if another validator gets it an entry.
     Shadows,
@@ -82,6 +82,7 @@ pub struct State {
     pub chain: Mutex<Arc<Mutex<Chain>>>,
     pub conduct: Mutex<Conduct>,
     pub submissions: AtomicUsize,
+    readings: AtomicUsize,
     held: AtomicUsize,
 }
 
@@ -94,7 +95,8 @@ pub struct Validator {
 impl Validator {
     pub fn start(chain: &Arc<Mutex<Chain>>) -> Self {
         let (chain, conduct) = (Mutex::new(chain.clone()), Mutex::new(Conduct::Honest));
-        let state = Arc::new(State { chain, conduct, submissions: 0.into(), held: 0.into() });
+        let state =
+            Arc::new(State { chain, conduct, submissions: 0.into(), readings: 0.into(), held: 0.into() });
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let _inside = runtime.enter();
@@ -114,6 +116,10 @@ impl Validator {
 
     pub fn submissions(&self) -> usize {
         self.state.submissions.load(Relaxed)
+    }
+
+    pub fn readings(&self) -> usize {
+        self.state.readings.load(Relaxed)
     }
 
     pub fn kill(&mut self) {
@@ -224,9 +230,11 @@ impl Ledger for Service {
         call: Call<Streaming<GetBalanceRequest>>,
     ) -> Answer<Self::BalanceStreamStream> {
         let service = self.clone();
-        let answers = call.into_inner().map(move |call| {
+        let answers = call.into_inner().filter_map(move |call| {
+            service.0.readings.fetch_add(1, Relaxed);
             let proof = service.with(|chain| codec::encode(&chain.history.balance())).into();
-            Ok(BalanceResponse { proof, tag: call?.tag, ..Default::default() })
+            let answer = call.map(|call| BalanceResponse { proof, tag: call.tag, ..Default::default() });
+            std::future::ready((*service.0.conduct.lock() != Conduct::Drops).then_some(answer))
         });
         Ok(answers.boxed().into())
     }

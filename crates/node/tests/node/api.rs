@@ -137,3 +137,22 @@ async fn callers_are_told_to_retry_while_the_replica_is_stuck() {
     assert_eq!(api.submit(call).await.unwrap().into_inner().position, 1);
     assert!(stream.message().await.unwrap().is_none(), "a call is answered once");
 }
+
+/// Each reading is proved on the replica's thread, which votes only between its turns.
+#[tokio::test]
+async fn streams_put_no_more_readings_before_the_replica_than_single_calls_could() {
+    const AT_ONCE: u64 = 256;
+    let solo = Solo::ready();
+    let mut api = grpc(&solo).await;
+    let mut open = async |tags: std::ops::Range<u64>| {
+        let calls = tags.map(|tag| GetBalanceRequest { tag, ..GetBalanceRequest::default() });
+        api.balance_stream(futures_util::stream::iter(calls)).await.unwrap().into_inner()
+    };
+    let frozen = solo.freeze();
+    for (tags, first_refused) in [(0..AT_ONCE + 1, AT_ONCE), (1000..1001, 1000)] {
+        let answer = timeout(Duration::from_secs(3), open(tags).await.message()).await;
+        let answer = answer.expect("it is refused at once").unwrap().unwrap();
+        assert_eq!((answer.tag, answer.problem.unwrap().code()), (first_refused, Code::Busy));
+    }
+    drop(frozen);
+}
