@@ -47,3 +47,14 @@ impl Line {
         }
     }
 }
+
+#[test]
+fn the_oldest_are_called_first_and_one_that_leaves_uncalled_takes_no_turn() {
+    let (mut line, context) = (Line::default(), Context::from_waker(Waker::noop()));
+    [3, 1, 4, 2].into_iter().for_each(|age| line.join(age));
+    line.leave(1);
+    line.call(2);
+    assert_eq!([2, 3, 4].map(|age| line.poll_called(age, &context).is_ready()), [true, true, false]);
+    [2, 3, 4].into_iter().for_each(|age| line.leave(age));
+    assert!(line.is_empty());
+}

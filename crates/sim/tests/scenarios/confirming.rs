@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use epochal_consensus::Opening;
 use epochal_protocol::{Position, Vote};
-use epochal_replica::{Confirm, Message};
+use epochal_replica::{Confirm, Message, Tuning};
 use epochal_sim::{Chance, Crash, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
@@ -65,6 +65,32 @@ fn a_terms_last_block_commits_without_the_next_leader() -> Verdict {
         last.get()
             .is_some_and(|(_, time)| world.history.entries().last().is_some_and(|entry| entry.time == time))
     })
+}
+
+/// Leaders that are short of processors propose seldom, and spare their voters the confirming of small blocks.
+#[test]
+fn a_leader_that_confirms_no_small_block_still_confirms_large_ones() -> Verdict {
+    let tuning =
+        Tuning { direct_bytes: 1 << 20, pace_us: Some(200_000), term_ms: 60_000, ..Tuning::default() };
+    let mut plan = Plan { tuning, load: None, ..Plan::calm(&[10; 4]) };
+    // A block is no larger than the cache has room for.
+    plan.store.cache_bytes = 256 << 20;
+    let mut world = running(plan)?;
+    let confirmed = Rc::new(Cell::new(false));
+    world.lose_messages({
+        let confirmed = confirmed.clone();
+        Box::new(move |_, _, message| {
+            confirmed.set(confirmed.get() || matches!(message, Message::Confirm(_)));
+            false
+        })
+    });
+    for (requests, is_large) in [(100, false), (3000, true)] {
+        let goal = world.history.entries().len() + requests;
+        (0..requests).for_each(|nth| _ = world.pay(Some(nth % 4)));
+        wait(&mut world, "all is on the log", |world| world.history.entries().len() >= goal)?;
+        assert_eq!(confirmed.take(), is_large, "with {requests} requests");
+    }
+    Ok(())
 }
 
 #[test]
