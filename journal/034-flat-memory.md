@@ -45,7 +45,7 @@ hour. The old hour's own samples were not kept.
   spikes became more frequent. The likely cause is that each newcomer has more history to read from its peers. That is not shown,
   and only a longer run would rule out a leak of this size.
 - A second hour (seed 2, e8d2ca8) failed: 2.4 to 4.8 MiB. The highest median went 66, 70, 69, 70, 72 and 72 MiB, ten minutes apart. The
-  creep is real, then, and smaller than it was. The next step is a heap profile at minutes 20 and 60 of one run.
+  creep is real, then, and smaller than it was. [Journal 040](040-the-creep.md) has the cause, and changes the trim and the chunks.
 - The count of connections also dips while validators are dead, which flatters it. Here the judged counts were all above one a client.
 - A client that makes no call keeps its spare connections until its next.
 - Each pruned segment leaves a manifest and a line in the catalog, and each epoch a checkpoint.
