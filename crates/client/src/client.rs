@@ -121,7 +121,7 @@ impl Client {
             let is_held_back = stream.is_holding_back();
             was_held_back.fetch_or(is_held_back, Relaxed);
             let call = SubmitRequest { request: request.bytes().clone(), ..SubmitRequest::default() };
-            let answer = stream.ask(call, age, since).await?;
+            let answer = stream.ask(call, age, since, was_held_back).await?;
             if is_held_back {
                 connection.endpoint.found_busy(Instant::now());
             }
@@ -193,7 +193,7 @@ impl Client {
         let (seen, (age, since)) = (self.seen(), self.begin_call());
         let attempt = |connection: Arc<Connection>| async move {
             let call = GetBalanceRequest { account: account.0, min_position: seen.0, tag: 0 };
-            let answer = connection.balances()?.ask(call, age, since).await?;
+            let answer = connection.balances()?.ask(call, age, since, &AtomicBool::default()).await?;
             Setback::if_any(answer.problem)?;
             let balance: Balance = codec::decode(&answer.proof)?;
             let statement = self.open(&balance.seal, &connection).await?;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
 use epochal_api::problem::Code;
@@ -34,6 +35,8 @@ struct Outbox<Q: Streamed> {
     line: Line,
     /// Nothing leaves until then, or until a receipt shows that there is room.
     held_until: Option<Instant>,
+    /// How often the validator has said that it is busy.
+    refusals: u64,
     sending: Option<Waker>,
     broken: Option<Setback>,
 }
@@ -48,6 +51,7 @@ impl<Q: Streamed> Stream<Q> {
             window: Window::new(Q::WINDOW),
             line: Line::default(),
             held_until: None,
+            refusals: 0,
             sending: None,
             broken: None,
         }));
@@ -81,10 +85,21 @@ impl<Q: Streamed> Stream<Q> {
     }
 
     /// Requests leave in order of `age`, the lowest first. Each says how long it has waited `since`.
-    pub async fn ask(&self, request: Q, age: u64, since: Instant) -> Result<Q::Answer, Setback> {
+    /// `was_busy` is set if the caller stops waiting, and the validator has refused others meanwhile.
+    pub async fn ask(
+        &self,
+        request: Q,
+        age: u64,
+        since: Instant,
+        was_busy: &AtomicBool,
+    ) -> Result<Q::Answer, Setback> {
         let (reply, answer) = oneshot::channel();
-        self.outbox.lock().push(age, request, since, reply);
-        let _withdraw = Withdraw { outbox: &self.outbox, age };
+        let refusals = {
+            let mut outbox = self.outbox.lock();
+            outbox.push(age, request, since, reply);
+            outbox.refusals
+        };
+        let _withdraw = Withdraw { outbox: &self.outbox, age, refusals, was_busy };
         answer.await.map_err(|_| self.outbox.lock().broken.clone().unwrap_or_else(hung_up))
     }
 }
@@ -120,13 +135,17 @@ impl<Q: Streamed> Drop for Place<'_, Q> {
 struct Withdraw<'a, Q: Streamed> {
     outbox: &'a Mutex<Outbox<Q>>,
     age: u64,
+    /// As many as there had been when it was handed in.
+    refusals: u64,
+    was_busy: &'a AtomicBool,
 }
 
 impl<Q: Streamed> Drop for Withdraw<'_, Q> {
     fn drop(&mut self) {
         let mut outbox = self.outbox.lock();
-        outbox.unsent.remove(&self.age);
-        outbox.unanswered.remove(&self.age);
+        let was_waiting =
+            outbox.unsent.remove(&self.age).is_some() || outbox.unanswered.remove(&self.age).is_some();
+        self.was_busy.fetch_or(was_waiting && outbox.refusals > self.refusals, Relaxed);
         outbox.wake();
     }
 }
@@ -198,6 +217,7 @@ impl<Q: Streamed> Outbox<Q> {
             }
             Some(problem) if problem.code() == Code::Busy => {
                 let now = Instant::now();
+                self.refusals += 1;
                 self.window.refused(self.unanswered.len(), now);
                 self.held_until.get_or_insert(now + retry_after(problem));
             }

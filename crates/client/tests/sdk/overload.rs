@@ -151,3 +151,17 @@ async fn a_validator_gets_no_more_readings_than_it_takes_and_the_rest_go_elsewhe
     assert_eq!(tokio::join!(burst, sent).1, 256);
     assert!(join_all((0..1000).map(|_| client.seal(DEADLINE))).await.iter().all(Result::is_ok));
 }
+
+/// The last of a burst are handed in before the first refusal comes, and then never leave.
+#[tokio::test]
+async fn a_call_that_is_never_sent_for_a_busy_validators_sake_ends_as_busy() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Says(Code::Busy));
+    let (client, request) = (scene.client(0), scene.request());
+    let submit = || {
+        let (client, request) = (client.clone(), request.clone());
+        tokio::spawn(async move { client.submit(&request, Duration::from_secs(4)).await })
+    };
+    let ends = join_all((0..30_000).map(|_| submit())).await;
+    assert_eq!(ends.into_iter().filter(|end| !is_put_off(end.as_ref().unwrap())).count(), 0);
+}
