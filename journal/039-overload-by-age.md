@@ -61,6 +61,8 @@ machines, as the median of their p99s in ms:
 - **Wrong guess:** that the best rate is one number. A backlog clears up to half as fast again as the same network can settle fresh
   traffic, since it comes in large batches over a few busy connections, and from fewer keys. Serving by age narrowed that gap and did not close it.
 
+[Journal 041](041-a-cheaper-storm.md) goes on from here.
+
 **Not tried.** Making reads wait while there is a backlog. Each costs a call of its own, and in the storm there are about as many
 as there are transfers settled. But a client would then be unable to read for as long as an overload lasts.
 
