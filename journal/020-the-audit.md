@@ -101,3 +101,29 @@ A fourth reader went through all that had changed since 361339e. It found no way
 | Another client follows 32 of a flood's requests, where it followed one | Looser, as requests left in runs. The runs were taken out, and the test is as it was |
 | One commit no longer undoes a back-off, and a refused window stays wary for longer | The rules changed, and the tests are as exact |
 | The soak counts clients' connections apart from other files | It had no rule for flatness before, and its workload is the same |
+
+## The fifth check, after the line and the stream of reads
+
+A fifth reader went through all that had changed since bf04b21, and added `bench/audit --overload`. It found no way to fork the log,
+lose data or give a wrong answer.
+
+10. *One connection could put 65,600 reads on the thread that votes* (by reading, then on real processes). HTTP/2 had held single
+    calls to 256, and a stream counts as one. Under such a flood at each of four nodes, another client's longest wait was 296 to
+    390 ms in three runs. With the bound restored (942a844) it was 75 to 88. Not reading the stream beyond 256 was rejected on paper:
+    unread calls would use up the connection's window, which its submissions share.
+11. *Five calls ended with "no validator answered" after 55 s* (overload seed 958). They were due just as a validator was killed. A call
+    that enters a fresh stream before its first refusal can then stay unsent behind older ones, and never hears one itself. A test
+    showed that for 21,122 of 30,000 calls. Marking only those still unsent at their deadline left about 15, which were sent in the last
+    instant. A call now counts as refused if others on its stream were while it waited (24e414b).
+12. *A client's oldest calls crawled for a minute* (the same seed). The likely cause: a fresh stream takes a whole backlog, its window
+    then shrinks to a few, and calls do not leave a validator that is busy and serving. Putting them back in line might cure it. Not fixed.
+
+The overload was sized on a guess, and is more than some seeds can settle before their clients give up. It was left as it is.
+
+Thirteen faults were planted in the line, the runs and the stream of balances, and their tests caught eleven. The line could call the
+youngest first, or keep the place of one who had left. Nothing tested that large blocks are confirmed. Each now has a test.
+
+| Change to a test | Verdict |
+|---|---|
+| e9323b8: `rebased` begins and finishes a copy, where it called `Store::rebase` | As strict, and truer. No assertion changed, and it now takes the path that a node takes |
+| 7da4f4b: `Trust::from_digest` and its test are gone | Sound. Nothing that ships called it. The check that does ship is in `Network::discover`, and `a_recent_digest_overrules_a_rival_history` fails without it |
