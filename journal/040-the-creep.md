@@ -38,6 +38,13 @@ Four validators at 20,000 a second, three runs each on a busy machine, showed no
 transfer at 10 s and 44–48 at 2 s, with a p99 of 64–156 ms and 89–133. That is too noisy to show a small one, and a trim has still
 not been timed with a heap of gigabytes.
 
+**A plain hour with both changes still failed**, with seed 2: 2.8, **3.8**, 2.6 and 1.9 MiB. The highest median stood at 67 MiB from minute 10
+to minute 40, and at 69 and 70 after the worst stall. So we compared one validator's live heap, by call stack, 40 s after a lost quorum
+and in the same run without it. They differed by 0.3 MB, and in the stall's favour. That is one short pair, but it points to pages that
+a stall leaves partly used, which no trim can give back, rather than to buffers that stay large. An allocator with size classes, and
+the page cache taken out of its heap, would be the next thing to try. Seed 3, which has a bad stall in its first ten minutes, rose by
+only 0.2 to 1.0 MiB. That fits a step that is taken once, but does not undo seed 2.
+
 **Open.**
 - Serving a page still takes about 5 MiB. Smaller pages for old history were not tried.
 - A connection keeps its buffers at their largest for as long as it lasts.
