@@ -15,7 +15,7 @@ use epochal_replica::Committed;
 use parking_lot::Mutex;
 
 use crate::error::Result;
-use crate::pages::Pages;
+use crate::pages::{ChunkBuffer, Pages};
 use crate::pending::{BANDS, band_of};
 
 /// A round advances by a page for each word that becomes pending, which bounds their memory. It also advances
@@ -76,6 +76,7 @@ pub struct Deferral {
     round: Option<Round>,
     /// In pages.
     owed: usize,
+    buffer: ChunkBuffer,
 }
 
 /// The writing of one band.
@@ -89,7 +90,7 @@ impl Deferral {
     /// The words that the file lacks at `position` must be pending.
     pub fn new(marks: Marks, position: Position, intake: Intake) -> Self {
         *intake.0.lock() = Some(Logged::default());
-        Self { marks, intake, position, round: None, owed: 0 }
+        Self { marks, intake, position, round: None, owed: 0, buffer: ChunkBuffer::default() }
     }
 
     /// Takes the place of writing a flush's pages. It must go no further than the flush, since a chunk that was
@@ -126,7 +127,7 @@ impl Deferral {
             if let Some(&(last, ..)) = words.last() {
                 round.next = PageIndex((last.0 + 1).next_multiple_of(PAGES_PER_CHUNK as u64));
                 self.owed -= PAGES_PER_CHUNK;
-                return pages.write_pending(&words).map(Some);
+                return pages.write_pending(&words, &mut self.buffer).map(Some);
             }
             bands[round.band] = round.began_at;
             self.round = None;

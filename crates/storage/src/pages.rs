@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_ledger::{Damage, PAGE_BYTES, Page, PageIndex, PageSource, page_hashes, zero_page_hash};
+use epochal_ledger::{
+    Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
+};
 use epochal_protocol::Hash;
 use parking_lot::Mutex;
 
@@ -30,7 +32,7 @@ pub fn file_names() -> impl Iterator<Item = String> {
     REGIONS.iter().flat_map(|(region, _)| [format!("{region}.pages"), format!("{region}.hashes")])
 }
 
-/// Can be read while it is being written, though not at a page that is being written whole.
+/// Can be read while it is being written. Bytes that the write changes may then be old or new.
 pub struct Pages {
     regions: [Region; 2],
     pub pending: Mutex<Pending>,
@@ -40,6 +42,15 @@ struct Region {
     first: PageIndex,
     pages: Arc<dyn DiskFile>,
     hashes: Arc<dyn DiskFile>,
+}
+
+/// Room for one chunk. Taken afresh each time, it cost more in page faults than the chunk did to read and write.
+pub struct ChunkBuffer(Vec<Page>);
+
+impl Default for ChunkBuffer {
+    fn default() -> Self {
+        Self(vec![[0; PAGE_BYTES]; PAGES_PER_CHUNK])
+    }
 }
 
 impl Pages {
@@ -76,33 +87,39 @@ impl Pages {
     }
 
     /// Puts the ascending words of one chunk into the file, and says how many pages it wrote.
-    pub fn write_pending(&self, words: &[Word]) -> Result<usize> {
-        let span = |words: &[Word]| words[0].0.0..words[words.len() - 1].0.0 + 1;
+    pub fn write_pending(&self, words: &[Word], ChunkBuffer(buffer): &mut ChunkBuffer) -> Result<usize> {
+        let span = |words: &[Word]| words[0].0..PageIndex(words[words.len() - 1].0.0 + 1);
         let spans: Vec<_> = words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1).map(span).collect();
-        let pages: Vec<_> = spans.into_iter().flatten().map(PageIndex).collect();
-        self.announce(&pages);
-        let contents = self.contents(&pages)?;
-        self.write_apart(&pages.iter().copied().zip(&contents).collect::<Vec<_>>(), &[])?;
+        spans.iter().for_each(|span| self.announce_run(span.start, (span.end.0 - span.start.0) as usize));
+        let mut written = 0;
+        for Range { start, end } in spans {
+            let (pages, (region, nth)) = (&mut buffer[..(end.0 - start.0) as usize], self.locate(start));
+            self.read_run(start, pages)?;
+            region.pages.write_at(nth * PAGE_BYTES as u64, pages.as_flattened())?;
+            written += pages.len();
+        }
         let mut pending = self.pending.lock();
         words.iter().for_each(|&word| pending.remove(word));
-        Ok(pages.len())
+        Ok(written)
     }
 
     pub fn write_all_pending(&self) -> Result<()> {
+        let mut buffer = ChunkBuffer::default();
         for band in 0..BANDS {
             let next = || self.pending.lock().next_chunk(band, PageIndex(0));
-            while self.write_pending(&next())? > 0 {}
+            while self.write_pending(&next(), &mut buffer)? > 0 {}
         }
         Ok(())
     }
 
     /// Begins to read some ascending pages, and does not wait.
     fn announce(&self, pages: &[PageIndex]) {
-        for run in pages.chunk_by(|&a, &b| are_neighbours(a, b)) {
-            let (region, nth) = self.locate(run[0]);
-            let bytes = nth * PAGE_BYTES as u64..(nth + run.len() as u64) * PAGE_BYTES as u64;
-            region.pages.advise(Advice::Soon(bytes));
-        }
+        pages.chunk_by(|&a, &b| are_neighbours(a, b)).for_each(|run| self.announce_run(run[0], run.len()));
+    }
+
+    fn announce_run(&self, first: PageIndex, pages: usize) {
+        let (region, nth) = self.locate(first);
+        region.pages.advise(Advice::Soon(nth * PAGE_BYTES as u64..(nth + pages as u64) * PAGE_BYTES as u64));
     }
 
     /// The pages must ascend. Neighbours share a read.
@@ -130,6 +147,12 @@ impl Pages {
         let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
         self.read_each(pages, &mut contents)?;
         Ok(contents)
+    }
+
+    /// The same, with their reads overlapped.
+    pub fn scattered(&self, pages: &[PageIndex]) -> Result<Vec<Page>> {
+        self.announce(pages);
+        self.contents(pages)
     }
 
     /// The pages must ascend.

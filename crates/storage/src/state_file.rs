@@ -116,7 +116,8 @@ impl StateFile {
     /// Once this returns, the flush's pages can be read back.
     pub fn flush(&mut self, flush: &Flush) -> Result<()> {
         let Some(deferral) = &mut self.deferral else {
-            return self.write(flush.pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)));
+            let pages = flush.whole_pages(|shed| self.pages.scattered(shed))?;
+            return self.write(pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)));
         };
         deferral.advance(&self.pages, flush.as_of);
         let hashes: Vec<_> = flush.pages.iter().map(|(index, _, hash)| (*index, *hash)).collect();

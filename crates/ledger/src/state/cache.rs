@@ -1,4 +1,7 @@
-//! The pages that are in memory. Those that the file lacks are pinned, and the rest leave by a clock.
+//! The pages that are in memory. They leave by a clock.
+//!
+//! A page that the file lacks is pinned. If nearly all are, some are *shed*: only their changed records are kept, to
+//! be applied when they are next read. So the cache's size does not limit how much may be on its way to the file.
 
 use std::ops::{Index, IndexMut};
 
@@ -7,13 +10,19 @@ use epochal_protocol::state_tree::{LEAF_BYTES, Record};
 use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
+use super::changes::{Changes, Which};
 use super::hashing::Node;
 use super::page::{LEAVES_PER_PAGE, Page, PageIndex, RECORDS_PER_PAGE};
 
 const CACHE_LINE: usize = 64;
 
-/// A place in the cache. It holds the same page for as long as it is pinned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Pinned pages leave this many places free, so that pages which are read ahead last until they are used.
+const MIN_SPARE: usize = 512;
+/// What a shed page takes besides its records, with its share of a table that is half full.
+const SHED_BYTES: usize = 2 * size_of::<(PageIndex, Shed)>();
+
+/// A place in the cache. It holds a pinned page until the next [`Cache::shrink`], and after that is a good guess.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot(u32);
 
 /// A page with the hashes of its leaves, so that a write costs the hash of one leaf and not eight.
@@ -38,33 +47,52 @@ impl Frame {
         }
     }
 
-    pub fn record_mut(&mut self, address: u64) -> &mut Record {
+    fn record_mut(&mut self, address: u64) -> &mut Record {
         &mut self.bytes.as_chunks_mut().0[(address % RECORDS_PER_PAGE) as usize]
     }
 }
 
+/// Why a page cannot simply be dropped.
+#[derive(Default)]
+struct Debt {
+    pins: u32,
+    /// If the file lacks committed changes to the page, the position just before the first of them.
+    dirty_after: Option<Position>,
+}
+
 pub(super) struct Cached {
     pub frame: Box<Frame>,
-    /// If the file lacks committed changes to the page, the position just before the first of them.
-    pub dirty_after: Option<Position>,
+    debt: Debt,
+    /// All that has been written since the page last had no pin.
+    written: Which,
     page: PageIndex,
-    pins: u32,
     used: bool,
+}
+
+struct Shed {
+    debt: Debt,
+    changes: Changes,
 }
 
 pub(super) struct Cache {
     slots: Vec<Cached>,
     by_page: FxHashMap<PageIndex, Slot>,
-    /// Exceeded only while nearly everything is pinned.
+    /// Exceeded only while nearly everything is pinned, and until the next [`Self::shrink`].
     capacity: usize,
+    /// Of the pages in slots.
     pinned: usize,
     hand: usize,
+    shed: FxHashMap<PageIndex, Shed>,
+    shed_bytes: usize,
 }
 
 impl Cache {
+    pub const BYTES_PER_PAGE: usize = size_of::<Frame>() + size_of::<Cached>();
+
     pub fn new(bytes: usize) -> Self {
-        let capacity = (bytes / (size_of::<Frame>() + size_of::<Cached>())).max(1);
-        Self { slots: Vec::new(), by_page: FxHashMap::default(), capacity, pinned: 0, hand: 0 }
+        let capacity = (bytes / Self::BYTES_PER_PAGE).max(1);
+        let (slots, by_page, shed) = Default::default();
+        Self { slots, by_page, capacity, pinned: 0, hand: 0, shed, shed_bytes: 0 }
     }
 
     pub fn capacity(&self) -> usize {
@@ -80,8 +108,9 @@ impl Cache {
         self.slots.len()
     }
 
-    pub fn pinned(&self) -> usize {
-        self.pinned
+    /// How many more pages can be shed, with a record each, before they take so many bytes.
+    pub fn room_to_shed(&self, bytes: usize) -> usize {
+        bytes.saturating_sub(self.shed_bytes) / (SHED_BYTES + size_of::<Record>())
     }
 
     /// Looks for a page without making it less likely to be evicted.
@@ -95,55 +124,133 @@ impl Cache {
         Some(slot)
     }
 
+    /// [`Self::peek`], which is quicker if the page is still where it `was`.
+    pub fn follow(&self, page: PageIndex, was: Slot) -> Option<Slot> {
+        self.slots
+            .get(was.0 as usize)
+            .is_some_and(|cached| cached.page == page)
+            .then_some(was)
+            .or_else(|| self.peek(page))
+    }
+
+    /// What is kept of a page that was shed.
+    pub fn changes(&self, page: PageIndex) -> Option<&Changes> {
+        self.shed.get(&page).map(|shed| &shed.changes)
+    }
+
+    /// The frame must have the page's [`Self::changes`].
     pub fn insert(&mut self, page: PageIndex, frame: Box<Frame>) -> Slot {
-        let cached = Cached { frame, dirty_after: None, page, pins: 0, used: true };
-        let at = match self.victim() {
-            Some(at) => {
-                self.by_page.remove(&std::mem::replace(&mut self.slots[at], cached).page);
-                at
-            }
-            None => {
-                self.slots.push(cached);
-                self.slots.len() - 1
-            }
+        let shed = self.take_shed(page).map(|Shed { debt, changes }| (debt, changes.which()));
+        let ((debt, written), len) = (shed.unwrap_or_default(), self.slots.len());
+        let cached = Cached { frame, debt, written, page, used: true };
+        let is_pinned = cached.debt.pins > 0;
+        let slot = if len >= self.capacity && len - self.pinned >= self.spare() {
+            let slot = self.victim(false);
+            let evicted = std::mem::replace(&mut self[slot], cached);
+            self.by_page.remove(&evicted.page);
+            slot
+        } else {
+            self.slots.push(cached);
+            Slot(len.try_into().expect("a cache is smaller than 16 TiB"))
         };
-        let slot = Slot(at.try_into().expect("a cache is smaller than 16 TiB"));
+        self.pinned += usize::from(is_pinned);
         self.by_page.insert(page, slot);
         slot
     }
 
-    pub fn pin(&mut self, slot: Slot) {
-        self.pinned += usize::from(self[slot].pins == 0);
-        self[slot].pins += 1;
+    /// The same, for a page in any of whose records the file may lack changes after `since`.
+    pub fn insert_dirty(&mut self, page: PageIndex, frame: Box<Frame>, since: Position) {
+        let slot = self.insert(page, frame);
+        (self[slot].debt, self[slot].written) = (Debt { pins: 1, dirty_after: Some(since) }, Which::ALL);
+        self.pinned += 1;
     }
 
-    pub fn unpin(&mut self, slot: Slot) {
-        self[slot].pins -= 1;
-        self.pinned -= usize::from(self[slot].pins == 0);
+    /// Returns the old value. The write holds a pin on the page.
+    pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Record {
+        self.pinned += usize::from(self[slot].debt.pins == 0);
+        let cached = &mut self[slot];
+        cached.debt.pins += 1;
+        cached.written.insert(address);
+        std::mem::replace(cached.frame.record_mut(address), record)
     }
 
-    /// Gives back what was taken beyond the capacity.
+    /// Takes a write back, and its pin.
+    pub fn unwrite(&mut self, was: Slot, address: u64, old: Record) {
+        let page = PageIndex::of(address);
+        match self.follow(page, was) {
+            Some(slot) => *self[slot].frame.record_mut(address) = old,
+            None => self.shed_mut(page).changes.set(address, old),
+        }
+        self.unpin(page, was);
+    }
+
+    /// The position after which the file lacks committed changes to a pinned page.
+    pub fn dirty_after(&mut self, page: PageIndex, was: Slot) -> &mut Option<Position> {
+        match self.follow(page, was) {
+            Some(slot) => &mut self[slot].debt.dirty_after,
+            None => &mut self.shed_mut(page).debt.dirty_after,
+        }
+    }
+
+    pub fn unpin(&mut self, page: PageIndex, was: Slot) {
+        if let Some(slot) = self.follow(page, was) {
+            self[slot].debt.pins -= 1;
+            if self[slot].debt.pins == 0 {
+                self[slot].written = Which::default();
+                self.pinned -= 1;
+            }
+        } else {
+            let debt = &mut self.shed_mut(page).debt;
+            debt.pins -= 1;
+            if debt.pins == 0 {
+                self.take_shed(page);
+            }
+        }
+    }
+
+    /// Gives back what was taken beyond the capacity, and sheds pages until there are places to spare.
+    /// The tree must have every write, since a shed page is checked against it when it comes back.
     pub fn shrink(&mut self) {
-        while self.slots.len() > self.capacity
-            && let Some(cached) = self.slots.pop_if(|cached| cached.pins == 0)
-        {
-            self.by_page.remove(&cached.page);
+        while self.pinned > self.capacity - self.spare() {
+            let Cached { frame, debt, written, page, .. } = self.evict(true);
+            let changes = Changes::of(&frame.bytes, written);
+            self.pinned -= 1;
+            self.shed_bytes += SHED_BYTES + changes.bytes();
+            self.shed.insert(page, Shed { debt, changes });
+        }
+        while self.slots.len() > self.capacity {
+            self.evict(false);
         }
     }
 
-    fn victim(&mut self) -> Option<usize> {
-        let len = self.slots.len();
-        // With so few to choose from, the hand would go round for nearly every page.
-        if len < self.capacity || len - self.pinned <= len / 32 {
-            return None;
-        }
-        // Slots beyond the capacity are left alone if others will do, so that they can be given back.
-        let within = if self.pinned < self.capacity - self.capacity / 32 { self.capacity } else { len };
+    /// With fewer to choose from, the hand would go round for nearly every page.
+    fn spare(&self) -> usize {
+        (self.capacity / 32).max(MIN_SPARE.min(self.capacity.div_ceil(2)))
+    }
+
+    fn shed_mut(&mut self, page: PageIndex) -> &mut Shed {
+        self.shed.get_mut(&page).expect("a pinned page is cached or shed")
+    }
+
+    fn take_shed(&mut self, page: PageIndex) -> Option<Shed> {
+        self.shed.remove(&page).inspect(|shed| self.shed_bytes -= SHED_BYTES + shed.changes.bytes())
+    }
+
+    fn evict(&mut self, is_pinned: bool) -> Cached {
+        let slot = self.victim(is_pinned);
+        let evicted = self.slots.swap_remove(slot.0 as usize);
+        self.by_page.remove(&evicted.page);
+        self.by_page.extend(self.slots.get(slot.0 as usize).map(|moved| (moved.page, slot)));
+        evicted
+    }
+
+    /// There must be a page of that kind.
+    fn victim(&mut self, is_pinned: bool) -> Slot {
         loop {
-            self.hand = (self.hand + 1) % within;
+            self.hand = (self.hand + 1) % self.slots.len();
             let cached = &mut self.slots[self.hand];
-            if cached.pins == 0 && !std::mem::take(&mut cached.used) {
-                return Some(self.hand);
+            if (cached.debt.pins > 0) == is_pinned && !std::mem::take(&mut cached.used) {
+                return Slot(self.hand as u32);
             }
         }
     }

@@ -11,7 +11,7 @@ use epochal_protocol::{Hash, Invalid};
 use super::hashing::{Node, empty, join_pairs};
 use super::page::LEVELS_IN_PAGE;
 use super::{
-    Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, State, page_hashes, zero_page_hash,
+    Changes, Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, State, page_hashes, zero_page_hash,
 };
 
 /// One for each value of the byte that names a page within its chunk.
@@ -98,8 +98,8 @@ pub struct DraftChunk {
     index: ChunkIndex,
     differing: Vec<(u8, Hash)>,
     pages: Vec<Page>,
-    /// Places in `pages`.
-    unread: Vec<usize>,
+    /// Places in `pages`, each with what the file may lack there.
+    unread: Vec<(usize, Option<Changes>)>,
     path: Vec<Hash>,
     source: Arc<dyn PageSource>,
 }
@@ -120,7 +120,7 @@ impl State {
         let (mut pages, mut unread) = (Vec::with_capacity(differing.len()), Vec::new());
         for &(nth, _) in &differing {
             let slot = self.cache.peek(index.page(nth));
-            unread.extend(slot.is_none().then_some(pages.len()));
+            unread.extend(slot.is_none().then(|| (pages.len(), self.committed_changes(index.page(nth)))));
             pages.push(slot.map_or([0; PAGE_BYTES], |slot| self.committed_page(index.page(nth), slot)));
         }
         let path = self.tree.path(LEVELS_IN_CHUNK, index.0.into()).collect();
@@ -140,10 +140,14 @@ impl DraftChunk {
 
     /// Reads and checks the pages. No flush made after the draft may have been written yet.
     pub fn finish(mut self) -> Result<Chunk, Damage> {
-        let indexes: Vec<_> = self.unread.iter().map(|&at| self.index.page(self.differing[at].0)).collect();
+        let indexes: Vec<_> =
+            self.unread.iter().map(|&(at, _)| self.index.page(self.differing[at].0)).collect();
         let mut read = vec![[0; PAGE_BYTES]; indexes.len()];
         self.source.read_many(&indexes, &mut read)?;
-        for ((&at, page), hash) in self.unread.iter().zip(&read).zip(page_hashes(&read)) {
+        for ((_, changes), page) in self.unread.iter().zip(&mut read) {
+            changes.iter().for_each(|changes| changes.apply(page));
+        }
+        for ((&(at, _), page), hash) in self.unread.iter().zip(&read).zip(page_hashes(&read)) {
             let (nth, expected) = self.differing[at];
             if hash != expected {
                 return Err(Damage::in_page(self.index.page(nth)));
@@ -254,6 +258,19 @@ mod tests {
         }
         assert!(good.clone().verify(ChunkIndex(1), &held, &root).is_err());
         assert!(good.verify(ChunkIndex::FIRST, &held, &root).is_ok());
+    }
+
+    #[test]
+    fn a_page_that_was_shed_is_sent_as_committed() {
+        let mut state = State::open(Arc::new(MemoryPages::new()), [], 0, Position(0));
+        for value in [2, 3] {
+            state.put(0, [value; 32]).unwrap();
+            state.end_block();
+        }
+        state.commit(Position(1));
+        assert_eq!(state.cached_and_dirty_pages(), (0, 1));
+        let chunk = state.draft_chunk(ChunkIndex::FIRST, &Held::default()).finish().unwrap();
+        assert_eq!(chunk.bytes[0], 2);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Pages that are kept in memory alone.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use epochal_protocol::Hash;
@@ -21,13 +22,19 @@ impl MemoryPages {
     }
 
     pub fn write(&self, flush: &Flush) {
-        self.pages().extend(flush.pages.iter().map(|(index, page, _)| (*index, page.clone())));
+        let read = |pages: &[_]| Ok::<_, Infallible>(pages.iter().map(|&page| self.page(page)).collect());
+        let Ok(pages) = flush.whole_pages(read);
+        self.pages().extend(pages.into_iter().map(|(index, page, _)| (index, page)));
     }
 
     /// The hash of each page held, ascending.
     pub fn hashes(&self) -> Vec<(PageIndex, Hash)> {
         let pages = self.pages();
         pages.keys().copied().zip(page_hashes(pages.values().map(|page| &**page))).collect()
+    }
+
+    fn page(&self, page: PageIndex) -> Page {
+        self.pages().get(&page).map_or([0; PAGE_BYTES], |page| **page)
     }
 
     fn pages(&self) -> MutexGuard<'_, BTreeMap<PageIndex, Arc<Page>>> {
@@ -37,7 +44,7 @@ impl MemoryPages {
 
 impl PageSource for MemoryPages {
     fn read(&self, page: PageIndex, into: &mut Page) -> Result<(), Damage> {
-        *into = self.pages().get(&page).map_or([0; PAGE_BYTES], |page| **page);
+        *into = self.page(page);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 //! committed state looks through it.
 
 mod cache;
+mod changes;
 mod chunk;
 mod effects;
 mod hashing;
@@ -25,6 +26,7 @@ use epochal_protocol::{Hash, Position, Time};
 use prefetch_index::prefetch_index;
 
 use cache::{Cache, Frame, Slot};
+pub use changes::Changes;
 pub use chunk::{
     CHUNK_BYTES, CHUNK_DEPTH, Chunk, ChunkIndex, DraftChunk, Held, PAGES_PER_CHUNK, ProvedChunk,
 };
@@ -39,7 +41,7 @@ pub use page::{
 use page::{LEAVES_PER_PAGE, LEVELS_IN_PAGE, join_pages};
 pub use redone::Redone;
 use sweep::Sweep;
-pub use sweep::{Flush, Flushed};
+pub use sweep::{Flush, Flushed, Update};
 use tree::Tree;
 pub use tree::{RootBuilder, state_root};
 
@@ -47,8 +49,10 @@ pub use tree::{RootBuilder, state_root};
 const READ_BATCH: usize = 256;
 /// Records that are hashed together. So few stay in the processor's caches from one pass over them to the next.
 const STRIDE: usize = 128;
-/// Tentative blocks may pin a quarter more pages than the cache holds, or this many if that is more.
-const MIN_OVERDRAFT: usize = 2048;
+/// A block may change this many pages, however small the cache. With fewer, its pairings would cost more than they do.
+const MIN_BLOCK_PAGES: usize = 2048;
+/// What is kept of shed pages may take a thirty-second as much as the cache, or this much if that is more.
+const MIN_SHED_BYTES: usize = 4 << 20;
 
 pub struct State {
     source: Arc<dyn PageSource>,
@@ -61,7 +65,7 @@ pub struct State {
     position: Position,
     sweep: Sweep,
     /// The pages of the flush in flight, pinned until they can be read back.
-    flushing: Option<Vec<Slot>>,
+    flushing: Option<Vec<(PageIndex, Slot)>>,
 }
 
 /// A record's value before a tentative write. Each holds a pin on its page.
@@ -99,8 +103,7 @@ impl State {
 
     pub fn put(&mut self, address: u64, record: Record) -> Result<(), Damage> {
         let slot = self.slot_of(address)?;
-        let old = std::mem::replace(self.cache[slot].frame.record_mut(address), record);
-        self.cache.pin(slot);
+        let old = self.cache.write(slot, address, record);
         self.open.push(Replaced { address, slot, old });
         Ok(())
     }
@@ -139,7 +142,7 @@ impl State {
         layer.sort_by_key(|replaced| replaced.address);
         layer.dedup_by(|later, first| {
             let repeats = later.address == first.address;
-            repeats.then(|| self.cache.unpin(later.slot)).is_some()
+            repeats.then(|| self.cache.unpin(page_of(later), later.slot)).is_some()
         });
 
         let mut effects = EffectsWriter::with_room_for(layer.len());
@@ -149,7 +152,7 @@ impl State {
             let stride =
                 rest.split_off(..rest.partition_point(|r| page_of(r) <= page_of(last))).expect("within");
             stride.iter().for_each(|r| self.cache[r.slot].frame.prefetch_leaf(leaf_in_page(r.address)));
-            self.rehash_leaves(stride);
+            self.rehash_leaves(stride.iter().map(|r| (r.slot, leaf_in_page(r.address))).collect());
             stride
                 .iter()
                 .for_each(|r| effects.note(r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
@@ -163,6 +166,7 @@ impl State {
         self.tree.update(pages, hashes);
         let effects = effects.finish();
         self.layers.push_back(layer);
+        self.shrink();
         (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
     }
 
@@ -170,6 +174,7 @@ impl State {
     pub fn abandon_block(&mut self) {
         let open = std::mem::take(&mut self.open);
         self.restore(&open);
+        self.shrink();
     }
 
     /// Undoes the newest tentative block, and any writes since.
@@ -177,7 +182,8 @@ impl State {
         self.abandon_block();
         let layer = self.layers.pop_back().expect("a block is tentative");
         self.restore(&layer);
-        self.rehash_leaves(&layer);
+        let cached = |r: &Replaced| Some((self.cache.follow(page_of(r), r.slot)?, leaf_in_page(r.address)));
+        self.rehash_leaves(layer.iter().filter_map(cached).collect());
         self.tree.roll_back();
     }
 
@@ -186,12 +192,13 @@ impl State {
         let layer = self.layers.pop_front().expect("a block is tentative");
         self.sweep.count(layer.len());
         for Replaced { address, slot, .. } in layer {
-            match self.cache[slot].dirty_after {
-                Some(_) => self.cache.unpin(slot),
+            let page = PageIndex::of(address);
+            match self.cache.dirty_after(page, slot) {
+                Some(_) => self.cache.unpin(page, slot),
                 // The write's pin becomes the dirty page's.
-                None => {
-                    self.cache[slot].dirty_after = Some(self.position);
-                    self.sweep.mark(PageIndex::of(address), self.position);
+                clean => {
+                    *clean = Some(self.position);
+                    self.sweep.mark(page, self.position);
                 }
             }
         }
@@ -244,11 +251,14 @@ impl State {
         }
         let (mut pages, mut slots) = (Vec::new(), Vec::new());
         for page in self.sweep.due(now, hurry) {
-            let slot = self.cache.peek(page).expect("a dirty page is pinned");
-            self.sweep.cleaned(self.cache[slot].dirty_after.take().expect("the page is dirty"));
-            let hash = Hash(self.tree.committed(0, page.0));
-            pages.push((page, Arc::new(self.committed_page(page, slot)), hash));
-            slots.push(slot);
+            let slot = self.cache.peek(page).unwrap_or_default();
+            self.sweep.cleaned(self.cache.dirty_after(page, slot).take().expect("the page is dirty"));
+            let update = match self.committed_changes(page) {
+                Some(changes) => Update::Changes(changes),
+                None => Update::Whole(Arc::new(self.committed_page(page, slot))),
+            };
+            pages.push((page, update, Hash(self.tree.committed(0, page.0))));
+            slots.push((page, slot));
         }
         let redo_from = self.sweep.redo_from(now, self.position);
         (!pages.is_empty() || redo_from.is_some()).then(|| {
@@ -258,26 +268,30 @@ impl State {
     }
 
     pub fn flushed(&mut self, _done: Flushed) {
-        for slot in self.flushing.take().unwrap_or_default() {
-            self.cache.unpin(slot);
+        for (page, slot) in self.flushing.take().unwrap_or_default() {
+            self.cache.unpin(page, slot);
         }
-        self.cache.shrink();
     }
 
-    /// Whether the disk is so far behind that dirty pages overflow the cache. To bound memory, take on no more
-    /// blocks until they do not. Flushing alone ends it.
+    /// Whether the disk is so far behind that dirty pages overflow the cache, even when shed. To bound memory, take on
+    /// no more blocks until they do not. Flushing alone ends it.
     pub fn is_congested(&self) -> bool {
-        self.sweep.dirty() > self.cache.capacity()
+        self.sweep.dirty() > self.cache.capacity() && self.room_to_shed() == 0
     }
 
-    /// How many more pages a new block may change. They stay in memory until it commits and they are written,
-    /// so a leader that ignored this could fill memory from a backlog. Commits and flushes make room again.
+    /// How many pages a new block may change. They are whole while it is executed, and their changes stay in memory
+    /// until they are written, so a leader that ignored this could fill memory from a backlog. Commits and flushes
+    /// make room again.
     pub fn room_for_block(&self) -> usize {
-        let capacity = self.cache.capacity();
-        let most = capacity + (capacity / 4).max(MIN_OVERDRAFT);
-        // Several blocks are in flight at once, and each holds up the votes for as long as it is read.
-        let share = (most - self.cache.len().min(capacity)) / 4;
-        share.min(most.saturating_sub(self.cache.pinned()))
+        let (capacity, free) =
+            (self.cache.capacity(), self.cache.capacity().saturating_sub(self.cache.len()));
+        // A block holds up the votes for as long as it is read.
+        let whole = ((free + capacity / 4) / 4).max(MIN_BLOCK_PAGES);
+        whole.min(self.room_to_shed())
+    }
+
+    fn room_to_shed(&self) -> usize {
+        self.cache.room_to_shed((self.cache.capacity() * PAGE_BYTES / 32).max(MIN_SHED_BYTES))
     }
 
     /// Pages in memory, and how many of them the file lacks.
@@ -297,8 +311,12 @@ impl State {
 
     /// Reads pages that are not cached, and checks them against the tree.
     fn load(&mut self, pages: &[PageIndex]) -> Result<(), Damage> {
+        self.shrink();
         let mut contents = vec![[0; PAGE_BYTES]; pages.len()];
         self.source.read_many(pages, &mut contents)?;
+        for (&page, content) in pages.iter().zip(&mut contents) {
+            self.cache.changes(page).inspect(|changes| changes.apply(content));
+        }
         let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
         let hashes = join_pages(&leaves);
         for (at, (&page, &leaves)) in pages.iter().zip(leaves.as_chunks().0).enumerate() {
@@ -310,9 +328,15 @@ impl State {
         Ok(())
     }
 
-    fn rehash_leaves(&mut self, layer: &[Replaced]) {
-        let by_leaf = layer.chunk_by(|a, b| a.address / RECORDS_PER_LEAF == b.address / RECORDS_PER_LEAF);
-        let leaves: Vec<_> = by_leaf.map(|leaf| (leaf[0].slot, leaf_in_page(leaf[0].address))).collect();
+    /// Not in the middle of a block, whose writes the tree does not have yet.
+    fn shrink(&mut self) {
+        if self.open.is_empty() {
+            self.cache.shrink();
+        }
+    }
+
+    fn rehash_leaves(&mut self, mut leaves: Vec<(Slot, usize)>) {
+        leaves.dedup();
         let contents = leaves.iter().map(|&(slot, leaf)| &self.cache[slot].frame.bytes.as_chunks().0[leaf]);
         let hashes: Vec<Node> = hash_leaves(contents);
         for ((slot, leaf), hash) in leaves.into_iter().zip(hashes) {
@@ -321,10 +345,17 @@ impl State {
     }
 
     fn restore(&mut self, writes: &[Replaced]) {
-        for Replaced { address, slot, old } in writes.iter().rev() {
-            *self.cache[*slot].frame.record_mut(*address) = *old;
-            self.cache.unpin(*slot);
+        for &Replaced { address, slot, old } in writes.iter().rev() {
+            self.cache.unwrite(slot, address, old);
         }
+    }
+
+    /// Nothing unless the page has been shed.
+    fn committed_changes(&self, page: PageIndex) -> Option<Changes> {
+        let mut changes = self.cache.changes(page)?.clone();
+        let first = page.0 * RECORDS_PER_PAGE;
+        self.tentative_in(first..first + RECORDS_PER_PAGE).for_each(|r| changes.set(r.address, r.old));
+        Some(changes)
     }
 
     fn committed_page(&self, page: PageIndex, slot: Slot) -> Page {
@@ -336,11 +367,16 @@ impl State {
     /// Takes the tentative writes out of a copy of the records that begin at address `first`.
     fn rewind(&self, first: u64, bytes: &mut [u8]) {
         let records: &mut [Record] = bytes.as_chunks_mut().0;
-        let range = first..first + records.len() as u64;
-        let open = self.open.iter().filter(|replaced| range.contains(&replaced.address));
-        for replaced in self.layers.iter().flat_map(|layer| within(layer, &range)).chain(open).rev() {
+        for replaced in self.tentative_in(first..first + records.len() as u64) {
             records[(replaced.address - first) as usize] = replaced.old;
         }
+    }
+
+    /// The newest first.
+    fn tentative_in(&self, range: Range<u64>) -> impl Iterator<Item = &Replaced> {
+        let Range { start, end } = range;
+        let open = self.open.iter().filter(move |replaced| range.contains(&replaced.address));
+        self.layers.iter().flat_map(move |layer| within(layer, start..end)).chain(open).rev()
     }
 }
 
@@ -348,7 +384,7 @@ fn page_of(replaced: &Replaced) -> PageIndex {
     PageIndex::of(replaced.address)
 }
 
-fn within<'a>(layer: &'a [Replaced], range: &Range<u64>) -> &'a [Replaced] {
+fn within(layer: &[Replaced], range: Range<u64>) -> &[Replaced] {
     let rest = &layer[layer.partition_point(|replaced| replaced.address < range.start)..];
     &rest[..rest.iter().take_while(|replaced| replaced.address < range.end).count()]
 }

@@ -36,9 +36,7 @@ impl State {
         self.tree.commit();
         self.sweep.inherit(since);
         for (page, frame) in frames {
-            let slot = self.cache.insert(page, frame);
-            self.cache.pin(slot);
-            self.cache[slot].dirty_after = Some(since);
+            self.cache.insert_dirty(page, frame, since);
             self.sweep.mark(page, since);
         }
     }

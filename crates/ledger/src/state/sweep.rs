@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use epochal_protocol::{Hash, Position, Time};
 
-use super::{Page, PageIndex};
+use super::{Changes, Page, PageIndex};
 
 const LAP: Duration = Duration::from_secs(300);
 /// A lap also ends once it has seen this many records change, which bounds a restart at any rate of traffic.
@@ -26,11 +26,18 @@ const MAX_BATCH: usize = 512;
 /// Pages for the state file.
 pub struct Flush {
     /// Ascending, with committed content only.
-    pub pages: Vec<(PageIndex, Arc<Page>, Hash)>,
+    pub pages: Vec<(PageIndex, Update, Hash)>,
     /// The log must be synced this far before they are written.
     pub as_of: Position,
     /// Once these and all earlier pages are synced, recovery needs only the effects after this position.
     pub redo_from: Option<Position>,
+}
+
+/// What a page in the file should become.
+pub enum Update {
+    Whole(Arc<Page>),
+    /// The page was shed, and the file has the rest of it.
+    Changes(Changes),
 }
 
 /// Says that the pages of a [`Flush`] can be read back.
@@ -38,6 +45,24 @@ pub struct Flush {
 pub struct Flushed(());
 
 impl Flush {
+    /// The pages to write. `read` gives what the file has for some ascending pages.
+    pub fn whole_pages<E>(
+        &self,
+        read: impl FnOnce(&[PageIndex]) -> Result<Vec<Page>, E>,
+    ) -> Result<Vec<(PageIndex, Arc<Page>, Hash)>, E> {
+        let shed = self.pages.iter().filter(|(_, update, _)| matches!(update, Update::Changes(_)));
+        let mut filed = read(&Vec::from_iter(shed.map(|(index, ..)| *index)))?.into_iter();
+        let mut whole = |update: &Update| match update {
+            Update::Whole(page) => page.clone(),
+            Update::Changes(changes) => {
+                let mut page = filed.next().expect("each page was read");
+                changes.apply(&mut page);
+                Arc::new(page)
+            }
+        };
+        Ok(self.pages.iter().map(|(index, update, hash)| (*index, whole(update), *hash)).collect())
+    }
+
     pub fn done(self) -> Flushed {
         Flushed(())
     }

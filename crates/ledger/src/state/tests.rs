@@ -15,7 +15,7 @@ fn record(value: u64) -> Record {
 
 fn empty_state(cache_pages: usize) -> (State, Arc<MemoryPages>) {
     let file = Arc::new(MemoryPages::new());
-    (State::open(file.clone(), [], cache_pages * 4400, Position(0)), file)
+    (State::open(file.clone(), [], cache_pages * Cache::BYTES_PER_PAGE, Position(0)), file)
 }
 
 fn root_of(records: &BTreeMap<u64, Record>) -> Hash {
@@ -109,8 +109,9 @@ proptest! {
                 }
                 Step::Flushed => {
                     if let Some(flush) = in_flight.take() {
-                        prop_assert!(flush.pages.iter().all(|(_, page, hash)| page_hash(page) == *hash));
                         file.write(&flush);
+                        let filed = file.hashes();
+                        prop_assert!(flush.pages.iter().all(|(page, _, hash)| filed.contains(&(*page, *hash))));
                         redo_from = flush.redo_from.map_or(redo_from, |from| from.0 as usize);
                         state.flushed(flush.done());
                     }
@@ -147,6 +148,15 @@ fn a_page_that_differs_from_its_hash_is_damage() {
     file.insert(PageIndex(3), &[2; PAGE_BYTES]);
     assert!(state.get(3 * RECORDS_PER_PAGE).is_err());
     assert!(state.prove(3 * RECORDS_PER_PAGE).is_err());
+}
+
+#[test]
+fn so_is_one_that_was_damaged_while_it_was_shed() {
+    let (mut state, file) = empty_state(1);
+    state.put(0, record(1)).unwrap();
+    state.end_block();
+    file.insert(PageIndex(0), &[2; PAGE_BYTES]);
+    assert!(state.get(0).is_err());
 }
 
 /// Commits a block each tick for five laps. Gives the pages written, and the most ticks left to redo.
@@ -187,7 +197,7 @@ fn a_small_cache_stays_small_by_flushing_sooner() {
 #[test]
 fn a_disk_that_falls_behind_congests_the_state_until_it_catches_up() {
     let (mut state, file) = empty_state(200);
-    (0..2000).for_each(|page| state.put(page * RECORDS_PER_PAGE, record(1)).unwrap());
+    (0..30_000).for_each(|page| state.put(page * RECORDS_PER_PAGE, record(1)).unwrap());
     state.end_block();
     assert!(!state.is_congested(), "no flush could relieve tentative pages");
     state.commit(Position(1));
@@ -212,15 +222,16 @@ fn blocks_that_keep_to_their_room_cannot_fill_memory_and_get_it_back() {
         }
         state.end_block();
         blocks += 1;
-        assert!(state.cached_and_dirty_pages().0 * PAGE_BYTES < 10 << 20);
+        assert!(state.cached_and_dirty_pages().0 * PAGE_BYTES <= 1 << 20);
+        assert!(next < 30_000, "shed pages have a bound too");
     }
-    assert!(blocks >= 4);
+    assert!(next > 20_000, "only {next} pages may be in flight");
 
     (1..=blocks).for_each(|at| state.commit(Position(at)));
-    while state.is_congested() {
-        let flush = state.flush(Time(0)).unwrap();
+    assert!(state.is_congested());
+    while let Some(flush) = state.flush(Time(0)) {
         pages.write(&flush);
         state.flushed(flush.done());
     }
-    assert!(state.room_for_block() > at_first / 2);
+    assert_eq!(state.room_for_block(), at_first);
 }

@@ -1,0 +1,58 @@
+//! The records in which a page may differ from the file's. They take a thirtieth of its memory, or so.
+
+use epochal_protocol::state_tree::Record;
+
+use super::page::{Page, RECORDS_PER_PAGE};
+
+/// Some of a page's records, by a bit for each.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Which(u128);
+
+impl Which {
+    pub const ALL: Self = Self(u128::MAX);
+
+    pub fn insert(&mut self, address: u64) {
+        self.0 |= 1 << (address % RECORDS_PER_PAGE);
+    }
+
+    /// Ascending.
+    fn places(self) -> impl Iterator<Item = usize> {
+        let rest = std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
+        rest.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize)
+    }
+}
+
+/// Values are absolute, so it does not matter which of them the file has already.
+#[derive(Clone, Debug)]
+pub struct Changes {
+    which: Which,
+    records: Box<[Record]>,
+}
+
+impl Changes {
+    pub(super) fn of(page: &Page, which: Which) -> Self {
+        Self { which, records: which.places().map(|place| page.as_chunks().0[place]).collect() }
+    }
+
+    /// Gives a new value to one of the records that it holds.
+    pub(super) fn set(&mut self, address: u64, record: Record) {
+        let nth = self.which.places().position(|place| place as u64 == address % RECORDS_PER_PAGE);
+        self.records[nth.expect("the record was written")] = record;
+    }
+
+    pub(super) fn which(&self) -> Which {
+        self.which
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of_val(&*self.records)
+    }
+
+    /// Brings the file's page up to date.
+    pub fn apply(&self, page: &mut Page) {
+        self.which
+            .places()
+            .zip(&self.records)
+            .for_each(|(place, record)| page.as_chunks_mut().0[place] = *record);
+    }
+}
