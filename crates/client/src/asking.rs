@@ -99,6 +99,18 @@ impl<'a> Asking<'a> {
     where
         F: Future<Output = Result<T, Setback>>,
     {
+        Ok(self.run_turn(deadline, attempt).await?.expect("only submissions are turned back"))
+    }
+
+    /// The same, or nothing if the call must take another turn.
+    pub async fn run_turn<T, F>(
+        &mut self,
+        deadline: Duration,
+        attempt: impl Fn(Arc<Connection>) -> F,
+    ) -> Result<Option<(T, u32)>, Error>
+    where
+        F: Future<Output = Result<T, Setback>>,
+    {
         let attempt = &attempt;
         let launch = |connection: Arc<Connection>, since: Instant, pause: Duration| Attempt {
             connection: connection.clone(),
@@ -123,7 +135,11 @@ impl<'a> Asking<'a> {
                 biased;
                 (result, ended) = poll_fn(|context| attempts.poll_next(context)) => {
                     let setback = match result {
-                        Ok(answer) => return Ok((answer, self.answered(&ended, attempts.all()))),
+                        Ok(answer) => return Ok(Some((answer, self.answered(&ended, attempts.all())))),
+                        Err(Setback::TurnedBack) => {
+                            self.forget_failures();
+                            return Ok(None);
+                        }
                         Err(setback) => setback,
                     };
                     if let Some((connection, since, pause)) = self.after(setback, ended, attempts.all())? {
@@ -157,6 +173,13 @@ impl<'a> Asking<'a> {
             let failed = std::mem::take(&mut self.failed).len();
             routes.choose(&except[failed..], now)
         })
+    }
+
+    /// Its next turn is wherever a new call's would be. Those who are still at fault are shunned in any case.
+    fn forget_failures(&mut self) {
+        if self.kind == Kind::Submission {
+            self.failed.clear();
+        }
     }
 
     fn answered<F>(&self, by: &Attempt<F>, others: &[Attempt<F>]) -> u32 {
@@ -215,7 +238,7 @@ impl<'a> Asking<'a> {
             Setback::OutOfStep if self.retries < limits::RETRIES_OUT_OF_STEP => {
                 return Ok(Next::Again(self.pause()));
             }
-            Setback::OutOfStep => return Ok(Next::Elsewhere),
+            Setback::OutOfStep | Setback::TurnedBack => return Ok(Next::Elsewhere),
             Setback::Broken(_) | Setback::False(_) => {
                 endpoint.shun(if let Setback::False(_) = setback { Fault::Lied } else { Fault::Down });
                 return Ok(Next::Elsewhere);

@@ -138,10 +138,16 @@ impl Client {
             receipt
         };
         let answer = async {
-            let turn = asking.take_turn(age, || was_held_back.store(true, Relaxed));
-            timeout(deadline, turn).await.map_err(|_| held_back())?;
-            // Boxed, so that a million calls can wait in line without room for it.
-            Box::pin(asking.run(deadline.saturating_sub(since.elapsed()), attempt)).await
+            let left = || deadline.saturating_sub(since.elapsed());
+            loop {
+                let turn = asking.take_turn(age, || was_held_back.store(true, Relaxed));
+                timeout(left(), turn).await.map_err(|_| held_back())?;
+                // Boxed, so that a million calls can wait in line without room for it.
+                if let Some(answer) = Box::pin(asking.run_turn(left(), attempt)).await? {
+                    return Ok(answer);
+                }
+                was_held_back.store(true, Relaxed);
+            }
         };
         let answer = tokio::select! {
             biased;

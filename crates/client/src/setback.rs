@@ -18,6 +18,8 @@ pub enum Setback {
     /// The answer is sealed by a retired committee, or by one whose checkpoint the validator did not give.
     /// Both happen to honest validators around a handover.
     OutOfStep,
+    /// It was not sent, because more than a window of older calls are waiting to be.
+    TurnedBack,
     /// The answer does not verify.
     False(String),
     /// No other validator can do better.
@@ -61,6 +63,7 @@ impl std::fmt::Display for Setback {
             Self::Broken(why) => write!(f, "cannot be reached: {why}"),
             Self::Said(problem) => write!(f, "says: {}", problem.message),
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
+            Self::TurnedBack => write!(f, "is busy"),
             Self::False(why) => write!(f, "gave a false answer: {why}"),
             Self::Final(error) => error.fmt(f),
         }

@@ -3,6 +3,9 @@
 //! The oldest always leaves first, and when the validator says that it is busy, new requests are held back
 //! along with the refused ones. Otherwise new ones would take each place that came free, and the sender's
 //! lowest sequence could starve until it blocked the whole window.
+//!
+//! A fresh stream takes a whole backlog, and its window may then shrink to a few. The youngest are then turned back,
+//! to stand in line. Left here they would crawl, while later calls were served elsewhere.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,7 +33,8 @@ pub struct Stream<Q: Streamed> {
 /// Holds only what some caller is waiting for. A request's age is its tag.
 struct Outbox<Q: Streamed> {
     unsent: BTreeMap<u64, (Q, Instant, Reply<Q>)>,
-    unanswered: BTreeMap<u64, Reply<Q>>,
+    /// Each with the count of refusals when it left.
+    unanswered: BTreeMap<u64, (Reply<Q>, u64)>,
     window: Window,
     line: Line,
     /// Nothing leaves until then, or until a receipt shows that there is room.
@@ -85,7 +89,7 @@ impl<Q: Streamed> Stream<Q> {
     }
 
     /// Requests leave in order of `age`, the lowest first. Each says how long it has waited `since`.
-    /// `was_busy` is set if the caller stops waiting, and the validator has refused others meanwhile.
+    /// `was_busy` is set if the caller stops waiting, and the validator refused others while this one was unsent.
     pub async fn ask(
         &self,
         request: Q,
@@ -100,7 +104,7 @@ impl<Q: Streamed> Stream<Q> {
             outbox.refusals
         };
         let _withdraw = Withdraw { outbox: &self.outbox, age, refusals, was_busy };
-        answer.await.map_err(|_| self.outbox.lock().broken.clone().unwrap_or_else(hung_up))
+        answer.await.map_err(|_| self.outbox.lock().broken.clone().unwrap_or(Setback::TurnedBack))
     }
 }
 
@@ -143,9 +147,11 @@ struct Withdraw<'a, Q: Streamed> {
 impl<Q: Streamed> Drop for Withdraw<'_, Q> {
     fn drop(&mut self) {
         let mut outbox = self.outbox.lock();
-        let was_waiting =
-            outbox.unsent.remove(&self.age).is_some() || outbox.unanswered.remove(&self.age).is_some();
-        self.was_busy.fetch_or(was_waiting && outbox.refusals > self.refusals, Relaxed);
+        let while_unsent = match outbox.unsent.remove(&self.age) {
+            Some(_) => Some(outbox.refusals),
+            None => outbox.unanswered.remove(&self.age).map(|(_, refusals)| refusals),
+        };
+        self.was_busy.fetch_or(while_unsent > Some(self.refusals), Relaxed);
         outbox.wake();
     }
 }
@@ -200,7 +206,7 @@ impl<Q: Streamed> Outbox<Q> {
         if self.has_room()
             && let Some((tag, (request, since, reply))) = self.unsent.pop_first()
         {
-            self.unanswered.insert(tag, reply);
+            self.unanswered.insert(tag, (reply, self.refusals));
             return Poll::Ready(Some(request.stamped(tag, since.elapsed())));
         }
         self.sending = Some(context.waker().clone());
@@ -209,7 +215,7 @@ impl<Q: Streamed> Outbox<Q> {
 
     fn deliver(&mut self, answer: Q::Answer) {
         let (tag, problem) = Q::heading(&answer);
-        let Some(reply) = self.unanswered.remove(&tag) else { return };
+        let Some((reply, _)) = self.unanswered.remove(&tag) else { return };
         match problem {
             None => {
                 self.window.served(Instant::now());
@@ -222,6 +228,9 @@ impl<Q: Streamed> Outbox<Q> {
                 self.held_until.get_or_insert(now + retry_after(problem));
             }
             Some(_) => {}
+        }
+        while Q::LINES_UP && self.unsent.len() > self.window.size() + limits::BEYOND_WINDOW {
+            self.unsent.pop_last();
         }
         // The caller may have just stopped waiting.
         let _ = reply.send(answer);

@@ -165,3 +165,39 @@ async fn a_call_that_is_never_sent_for_a_busy_validators_sake_ends_as_busy() {
     let ends = join_all((0..30_000).map(|_| submit())).await;
     assert_eq!(ends.into_iter().filter(|end| !is_put_off(end.as_ref().unwrap())).count(), 0);
 }
+
+#[tokio::test]
+async fn a_backlog_that_failed_over_to_a_busy_validator_comes_home_when_new_calls_would() {
+    const BACKLOG: usize = 4000;
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Says(Code::CatchingUp));
+    scene.validators[1].behave(Conduct::Holds(2));
+    let client = scene.client(0);
+    let submit = || {
+        let (client, request) = (client.clone(), scene.request());
+        tokio::spawn(async move { client.submit(&request, DEADLINE).await })
+    };
+    let backlog: Vec<_> = (0..BACKLOG).map(|_| submit()).collect();
+    until(|| scene.submissions()[1] > 100).await;
+    scene.validators[0].behave(Conduct::Honest);
+    let refused_at_home = scene.submissions()[0];
+
+    assert!(join_all(backlog).await.into_iter().all(|call| call.unwrap().is_ok()));
+    let settled_at_home = scene.submissions()[0] - refused_at_home;
+    assert!(settled_at_home > BACKLOG / 2, "only {settled_at_home}");
+}
+
+#[tokio::test]
+async fn a_request_that_went_straight_out_and_was_dropped_is_not_excused_by_the_refusal_of_others() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Drops);
+    let (client, request) = (scene.client(0), scene.request());
+    let other = async {
+        until(|| scene.submissions()[0] == 1).await;
+        scene.validators[0].behave(Conduct::Says(Code::Busy));
+        client.submit(&scene.request(), Duration::from_secs(1)).await
+    };
+    let (dropped, other) = tokio::join!(client.submit(&request, Duration::from_secs(2)), other);
+    assert!(is_put_off(&other), "{other:?}");
+    assert!(matches!(dropped, Err(Error::Unknown { code: None, .. })), "{dropped:?}");
+}
