@@ -234,7 +234,9 @@ impl State {
 
     /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].
     pub fn flush(&mut self, now: Time) -> Option<Flush> {
-        self.next_flush(now, self.sweep.dirty() > self.cache.roomy())
+        let is_crowded =
+            self.sweep.dirty() > self.cache.roomy() || self.cache.room_to_shed(self.shed_limit() / 2) == 0;
+        self.next_flush(now, is_crowded)
     }
 
     /// Hands over every committed change at once, for a replay that keeps no time.
@@ -276,7 +278,7 @@ impl State {
     /// Whether the disk is so far behind that dirty pages overflow the cache, even when shed. To bound memory, take on
     /// no more blocks until they do not. Flushing alone ends it.
     pub fn is_congested(&self) -> bool {
-        self.sweep.dirty() > self.cache.capacity() && self.room_to_shed() == 0
+        self.sweep.dirty() > self.cache.capacity() && self.cache.room_to_shed(self.shed_limit()) == 0
     }
 
     /// How many pages a new block may change. They are whole while it is executed, and their changes stay in memory
@@ -287,11 +289,11 @@ impl State {
             (self.cache.capacity(), self.cache.capacity().saturating_sub(self.cache.len()));
         // A block holds up the votes for as long as it is read.
         let whole = ((free + capacity / 4) / 4).max(MIN_BLOCK_PAGES);
-        whole.min(self.room_to_shed())
+        whole.min(self.cache.room_to_shed(self.shed_limit()))
     }
 
-    fn room_to_shed(&self) -> usize {
-        self.cache.room_to_shed((self.cache.capacity() * PAGE_BYTES / 32).max(MIN_SHED_BYTES))
+    fn shed_limit(&self) -> usize {
+        (self.cache.capacity() * PAGE_BYTES / 32).max(MIN_SHED_BYTES)
     }
 
     /// Pages in memory, and how many of them the file lacks.

@@ -235,3 +235,23 @@ fn blocks_that_keep_to_their_room_cannot_fill_memory_and_get_it_back() {
     }
     assert_eq!(state.room_for_block(), at_first);
 }
+
+#[test]
+fn a_few_shed_pages_that_changed_throughout_are_flushed_to_make_room() {
+    let (mut state, file) = empty_state(1400);
+    let at_first = state.room_for_block();
+    (0..1200 * RECORDS_PER_PAGE).for_each(|address| state.put(address, record(1)).unwrap());
+    state.end_block();
+    state.commit(Position(1));
+    // A block that is abandoned pushes the dirty pages out.
+    (0..1400).for_each(|page| state.put(FIRST_ACCOUNT + page * RECORDS_PER_PAGE, record(1)).unwrap());
+    state.end_block();
+    state.roll_back();
+    assert!(state.room_for_block() < at_first);
+
+    while let Some(flush) = state.flush(Time(0)) {
+        file.write(&flush);
+        state.flushed(flush.done());
+    }
+    assert_eq!(state.room_for_block(), at_first);
+}
