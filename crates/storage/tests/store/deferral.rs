@@ -146,6 +146,22 @@ fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
     assert!(2 * reached > 2 * ACCOUNTS / RECORDS_PER_PAGE, "{reached} transfers are not two rounds");
 }
 
+#[test]
+fn where_writes_are_not_deferred_shed_pages_are_completed_from_the_file_and_outlive_power_losses() {
+    let (accounts, cache) = (1 << 13, 192 << 10);
+    let (disk, _) = founded_with(accounts);
+    for life in 1..12 {
+        let mut node = Busy { among: accounts, ..Busy::open(&disk, cache).unwrap() };
+        let before = account_pages(&disk);
+        node.run(2).unwrap();
+        assert!(account_pages(&disk) != before, "nothing was written");
+        node.assert_whole();
+        disk.fail_after(life * 7);
+        while node.run(1).is_ok() {}
+        disk.lose_power();
+    }
+}
+
 /// Such a start redoes all bands from the oldest mark, in passes, so for a while it takes words back.
 #[test]
 fn a_start_with_a_larger_cache_may_be_cut_short_and_the_old_cache_put_back() {
