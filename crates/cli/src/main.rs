@@ -19,6 +19,7 @@ mod sending;
 mod session;
 mod statement;
 mod status;
+mod trial;
 mod trust;
 
 use std::process::ExitCode;
@@ -112,6 +113,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    trial::watch();
     let Cli { json, command } = Cli::parse();
     let output = Output { json };
     match run(command, output) {

@@ -20,18 +20,27 @@ const CACHE_LINE: usize = 64;
 const MIN_SPARE: usize = 512;
 /// What a shed page takes besides its records, with its share of a table that is half full.
 const SHED_BYTES: usize = 2 * size_of::<(PageIndex, Shed)>();
+/// What the allocator spends on keeping track of a frame.
+const BOOKKEEPING_BYTES: usize = 144;
+
+type Leaves = [Node; LEAVES_PER_PAGE];
 
 /// A place in the cache. It holds a pinned page until the next [`Cache::shrink`], and after that is a good guess.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot(u32);
 
 /// A page with the hashes of its leaves, so that a write costs the hash of one leaf and not eight.
+/// Each is a power of two in size. In one box, the allocator would round them up by nearly a fifth.
 pub(super) struct Frame {
-    pub bytes: Page,
-    pub leaves: [Node; LEAVES_PER_PAGE],
+    pub bytes: Box<Page>,
+    pub leaves: Box<Leaves>,
 }
 
 impl Frame {
+    pub fn new(bytes: &Page, leaves: &Leaves) -> Self {
+        Self { bytes: Box::new(*bytes), leaves: Box::new(*leaves) }
+    }
+
     pub fn record(&self, address: u64) -> &Record {
         &self.bytes.as_chunks().0[(address % RECORDS_PER_PAGE) as usize]
     }
@@ -61,7 +70,7 @@ struct Debt {
 }
 
 pub(super) struct Cached {
-    pub frame: Box<Frame>,
+    pub frame: Frame,
     debt: Debt,
     /// All that has been written since the page last had no pin.
     written: Which,
@@ -87,7 +96,7 @@ pub(super) struct Cache {
 }
 
 impl Cache {
-    pub const BYTES_PER_PAGE: usize = size_of::<Frame>() + size_of::<Cached>();
+    pub const BYTES_PER_PAGE: usize = size_of::<(Page, Leaves, Cached)>() + BOOKKEEPING_BYTES;
 
     pub fn new(bytes: usize) -> Self {
         let capacity = (bytes / Self::BYTES_PER_PAGE).max(1);
@@ -139,7 +148,7 @@ impl Cache {
     }
 
     /// The frame must have the page's [`Self::changes`].
-    pub fn insert(&mut self, page: PageIndex, frame: Box<Frame>) -> Slot {
+    pub fn insert(&mut self, page: PageIndex, frame: Frame) -> Slot {
         let shed = self.take_shed(page).map(|Shed { debt, changes }| (debt, changes.which()));
         let ((debt, written), len) = (shed.unwrap_or_default(), self.slots.len());
         let cached = Cached { frame, debt, written, page, used: true };
@@ -159,7 +168,7 @@ impl Cache {
     }
 
     /// The same, for a page in any of whose records the file may lack changes after `since`.
-    pub fn insert_dirty(&mut self, page: PageIndex, frame: Box<Frame>, since: Position) {
+    pub fn insert_dirty(&mut self, page: PageIndex, frame: Frame, since: Position) {
         let slot = self.insert(page, frame);
         (self[slot].debt, self[slot].written) = (Debt { pins: 1, dirty_after: Some(since) }, Which::ALL);
         self.pinned += 1;

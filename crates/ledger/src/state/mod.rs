@@ -158,7 +158,7 @@ impl State {
                 .for_each(|r| effects.note(r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
             let mut leaves = Vec::with_capacity(stride.len() * LEAVES_PER_PAGE);
             for page in stride.chunk_by(|a, b| a.slot == b.slot) {
-                leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves);
+                leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves[..]);
                 pages.push(page_of(&page[0]).0);
             }
             hashes.extend(join_pages(&leaves));
@@ -321,11 +321,11 @@ impl State {
         }
         let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
         let hashes = join_pages(&leaves);
-        for (at, (&page, &leaves)) in pages.iter().zip(leaves.as_chunks().0).enumerate() {
+        for (at, (&page, leaves)) in pages.iter().zip(leaves.as_chunks().0).enumerate() {
             if hashes[at] != self.tree.latest(0, page.0) {
                 return Err(Damage::in_page(page));
             }
-            self.cache.insert(page, Box::new(Frame { bytes: contents[at], leaves }));
+            self.cache.insert(page, Frame::new(&contents[at], leaves));
         }
         Ok(())
     }
@@ -361,7 +361,7 @@ impl State {
     }
 
     fn committed_page(&self, page: PageIndex, slot: Slot) -> Page {
-        let mut bytes = self.cache[slot].frame.bytes;
+        let mut bytes = *self.cache[slot].frame.bytes;
         self.rewind(page.0 * RECORDS_PER_PAGE, &mut bytes);
         bytes
     }

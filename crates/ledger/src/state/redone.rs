@@ -9,7 +9,7 @@ use super::{Page, PageIndex, State};
 
 /// Hashed and ready for the cache. It needs no state, so several can be made at once.
 pub struct Redone {
-    frames: Vec<(PageIndex, Box<Frame>)>,
+    frames: Vec<(PageIndex, Frame)>,
     hashes: Vec<Node>,
 }
 
@@ -17,8 +17,8 @@ impl Redone {
     /// The pages must ascend.
     pub fn new(pages: &[PageIndex], contents: &[Page]) -> Self {
         let leaves = hash_leaves(contents.iter().flat_map(|page| page.as_chunks().0));
-        let frame = |(&bytes, &leaves)| Box::new(Frame { bytes, leaves });
-        let frames = contents.iter().zip(leaves.as_chunks().0).map(frame);
+        let frames =
+            contents.iter().zip(leaves.as_chunks().0).map(|(bytes, leaves)| Frame::new(bytes, leaves));
         Self { frames: pages.iter().copied().zip(frames).collect(), hashes: join_pages(&leaves) }
     }
 

@@ -8,8 +8,10 @@ use epochal_api::problem::Code;
 use epochal_api::*;
 use futures_util::stream::{self, BoxStream};
 use tonic::{Request, Status, Streaming};
+use tower::util::MapResponseLayer;
 
 use super::methods;
+use super::shedding::shed_grown_buffers;
 use super::streams::Answers;
 use crate::desk::Caller;
 use crate::limits;
@@ -20,7 +22,8 @@ struct Grpc;
 
 pub fn routes() -> Router {
     let service = LedgerServer::new(Grpc).max_decoding_message_size(limits::CALL_BYTES);
-    Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service)
+    let routes = Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service);
+    routes.layer(MapResponseLayer::new(shed_grown_buffers))
 }
 
 async fn call<Q, A>(request: Request<Q>, method: impl AsyncFnOnce(Caller, Q) -> A) -> Answer<A> {

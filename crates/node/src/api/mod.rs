@@ -5,6 +5,7 @@ mod grpc;
 mod json;
 mod methods;
 mod responses;
+mod shedding;
 mod streams;
 
 use std::sync::Arc;
