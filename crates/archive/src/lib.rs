@@ -15,15 +15,14 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-/// A file is sent in parts, one at a time. They are small, since glibc's allocator keeps free memory in
-/// proportion to the largest buffer that it has had back. S3 takes none under 5 MiB.
+/// A file is sent in parts, one at a time. They are small, to save memory, but S3 takes none under 5 MiB.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
 const S3_PART_BYTES: u64 = 5 << 20;
 /// Reads of the archive share a lane with other reads. So each is given only this long, and after one
 /// has run out of time the rest fail at once for a while.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
-/// One to write and one to read. Left alone the pool grows by chance, and each thread leaves a heap behind.
+/// One to write and one to read. Left alone the pool grows by chance, and each thread keeps some memory.
 const THREADS: usize = 2;
 
 pub struct Bucket {

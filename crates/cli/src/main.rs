@@ -5,6 +5,7 @@ mod data;
 mod evidence;
 mod files;
 mod founding;
+mod heap;
 mod home;
 mod join;
 mod keygen;
@@ -19,7 +20,6 @@ mod sending;
 mod session;
 mod statement;
 mod status;
-mod trial;
 mod trust;
 
 use std::process::ExitCode;
@@ -113,7 +113,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    trial::watch();
     let Cli { json, command } = Cli::parse();
     let output = Output { json };
     match run(command, output) {

@@ -21,7 +21,6 @@ mod data;
 mod desk;
 mod driver;
 mod error;
-mod heap;
 mod home;
 mod http;
 mod import;

@@ -72,11 +72,6 @@ pub const RESIGNATION: Duration = Duration::from_millis(500);
 pub const SHUTDOWN: Duration = Duration::from_secs(5);
 /// The most cores that a node counts on unless it is told to.
 pub const DEFAULT_THREADS: usize = 8;
-/// A buffer of this size is mapped by itself, and a thread's heap keeps at most that much free at its end.
-pub const HEAP_BUFFER_BYTES: i32 = 4 << 20;
-pub const HEAP_SLACK_BYTES: i32 = 1 << 20;
-/// How often free pages are given back to the system. A page of history for a peer leaves a few MiB of them.
-pub const HEAP_TRIM: Duration = Duration::from_secs(2);
 
 // Storage.
 /// How often an idle store is given the chance to seal, repair, archive and prune.

@@ -22,7 +22,7 @@ use crate::peers::{Arrival, Deliver, Peers};
 use crate::statements::Index;
 use crate::threads::Threads;
 use crate::vitals::Vitals;
-use crate::{Error, Home, LogFormat, Result, admin, api, heap, limits};
+use crate::{Error, Home, LogFormat, Result, admin, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on.
 pub fn run(home: &Home) -> Result<()> {
@@ -37,7 +37,6 @@ pub fn run_with<M: Machine>(
     // All that can be wrong with the home comes first, since recovery may take a while.
     let config = home.config()?;
     start_logging(config.log_format);
-    heap::bound_slack();
     let _lock = home.lock()?;
     home.check_for_conflict()?;
     let (node_key, trusted, gate) = (home.node_key()?, home.trusted()?, Gate::new(home, &config)?);

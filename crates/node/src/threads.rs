@@ -12,14 +12,14 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::inbox::{Inbox, Input};
 use crate::queue::Queue;
-use crate::{Error, Result, heap, limits};
+use crate::{Error, Result, limits};
 
 /// Dropping it lets them finish what they were given, and waits for that.
 pub struct Threads {
     inbox: Inbox,
     jobs: Arc<Queue<(Job, Instant)>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
-    /// Nothing is ever queued here. It is closed to wake the threads that rest between rounds.
+    /// Nothing is ever queued here. It is closed to wake the archive's thread from its rest.
     stop: Arc<Queue<()>>,
     running: Vec<JoinHandle<()>>,
 }
@@ -52,14 +52,6 @@ impl Threads {
             let stop = threads.stop.clone();
             threads.spawn("archive".into(), move |_| run_archive(&store, &stop))?;
         }
-        let stop = threads.stop.clone();
-        threads.spawn("heap".into(), move |_| {
-            while !stop.is_closed() {
-                heap::trim();
-                stop.take_all(Some(Instant::now() + limits::HEAP_TRIM));
-            }
-            Ok(())
-        })?;
         Ok(threads)
     }
 

@@ -18,6 +18,10 @@ use rand::{RngExt, SeedableRng};
 
 mod bank;
 
+/// The same as a node has.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const PER_BLOCK: usize = 600;
 /// Blocks that may wait for the log.
 const WINDOW: usize = 8;

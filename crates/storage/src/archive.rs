@@ -21,7 +21,7 @@ use crate::{Archive, DiskFile, StoreError, checkpoints, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
 const CHUNK_BYTES: u64 = 512 << 10;
-/// How many chunks are fetched together when a whole object is read back. Larger buffers stay with the allocator.
+/// How many chunks are fetched together when a whole object is read back.
 const CHUNKS_AT_ONCE: u64 = 2;
 
 /// What was sent of a segment, and of its index.
