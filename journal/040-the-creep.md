@@ -44,6 +44,7 @@ and in the same run without it. They differed by 0.3 MB, and in the stall's favo
 a stall leaves partly used, which no trim can give back, rather than to buffers that stay large. An allocator with size classes, and
 the page cache taken out of its heap, would be the next thing to try. Seed 3, which has a bad stall in its first ten minutes, rose by
 only 0.2 to 1.0 MiB. That fits a step that is taken once, but does not undo seed 2.
+[Journal 043](043-the-allocator.md) takes it from there, and replaces the trim.
 
 **Open.**
 - Serving a page still takes about 5 MiB. Smaller pages for old history were not tried.
