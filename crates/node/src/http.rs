@@ -30,3 +30,35 @@ pub async fn serve<F>(
         tracing::debug!(%error, "a caller's connection failed");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_withdraws_all_its_calls_at_once_keeps_its_connection() {
+        // A paused clock moves on only when every task is idle.
+        let all_is_sent = || tokio::time::sleep(Duration::from_secs(1));
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        let mut call = async || {
+            std::future::poll_fn(|context| client.poll_ready(context)).await.unwrap();
+            client.send_request(Request::get("http://node/").body(()).unwrap(), true).unwrap()
+        };
+
+        let mut calls = Vec::new();
+        for _ in 0..limits::STREAMS_PER_CONNECTION {
+            calls.push(call().await);
+        }
+        all_is_sent().await;
+        drop(calls);
+        all_is_sent().await;
+        // Only now does the node look, as a busy one might, and finds each call withdrawn before it was taken up.
+        tokio::spawn(serve(far, async |_| Ok(Response::default())));
+        all_is_sent().await;
+        assert!(call().await.0.await.unwrap().status().is_success());
+    }
+}
