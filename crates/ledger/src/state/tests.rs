@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochal_protocol::codec;
 use proptest::prelude::*;
 
 use super::*;
@@ -34,8 +35,13 @@ enum Step {
     RollBack,
     Commit,
     Prove(u64),
+    Serve(u64),
     Flush(u64),
+    /// The flush in flight has reached the file in those words that these bits pick.
+    Tear(u64),
     Flushed,
+    /// As after a crash. The pages that the log has changed since are taken over dirty.
+    Reopen,
 }
 
 fn address() -> impl Strategy<Value = u64> {
@@ -46,20 +52,48 @@ fn address() -> impl Strategy<Value = u64> {
 fn step() -> impl Strategy<Value = Step> {
     let writes = || prop::collection::vec((address(), 0..6u64), 0..12);
     prop_oneof![
-        4 => writes().prop_map(Step::Execute),
-        1 => writes().prop_map(Step::Abandon),
-        1 => Just(Step::RollBack),
-        3 => Just(Step::Commit),
-        2 => address().prop_map(Step::Prove),
-        2 => (0..350u64).prop_map(Step::Flush),
-        2 => Just(Step::Flushed),
+        8 => writes().prop_map(Step::Execute),
+        2 => writes().prop_map(Step::Abandon),
+        2 => Just(Step::RollBack),
+        6 => Just(Step::Commit),
+        4 => address().prop_map(Step::Prove),
+        2 => address().prop_map(Step::Serve),
+        4 => (0..350u64).prop_map(Step::Flush),
+        2 => any::<u64>().prop_map(Step::Tear),
+        4 => Just(Step::Flushed),
+        1 => Just(Step::Reopen),
     ]
+}
+
+fn filed(file: &MemoryPages, index: PageIndex) -> Page {
+    let mut page = [0; PAGE_BYTES];
+    file.read(index, &mut page).unwrap();
+    page
+}
+
+fn tear(file: &MemoryPages, flush: &Flush, bits: u64) {
+    let read = |pages: &[_]| Ok::<_, Damage>(pages.iter().map(|&index| filed(file, index)).collect());
+    for (index, new, _) in flush.whole_pages(read).unwrap() {
+        let mut page = filed(file, index);
+        let words = page.as_chunks_mut::<8>().0.iter_mut().zip(new.as_chunks().0).enumerate();
+        words.filter(|(nth, _)| bits >> (nth % 64) & 1 == 1).for_each(|(_, (word, new))| *word = *new);
+        file.insert(index, &page);
+    }
+}
+
+/// The pages that the effects change, with those applied.
+fn redone(file: &MemoryPages, effects: &[Effects]) -> BTreeMap<PageIndex, Page> {
+    let mut pages = BTreeMap::new();
+    for (index, offset, word) in effects.iter().flat_map(Effects::words) {
+        pages.entry(index).or_insert_with(|| filed(file, index))[offset..][..8].copy_from_slice(&word);
+    }
+    pages
 }
 
 proptest! {
     #[test]
     fn agrees_with_a_map_and_recovers_from_the_file_and_the_effects(
-        steps in prop::collection::vec(step(), 0..80),
+        steps in prop::collection::vec(step(), 0..120),
         cache_pages in 1..16usize,
     ) {
         let (mut state, file) = empty_state(cache_pages);
@@ -103,6 +137,21 @@ proptest! {
                     let proved = state.prove(address)?.record(address, &root_of(&versions[0]))?;
                     prop_assert_eq!(proved, versions[0].get(&address).copied().unwrap_or_default());
                 }
+                Step::Serve(address) => {
+                    let index = u32::try_from(PageIndex::of(address).0 / PAGES_PER_CHUNK as u64)?;
+                    let (index, held) = (codec::decode(&codec::encode(&index))?, Held::default());
+                    state.draft_chunk(index, &held).finish()?.verify(index, &held, &root_of(&versions[0]))?;
+                }
+                Step::Tear(bits) => in_flight.iter().for_each(|flush| tear(&file, flush, bits)),
+                Step::Reopen => {
+                    versions.truncate(1);
+                    log.truncate(committed);
+                    in_flight = None;
+                    let (at, cache_bytes) = (Position(committed as u64), cache_pages * Cache::BYTES_PER_PAGE);
+                    state = State::open(file.clone(), file.hashes(), cache_bytes, at);
+                    let (pages, contents): (Vec<_>, Vec<_>) = redone(&file, &log[redo_from..]).into_iter().unzip();
+                    state.inherit(Redone::new(&pages, &contents), Position(redo_from as u64));
+                }
                 Step::Flush(seconds) => {
                     now = now + Duration::from_secs(seconds);
                     in_flight = state.flush(now).or(in_flight);
@@ -121,12 +170,7 @@ proptest! {
             prop_assert_eq!(state.committed_root(), root_of(&versions[0]));
         }
 
-        for (index, offset, word) in log[redo_from..committed].iter().flat_map(Effects::words) {
-            let mut page = [0; PAGE_BYTES];
-            file.read(index, &mut page)?;
-            page[offset..][..8].copy_from_slice(&word);
-            file.insert(index, &page);
-        }
+        redone(&file, &log[redo_from..committed]).iter().for_each(|(&index, page)| file.insert(index, page));
         prop_assert_eq!(state_root(file.hashes()), root_of(&versions[0]));
     }
 }
