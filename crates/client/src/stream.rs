@@ -49,16 +49,7 @@ type Reply<Q> = oneshot::Sender<<Q as Streamed>::Answer>;
 
 impl<Q: Streamed> Stream<Q> {
     pub fn open(api: Api) -> Self {
-        let outbox = Arc::new(Mutex::new(Outbox {
-            unsent: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
-            window: Window::new(Q::WINDOW),
-            line: Line::default(),
-            held_until: None,
-            refusals: 0,
-            sending: None,
-            broken: None,
-        }));
+        let outbox = Arc::new(Mutex::new(Outbox::new()));
         let shared = outbox.clone();
         let task = tokio::spawn(async move {
             let setback = exchange(api, &shared).await.err().map_or_else(hung_up, Setback::from);
@@ -183,6 +174,19 @@ async fn exchange<Q: Streamed>(api: Api, outbox: &Arc<Mutex<Outbox<Q>>>) -> Resu
 }
 
 impl<Q: Streamed> Outbox<Q> {
+    fn new() -> Self {
+        Self {
+            unsent: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            window: Window::new(Q::WINDOW),
+            line: Line::default(),
+            held_until: None,
+            refusals: 0,
+            sending: None,
+            broken: None,
+        }
+    }
+
     fn push(&mut self, age: u64, request: Q, since: Instant, reply: Reply<Q>) {
         if self.broken.is_none() {
             self.unsent.insert(age, (request, since, reply));
@@ -215,13 +219,14 @@ impl<Q: Streamed> Outbox<Q> {
 
     fn deliver(&mut self, answer: Q::Answer) {
         let (tag, problem) = Q::heading(&answer);
-        let Some((reply, _)) = self.unanswered.remove(&tag) else { return };
+        let waiting = self.unanswered.remove(&tag);
         match problem {
+            // Even if nobody is waiting. A stream of resends that the first calls overtake would never widen.
             None => {
                 self.window.served(Instant::now());
                 self.release();
             }
-            Some(problem) if problem.code() == Code::Busy => {
+            Some(problem) if problem.code() == Code::Busy && waiting.is_some() => {
                 let now = Instant::now();
                 self.refusals += 1;
                 self.window.refused(self.unanswered.len(), now);
@@ -233,7 +238,7 @@ impl<Q: Streamed> Outbox<Q> {
             self.unsent.pop_last();
         }
         // The caller may have just stopped waiting.
-        let _ = reply.send(answer);
+        let _ = waiting.map(|(reply, _)| reply.send(answer));
     }
 
     fn release(&mut self) {
@@ -256,4 +261,12 @@ impl<Q: Streamed> Outbox<Q> {
             waker.wake();
         }
     }
+}
+
+#[test]
+fn a_receipt_widens_the_window_though_its_call_has_had_one_from_elsewhere() {
+    let mut outbox = Outbox::<epochal_api::SubmitRequest>::new();
+    outbox.window.refused(1, Instant::now());
+    outbox.deliver(epochal_api::ReceiptResponse::default());
+    assert_eq!(outbox.window.size(), 2);
 }
