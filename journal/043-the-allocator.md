@@ -7,7 +7,7 @@ the live ones by size. So the twelve validators of one run could try six setting
 soak's, and five validators were cut off for 7 s, twice. The step showed within minutes, and had two parts.
 
 1. **About 1 MiB was live**, in buffers of 16 to 64 KiB. gRPC encodes each stream's responses into one buffer. It grows to fit the
-   receipts that a stall releases together, and a client's stream may last for ever. Now it is [let go](../crates/node/src/api/shedding.rs),
+   receipts that a stall releases together, and a client's stream may last for ever. Now it is [let go](../crates/node/src/api/buffers.rs),
    and that rise was gone from the next run.
 2. **The rest was slack**: resident, but not live.
 

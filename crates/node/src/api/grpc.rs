@@ -10,8 +10,8 @@ use futures_util::stream::{self, BoxStream};
 use tonic::{Request, Status, Streaming};
 use tower::util::MapResponseLayer;
 
+use super::buffers::drop_grown_buffers;
 use super::methods;
-use super::shedding::shed_grown_buffers;
 use super::streams::Answers;
 use crate::desk::Caller;
 use crate::limits;
@@ -23,7 +23,7 @@ struct Grpc;
 pub fn routes() -> Router {
     let service = LedgerServer::new(Grpc).max_decoding_message_size(limits::CALL_BYTES);
     let routes = Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service);
-    routes.layer(MapResponseLayer::new(shed_grown_buffers))
+    routes.layer(MapResponseLayer::new(drop_grown_buffers))
 }
 
 async fn call<Q, A>(request: Request<Q>, method: impl AsyncFnOnce(Caller, Q) -> A) -> Answer<A> {

@@ -1,11 +1,11 @@
 //! The client API: gRPC and JSON on one port, behind TLS and a credential.
 
+mod buffers;
 mod gate;
 mod grpc;
 mod json;
 mod methods;
 mod responses;
-mod shedding;
 mod streams;
 
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::response::Response;
 use http_body_util::BodyExt;
 
-pub fn shed_grown_buffers(response: Response) -> Response {
+pub fn drop_grown_buffers(response: Response) -> Response {
     let mut latest = None;
     response.map(|body| {
         Body::new(body.map_frame(move |frame| {
@@ -31,7 +31,7 @@ mod tests {
         let source = stream::poll_fn(move |context| queued.poll_recv(context));
         let (encoder, plain) = (ProstEncoder::default(), SingleMessageCompressionOverride::Disable);
         let body = Body::new(EncodeBody::new_server(encoder, source, None, plain, None));
-        let mut body = shed_grown_buffers(Response::new(body)).into_body();
+        let mut body = drop_grown_buffers(Response::new(body)).into_body();
         let mut send = async |together| {
             (0..together).for_each(|_| responses.send(Ok(vec![1u8; 1000])).unwrap());
             body.frame().await.unwrap().unwrap().into_data().unwrap()
