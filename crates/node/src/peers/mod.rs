@@ -200,6 +200,7 @@ impl Peers {
             if !is_connected() {
                 match self.dial(key, &address, Channel::Consensus).await {
                     Ok(connection) => self.install(connection, None),
+                    Err(error) if error.kind() == OVERTAKEN => {}
                     // A first failure may only mean that the peer's own dial has won.
                     Err(error) if pause > limits::FIRST_REDIAL && error.to_string() != complaint => {
                         complaint = error.to_string();
