@@ -54,15 +54,17 @@ class Probes:
         connection, down, is_first = None, None, True
         while not self.stop.wait(GAP_S):
             if not connection:
-                address = self.address(validator)
-                connection = address and http.client.HTTPConnection(address, timeout=TIMEOUT_S)
-                continue
+                # Once its home is gone the run is over, and another may have its port.
+                if not (address := self.address(validator)):
+                    continue
+                connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
             (method, call), sent = self.draw_call(is_first), time.monotonic()
             try:
                 connection.request("POST", f"/v1/{method}", json.dumps(call))
                 answer = json.load(connection.getresponse())
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
+                connection = None
                 if isinstance(error, ConnectionRefusedError):
                     down, is_first = sent, True
                 continue
