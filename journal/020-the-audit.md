@@ -127,3 +127,27 @@ youngest first, or keep the place of one who had left. Nothing tested that large
 |---|---|
 | e9323b8: `rebased` begins and finishes a copy, where it called `Store::rebase` | As strict, and truer. No assertion changed, and it now takes the path that a node takes |
 | 7da4f4b: `Trust::from_digest` and its test are gone | Sound. Nothing that ships called it. The check that does ship is in `Network::discover`, and `a_recent_digest_overrules_a_rival_history` fails without it |
+
+## The sixth check
+
+A sixth reader went through all that had changed since 05c2836: [shed pages](044-shedding-pages.md), [the backlog that turns back](045-turning-back.md)
+and [the allocator](043-the-allocator.md). It then read signing, committing, closing, recovery and verification again. It found no way to fork the log,
+lose a transfer or stall. The five overloads that had failed now pass, unchanged.
+
+No seed sheds pages whose writes are not deferred, so some were run with a cache of 20 MiB in place of 4. One of those failed.
+
+13. *Two checkpoints for epoch 1, and reads at position 0 after 448,588 entries* (overload seed 1440). The fault was the audit's. The lab gives up
+    its ports before it judges a run, and the probes went on until it had. Another run took the ports in that second: the rival checkpoint came with
+    another network's id. A probe now looks for its node's home before each connection, and the lab removes the homes first (d2d91a6). Against a
+    stand-in server, the old probes took 85 answers from a stranger and the new took none; both followed a restart. No check was changed.
+
+Three faults were planted in the turning back and in what excuses a silent call, and the SDK's tests caught each.
+
+| Change to a test | Verdict |
+|---|---|
+| The state's model test holds a flush's hashes against the file, where it hashed the flush's pages | Stricter. It now sees what was written, and it also tears flushes, serves chunks and reopens |
+| Congestion takes 30,000 dirty pages, where it took 2,000 | The rule changed, and the assertions are the same |
+| Blocks that keep to their room may leave 1 MiB of whole pages, where it was 10 | Stricter. Shed pages are bounded too, and all the room must come back, where half did |
+
+One cost was seen by reading, and left. A call that one validator turns back also gives up its attempts at the others. It then lines up
+again, so it can lose time but not its entry.
