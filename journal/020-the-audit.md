@@ -138,7 +138,7 @@ No seed sheds pages whose writes are not deferred, so some were run with a cache
 
 13. *Two checkpoints for epoch 1, and reads at position 0 after 448,588 entries* (overload seed 1440). The fault was the audit's. The lab gives up
     its ports before it judges a run, and the probes went on until it had. Another run took the ports in that second: the rival checkpoint came with
-    another network's id. A probe now looks for its node's home before each connection, and the lab removes the homes first (d2d91a6). Against a
+    another network's id. A probe now looks for its node's home before each connection, and the lab removes the homes first (ea7f9a8). Against a
     stand-in server, the old probes took 85 answers from a stranger and the new took none; both followed a restart. No check was changed.
 
 Three faults were planted in the turning back and in what excuses a silent call, and the SDK's tests caught each.
