@@ -43,6 +43,8 @@ Speed did not decide it. Four validators at 20,000 a second on eight cores of a 
 allocation would take a lock that all threads share, and we measured only two workers. The trim and the last `unsafe` are gone, and
 `unsafe` is now forbidden. A build needs `make`, and takes about a minute longer. What C libraries allocate is still glibc's.
 
+With seed 2 the hour then passed, at 756ea0e: memory rose by 0.2 to 1.6 MiB, where it had by 1.9 to 3.8. Two earlier starts of that hour were lost with their machine.
+
 **The page cache.** A page with its leaves' hashes is 4,352 bytes, which the smallest slabs round up to two pages. Now they are two boxes, of
 4,096 and 256 bytes, and the cache counts the allocator's note of them, so it holds 3% fewer. The most resident MiB of one validator with
 1.3 GB of state and uniform traffic, one run each:
