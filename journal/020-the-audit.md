@@ -148,6 +148,7 @@ Three faults were planted in the turning back and in what excuses a silent call,
 | The state's model test holds a flush's hashes against the file, where it hashed the flush's pages | Stricter. It now sees what was written, and it also tears flushes, serves chunks and reopens |
 | Congestion takes 30,000 dirty pages, where it took 2,000 | The rule changed, and the assertions are the same |
 | Blocks that keep to their room may leave 1 MiB of whole pages, where it was 10 | Stricter. Shed pages are bounded too, and all the room must come back, where half did |
+| A probe stops once its node's home is gone (ea7f9a8; checked by a reader who did not write it) | As strict, and the diagnosis holds. Of seed 1440's 8,872 answers, the last 20 came after the lab had stopped its nodes, which logged no further start; the five that name a network name another. Without those 20 the same record passes every check, and every planted error is caught. No kill, wipe or restore removes the file that a probe looks for, and the lab holds its ports until the homes are gone |
 
 One cost was seen by reading, and left. A call that one validator turns back also gives up its attempts at the others. It then lines up
 again, so it can lose time but not its entry.
