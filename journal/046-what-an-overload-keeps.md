@@ -3,7 +3,7 @@
 **Problem.** Ten seconds of overload keep 83 to 90% of the best rate under a climbing load, but only 71 to 79% of the best five seconds of
 the same run, by which `bench/overload` judges ([journal 041](041-a-cheaper-storm.md)). The target is 80. We looked for one cause to remove.
 
-There is none. From runs with and without the storm, and from setting an overload's seconds beside those of its clearing, roughly:
+With 50 validators there is none. From runs with and without the storm, and from setting an overload's seconds beside those of its clearing, roughly:
 
 | Of the rate | Goes to |
 |---|---|
@@ -25,8 +25,23 @@ Runs of the same code differ by 15% on these hosts, so each share is uncertain b
 | Keeping decompressed keys between blocks | Not built: the batch verifier has no way to take them |
 | Serving reads, or small clients, only after the overload | Rejected. It would improve the ratio by starving those who did not cause the overload |
 
-**Choice.** The node stays as it is, and so does `bench/overload`. The cheap ways to pass are to lower the best rate or to change the
-judge, and neither settles a transfer sooner.
+The cheap ways to pass are to lower the best rate or to change the judge. Neither settles a transfer sooner, so we did neither.
 
-**Wrong guesses.** That the storm was most of the gap: with none, a run still falls short of its own clearing. That the clearing shows what the
+## A second judge
+
+Since the verdict hung on what "its best rate" means, someone who wrote none of the code fixed a method before measuring, and we agreed to abide by it.
+C is the most that a ladder of 8 s runs settles with no storm. An overload offers 3C, with C resends and C reads on top. It is held against the
+runs before and after it, or against the mean of its own clearing if that is higher. With 4 and with 20 validators, the median of three runs must
+keep 80%, and none under 68.
+
+**They kept 43 to 53%** ([the figures](../docs/performance.md#overload)). So the target is missed, and by more than we knew. With four validators
+eight cores stayed idle. One profile of such a run, and one without the storm, show where to look:
+
+- **The storm is the cause here.** Without it the same overload settled 138,000 a second, and with it 69,000.
+- **The replica's thread** was three quarters busy. Over a quarter of that was a kernel lock, which we take for waking other threads. Nearly as much
+  went to proving balances: each proof copies a page, takes the tentative writes out of it, hashes all its leaves and searches the tree's undo lists.
+- **The first second** settled 3,000 with the storm, and 96,000 without.
+- **The end crawls.** In the last ten seconds one client was served at 38,000 a second, and three others at 3,000 to 6,000 each.
+
+**Wrong guesses.** That what holds for 50 validators, short of processors, holds for four. That the storm was most of the gap with 50: with none, a run still falls short of its own clearing. That the clearing shows what the
 network can settle of its ordinary traffic: it is an easier load than any that was offered.
