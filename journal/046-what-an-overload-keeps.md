@@ -43,5 +43,14 @@ eight cores stayed idle. One profile of such a run, and one without the storm, s
 - **The first second** settled 3,000 with the storm, and 96,000 without.
 - **The end crawls.** In the last ten seconds one client was served at 38,000 a second, and three others at 3,000 to 6,000 each.
 
+**Why it crawls.** We logged each stream's window in another run. The slow streams were told "busy" 10 to 90 times a second even after all load had stopped, so
+their windows stayed at a few hundred places or less. A node lets four calls wait on one request, and a fifth ousts the oldest with that same "busy". The
+storm resends a large client's latest request many times, and the SDK takes each ousting for congestion. With 400 waiters in place of four, the last
+streams opened to 66,000 places and were served at 30,000 to 60,000 a second. That was one run, beside a compiler that starved it of processors
+and stalled it for seconds, so it shows the cause and not a gain. A larger bound is no cure, since any bound can be reached.
+
+**Still to do.** Have the SDK send only a few calls for one request at once. Prove balances once for each page and commit, or off the replica's thread.
+Find what stalls the first second. With twenty validators on one machine that cannot be enough, since the clients alone take a quarter of the validators' cores.
+
 **Wrong guesses.** That what holds for 50 validators, short of processors, holds for four. That the storm was most of the gap with 50: with none, a run still falls short of its own clearing. That the clearing shows what the
 network can settle of its ordinary traffic: it is an easier load than any that was offered.
