@@ -7,7 +7,7 @@ With 50 validators there is none. From runs with and without the storm, and from
 
 | Of the rate | Goes to |
 |---|---|
-| 9% | The onset. Windows open and the pipeline fills, and what is in flight at the tenth second counts for the clearing. Over 40 s this is a quarter as much |
+| 9% | The onset. Windows open and the pipeline fills, and what is in flight at the tenth second counts for the clearing. Over 40 s it should be a quarter as much |
 | 8% | A dearer workload. In the overload every client sends, so a block has more keys and colder payers. The end of a clearing is a few large clients' backlog, with few keys |
 | 7% | The storm of resends and reads itself |
 | 4% | Taking the best of many five-second spans, against the mean of one |
@@ -38,8 +38,9 @@ keep 80%, and none under 68.
 eight cores stayed idle. One profile of such a run, and one without the storm, show where to look:
 
 - **The storm is the cause here.** Without it the same overload settled 138,000 a second, and with it 69,000.
-- **The replica's thread** was three quarters busy. Over a quarter of that was a kernel lock, which we take for waking other threads. Nearly as much
-  went to proving balances: each proof copies a page, takes the tentative writes out of it, hashes all its leaves and searches the tree's undo lists.
+- **The replica's thread** was three quarters busy. Two fifths of that went to the functions that prove a balance, against a quarter without the
+  storm, though execution shares some of them. Each proof copies a page, takes the tentative writes out of it, hashes all its leaves and searches the
+  tree's undo lists. No thread was seen to be full, so this does not explain all of the loss.
 - **The first second** settled 3,000 with the storm, and 96,000 without.
 - **The end crawls.** In the last ten seconds one client was served at 38,000 a second, and three others at 3,000 to 6,000 each.
 
@@ -52,5 +53,5 @@ and stalled it for seconds, so it shows the cause and not a gain. A larger bound
 **Still to do.** Have the SDK send only a few calls for one request at once. Prove balances once for each page and commit, or off the replica's thread.
 Find what stalls the first second. With twenty validators on one machine that cannot be enough, since the clients alone take a quarter of the validators' cores.
 
-**Wrong guesses.** That what holds for 50 validators, short of processors, holds for four. That the storm was most of the gap with 50: with none, a run still falls short of its own clearing. That the clearing shows what the
+**Wrong guesses.** That waking other threads took a quarter of the replica's: that report had added up all threads, and it is 1%. That what holds for 50 validators, short of processors, holds for four. That the storm was most of the gap with 50: with none, a run still falls short of its own clearing. That the clearing shows what the
 network can settle of its ordinary traffic: it is an easier load than any that was offered.
