@@ -35,8 +35,6 @@ pub struct Asking<'a> {
     patience: &'a Patience,
     pending: &'a Pending,
     kind: Kind,
-    /// Whom to ask first, if that has been settled.
-    first: Option<Arc<Connection>>,
     /// Those that have failed since all were last tried.
     failed: Vec<Arc<Endpoint>>,
     refusers: Vec<Arc<Endpoint>>,
@@ -63,7 +61,6 @@ impl<'a> Asking<'a> {
             patience,
             pending,
             kind,
-            first: None,
             failed: usual.map(|connection| connection.endpoint.clone()).into_iter().collect(),
             refusers: Vec::new(),
             refusal: None,
@@ -78,18 +75,6 @@ impl<'a> Asking<'a> {
         self.retries
     }
 
-    /// Waits until the validator of choice has room for a submission of this age.
-    pub async fn take_turn(&mut self, age: u64, lined_up: impl Fn()) {
-        while let Some(choice) = self.choose::<()>(&[], Instant::now())
-            && self.first.replace(choice.clone()).is_none_or(|caller| !Arc::ptr_eq(&caller, &choice))
-            && let Ok(stream) = choice.submissions()
-            && let Some(place) = stream.line_up(age)
-        {
-            lined_up();
-            place.called().await;
-        }
-    }
-
     /// Returns the first answer, and how often the call was repeated to get it.
     pub async fn run<T, F>(
         &mut self,
@@ -99,15 +84,18 @@ impl<'a> Asking<'a> {
     where
         F: Future<Output = Result<T, Setback>>,
     {
-        Ok(self.run_turn(deadline, attempt).await?.expect("only submissions are turned back"))
+        let answer =
+            self.run_turn(None, Instant::now() + deadline.min(limits::MAX_DEADLINE), attempt).await?;
+        Ok((answer.expect("only streams turn a call back"), self.retries))
     }
 
-    /// The same, or nothing if the call must take another turn.
+    /// The first answer, or nothing if the call must take another turn.
     pub async fn run_turn<T, F>(
         &mut self,
-        deadline: Duration,
+        first: Option<Arc<Connection>>,
+        deadline: Instant,
         attempt: impl Fn(Arc<Connection>) -> F,
-    ) -> Result<Option<(T, u32)>, Error>
+    ) -> Result<Option<T>, Error>
     where
         F: Future<Output = Result<T, Setback>>,
     {
@@ -123,23 +111,24 @@ impl<'a> Asking<'a> {
             }),
         };
         let start = Instant::now();
-        let deadline = start + deadline.min(limits::MAX_DEADLINE);
         let mut attempts = Attempts::new();
         let _watching = self.pending.watch();
-        let first = self.first.take().or_else(|| self.choose(attempts.all(), start));
+        let first = first.or_else(|| self.choose(attempts.all(), start));
         let first = first.ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
+        let is_queueing = first.endpoint.is_queueing(start);
+        let first_look = start + if is_queueing { self.patience.limit() } else { limits::MIN_PATIENCE };
+        let mut timer = pin!(sleep_until(deadline.min(first_look)));
         attempts.add(launch(first, start, Duration::ZERO));
-        let mut timer = pin!(sleep_until(deadline.min(start + limits::MIN_PATIENCE)));
         loop {
             tokio::select! {
                 biased;
                 (result, ended) = poll_fn(|context| attempts.poll_next(context)) => {
                     let setback = match result {
-                        Ok(answer) => return Ok(Some((answer, self.answered(&ended, attempts.all())))),
-                        Err(Setback::TurnedBack) => {
-                            self.forget_failures();
-                            return Ok(None);
+                        Ok(answer) => {
+                            self.answered(&ended, attempts.all());
+                            return Ok(Some(answer));
                         }
+                        Err(Setback::TurnedBack) => return Ok(None),
                         Err(setback) => setback,
                     };
                     if let Some((connection, since, pause)) = self.after(setback, ended, attempts.all())? {
@@ -175,25 +164,19 @@ impl<'a> Asking<'a> {
         })
     }
 
-    /// Its next turn is wherever a new call's would be. Those who are still at fault are shunned in any case.
-    fn forget_failures(&mut self) {
-        if self.kind == Kind::Submission {
-            self.failed.clear();
-        }
-    }
-
-    fn answered<F>(&self, by: &Attempt<F>, others: &[Attempt<F>]) -> u32 {
-        if self.kind == Kind::Read {
-            return self.retries;
-        }
+    fn answered<F>(&self, by: &Attempt<F>, others: &[Attempt<F>]) {
         let now = Instant::now();
         let (earlier, later) = others.split_at(others.partition_point(|other| other.since < by.since));
+        if self.kind == Kind::Read {
+            // Those in line behind it keep no watch of their own.
+            let awaited = earlier.iter().filter(|slow| slow.connection.has_readings_in_line());
+            return awaited.for_each(|slow| self.routes.lock().avoid(&slow.connection.endpoint, now));
+        }
         by.connection.endpoint.gave_receipt(now, later.is_empty() && self.kind == Kind::Submission);
         earlier.iter().for_each(|slow| self.routes.lock().avoid(&slow.connection.endpoint, now));
         if self.kind == Kind::Submission {
             self.patience.answered(by.since, now);
         }
-        self.retries
     }
 
     /// Whom to ask after a setback, since when that counts as waiting, and after what pause.
@@ -251,7 +234,11 @@ impl<'a> Asking<'a> {
                 endpoint.found_busy(Instant::now());
                 Next::Again(Duration::ZERO)
             }
-            Code::Busy | Code::NotYet | Code::BeyondWindow => Next::Again(retry_after(problem)),
+            Code::Busy => {
+                endpoint.found_busy(Instant::now());
+                Next::Again(retry_after(problem))
+            }
+            Code::NotYet | Code::BeyondWindow => Next::Again(retry_after(problem)),
             Code::NoQuorum | Code::CatchingUp => {
                 endpoint.shun(Fault::Down);
                 Next::Elsewhere

@@ -1,7 +1,8 @@
 //! The calls that a program makes, and what is verified before each returns.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_api::problem::Code;
@@ -14,14 +15,14 @@ use epochal_protocol::{
     Receipt, Reference, Request, RequestId, Seal, Sender, Sequence, Statement, codec, lines_of, state_tree,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::asking::{Asking, Kind};
+use crate::call::{Call, held_back};
 use crate::connection::{Connection, Options};
 use crate::endpoint::Endpoint;
-use crate::network::now;
 use crate::patience::Patience;
-use crate::pending::Pending;
+use crate::pending::{Pending, Place};
 use crate::routes::Routes;
 use crate::setback::Setback;
 use crate::{Error, Network, Saved, cross_check, limits};
@@ -103,67 +104,92 @@ impl Client {
 
     /// Sends the request, again and elsewhere if need be, until it holds a verified receipt. Any number may
     /// run at once. Sending a request that already has its entry returns the receipt of that entry.
-    pub async fn submit(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        self.submit_as(Kind::Submission, request, deadline).await
+    pub fn submit(
+        &self,
+        request: &Request,
+        deadline: Duration,
+    ) -> impl Future<Output = Result<Saved, Error>> {
+        self.submit_as(Kind::Submission, request, deadline)
     }
 
-    /// As [`Self::submit`], but starting with another validator than the usual one.
-    pub async fn resend_elsewhere(&self, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        self.submit_as(Kind::Resend, request, deadline).await
+    /// As [`Self::submit`], but starting with another validator than the usual one. Either way, a client sends only a
+    /// few copies at once of requests that it is sending already. Further calls wait for the same receipts.
+    pub fn resend_elsewhere(
+        &self,
+        request: &Request,
+        deadline: Duration,
+    ) -> impl Future<Output = Result<Saved, Error>> {
+        self.submit_as(Kind::Resend, request, deadline)
     }
 
     async fn submit_as(&self, kind: Kind, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        self.keep_trust_fresh()?;
-        let (age, since) = self.begin_call();
-        let (seen, was_held_back) = (self.seen(), &AtomicBool::new(false));
-        let attempt = |connection: Arc<Connection>| async move {
-            let stream = connection.submissions()?;
-            let is_held_back = stream.is_holding_back();
-            was_held_back.fetch_or(is_held_back, Relaxed);
-            let call = SubmitRequest { request: request.bytes().clone(), ..SubmitRequest::default() };
-            let answer = stream.ask(call, age, since, was_held_back).await?;
-            if is_held_back {
-                connection.endpoint.found_busy(Instant::now());
-            }
-            Box::pin(self.verify_receipt(answer, request.id(), seen, &connection)).await
-        };
-        let mut asking = Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, kind);
-        let mut place = self.0.pending.join(request.id(), age);
-        let overtaken = async {
-            let receipt = place.overtaken().await;
-            // One that went straight out is owed its own validator's answer, which is what its caller asked for.
-            if kind == Kind::Resend && !was_held_back.load(Relaxed) {
-                std::future::pending::<()>().await;
-            }
-            receipt
-        };
-        let answer = async {
-            let left = || deadline.saturating_sub(since.elapsed());
-            loop {
-                let turn = asking.take_turn(age, || was_held_back.store(true, Relaxed));
-                timeout(left(), turn).await.map_err(|_| held_back())?;
-                // Boxed, so that a million calls can wait in line without room for it.
-                if let Some(answer) = Box::pin(asking.run_turn(left(), attempt)).await? {
-                    return Ok(answer);
-                }
-                was_held_back.store(true, Relaxed);
+        let call = self.begin_call(kind)?;
+        let mut place = self.0.pending.join(request, call.age);
+        call.was_held_back.store(place.follows(), Relaxed);
+        let mut expiry = pin!(sleep_until(call.since + deadline.min(limits::MAX_DEADLINE)));
+        let mut retries = 0;
+        let receipt = loop {
+            let first = tokio::select! {
+                biased;
+                first = call.take_turn(&self.0.routes, |to| to.submissions().ok()), if !place.follows() => first,
+                receipt = place.overtaken() => match receipt {
+                    Some(receipt) => {
+                        retries += 1;
+                        break Arc::unwrap_or_clone(receipt);
+                    }
+                    None if Instant::now() < expiry.deadline() => continue,
+                    None => return Err(held_back()),
+                },
+                () = &mut expiry => return Err(held_back()),
+            };
+            let turn =
+                Box::pin(self.send(&call, request, first, expiry.deadline(), &mut place, &mut retries));
+            if let Some(receipt) = turn.await? {
+                place.share(&receipt);
+                break receipt;
             }
         };
-        let answer = tokio::select! {
-            biased;
-            answer = answer => answer,
-            receipt = overtaken => Ok((*receipt, asking.retries() + 1)),
-        };
-        let saved = Saved::new(answer.map_err(|error| match error {
-            // It was never refused itself, but the cause is the same.
-            Error::Unknown { code: None, .. } if was_held_back.load(Relaxed) => held_back(),
-            error => error,
-        })?);
-        place.share(&saved.receipt);
+        let saved = Saved::new((receipt, retries));
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             _ => Err(Error::SequenceTaken(Box::new(saved))),
         }
+    }
+
+    /// One turn of a submission. Nothing if it must wait for another.
+    async fn send(
+        &self,
+        call: &Call,
+        request: &Request,
+        first: Option<Arc<Connection>>,
+        expiry: Instant,
+        place: &mut Place<'_>,
+        retries: &mut u32,
+    ) -> Result<Option<Receipt>, Error> {
+        let attempt = |connection: Arc<Connection>| async move {
+            let stream = connection.submissions()?;
+            let is_held_back = stream.is_holding_back();
+            call.was_held_back.fetch_or(is_held_back, Relaxed);
+            let submit = SubmitRequest { request: request.bytes().clone(), ..SubmitRequest::default() };
+            let answer = stream.ask(submit, call.age, call.since, &call.was_held_back).await?;
+            if is_held_back {
+                connection.endpoint.found_busy(Instant::now());
+            }
+            Box::pin(self.verify_receipt(answer, request.id(), call.seen, &connection)).await
+        };
+        // A resend that went straight out is owed its own validator's answer, which is what its caller asked for.
+        let will_do = |_: &_| call.kind != Kind::Resend || call.was_held_back.load(Relaxed);
+        let mut asking = self.asking(call.kind);
+        let answer = tokio::select! {
+            biased;
+            answer = asking.run_turn(first, expiry, attempt) => answer,
+            Some(receipt) = async { place.overtaken().await.filter(will_do) } => {
+                *retries += 1;
+                Ok(Some(Arc::unwrap_or_clone(receipt)))
+            }
+        };
+        *retries += asking.retries();
+        call.after_turn(answer)
     }
 
     /// The entry of whatever request used that sequence. Nothing if several validators know of none, which
@@ -196,21 +222,44 @@ impl Client {
     }
 
     async fn read(&self, account: AccountId, deadline: Duration) -> Result<(Reading, Seal), Error> {
-        let (seen, (age, since)) = (self.seen(), self.begin_call());
+        let call = self.begin_call(Kind::Read)?;
+        let mut expiry = pin!(sleep_until(call.since + deadline.min(limits::MAX_DEADLINE)));
+        loop {
+            let first = tokio::select! {
+                biased;
+                first = call.take_turn(&self.0.routes, |to| to.balances().ok()) => first,
+                () = &mut expiry => return Err(held_back()),
+            };
+            if let Some(reading) =
+                Box::pin(self.ask_balance(&call, account, first, expiry.deadline())).await?
+            {
+                return Ok(reading);
+            }
+        }
+    }
+
+    /// One turn of a reading. Nothing if it must wait for another.
+    async fn ask_balance(
+        &self,
+        call: &Call,
+        account: AccountId,
+        first: Option<Arc<Connection>>,
+        expiry: Instant,
+    ) -> Result<Option<(Reading, Seal)>, Error> {
         let attempt = |connection: Arc<Connection>| async move {
-            let call = GetBalanceRequest { account: account.0, min_position: seen.0, tag: 0 };
-            let answer = connection.balances()?.ask(call, age, since, &AtomicBool::default()).await?;
+            let ask = GetBalanceRequest { account: account.0, min_position: call.seen.0, tag: 0 };
+            let answer = connection.balances()?.ask(ask, call.age, call.since, &call.was_held_back).await?;
             Setback::if_any(answer.problem)?;
             let balance: Balance = codec::decode(&answer.proof)?;
             let statement = self.open(&balance.seal, &connection).await?;
-            if statement.position < seen {
+            if statement.position < call.seen {
                 return Err(Setback::False("the reading is older than was asked".into()));
             }
             let account = balance.proof.account(account, &statement.state_root)?;
             self.has_seen(statement.position);
             Ok((Reading { epoch: statement.epoch, position: statement.position, account }, balance.seal))
         };
-        Ok(self.ask(deadline, attempt).await?.0)
+        call.after_turn(self.asking(Kind::Read).run_turn(first, expiry, attempt).await)
     }
 
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
@@ -312,15 +361,22 @@ impl Client {
         let endpoints = self.0.routes.lock().endpoints().to_vec();
         let answered =
             timeout(deadline, cross_check::poll(&self.0.network, endpoints, &self.0.options)).await;
-        self.0.network.current().check(now())?;
+        self.0.network.check_trust()?;
         match answered {
             Ok(true) => Ok(()),
             _ => Err(Error::Unknown { code: None, reason: "no validator gave its checkpoints".into() }),
         }
     }
 
-    fn begin_call(&self) -> (u64, Instant) {
-        (self.0.calls.fetch_add(1, Relaxed), Instant::now())
+    fn begin_call(&self, kind: Kind) -> Result<Call, Error> {
+        let since = Instant::now();
+        self.keep_trust_fresh(since)?;
+        let age = self.0.calls.fetch_add(1, Relaxed);
+        Ok(Call { kind, age, since, seen: self.seen(), was_held_back: false.into() })
+    }
+
+    fn asking(&self, kind: Kind) -> Asking<'_> {
+        Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, kind)
     }
 
     async fn ask<T, F>(
@@ -331,19 +387,20 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>>,
     {
-        self.keep_trust_fresh()?;
-        Asking::new(&self.0.routes, self.0.network.patience(), &self.0.pending, Kind::Read)
-            .run(deadline, attempt)
-            .await
+        self.keep_trust_fresh(Instant::now())?;
+        self.asking(Kind::Read).run(deadline, attempt).await
     }
 
     /// Nothing is sent once trust has failed, since no answer could be verified.
-    fn keep_trust_fresh(&self) -> Result<(), Error> {
-        self.0.network.current().check(now())?;
+    fn keep_trust_fresh(&self, now: Instant) -> Result<(), Error> {
+        self.0.network.check_trust()?;
+        if !self.0.network.polls().is_due(now) {
+            return Ok(());
+        }
         let routes = self.0.routes.lock();
         let all = routes.endpoints();
         if !all.is_empty()
-            && let Some(nth) = self.0.network.polls().claim(Instant::now())
+            && let Some(nth) = self.0.network.polls().claim(now)
         {
             let turn = all.iter().cycle().skip(nth * limits::POLL_WIDTH % all.len());
             let some = turn.take(limits::POLL_WIDTH.min(all.len())).cloned().collect();
@@ -375,10 +432,6 @@ impl Client {
         self.has_seen(statement.position);
         Ok(receipt)
     }
-}
-
-fn held_back() -> Error {
-    Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
 }
 
 /// What the first of these nodes to answer says of itself. It is not proved, so it takes no trust.

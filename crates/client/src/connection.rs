@@ -58,6 +58,10 @@ impl Connection {
         self.stream(&self.balances)
     }
 
+    pub fn has_readings_in_line(&self) -> bool {
+        self.balances.lock().as_ref().is_some_and(|stream| stream.has_line())
+    }
+
     /// It is opened on first use, and again after it breaks.
     fn stream<Q: Streamed>(&self, slot: &Slot<Q>) -> Result<Arc<Stream<Q>>, Setback> {
         Ok(match &mut *slot.lock() {

@@ -21,6 +21,7 @@
 mod asking;
 mod attempts;
 mod bearer;
+mod call;
 mod client;
 mod connection;
 mod cross_check;

@@ -21,6 +21,9 @@ pub const RECHECK_GAP: Duration = Duration::from_micros(20);
 pub const SCOUT_GAP: Duration = ms(50);
 /// Validators that one call waits for at once.
 pub const MAX_ATTEMPTS: usize = 3;
+/// Copies that one client sends at once of requests that it is sending already. A validator lets four calls wait on
+/// one request, and tells any more that it is busy.
+pub const MAX_COPIES: usize = 3;
 /// Validators that must refuse a call before the refusal is reported.
 pub const REFUSALS: usize = 3;
 /// Retries after which a validator whose seals are out of step with our trust is left for another.

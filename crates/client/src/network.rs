@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use epochal_protocol::{CertifiedCheckpoint, Distrust, Epoch, Hash, NetworkId, Seal, Statement, Time, Trust};
@@ -25,6 +26,8 @@ pub struct Network(Arc<Shared>);
 
 struct Shared {
     belief: RwLock<Belief>,
+    /// When trust fails unless it moves on. Every call on every thread looks, so it is kept outside the lock.
+    sound_until: AtomicU64,
     /// Held while checkpoints are verified, so that `belief` is locked only to take the result.
     hearing: Mutex<()>,
     moved: Notify,
@@ -44,12 +47,13 @@ type Verdict = Arc<SetOnce<Result<Statement, Distrust>>>;
 impl Network {
     pub fn new(trust: Trust) -> Self {
         Self(Arc::new(Shared {
+            sound_until: trust.sound_until().0.into(),
             belief: RwLock::new(Belief { trust: Arc::new(trust), seals: VecDeque::new() }),
             hearing: Mutex::default(),
             moved: Notify::new(),
             endpoints: Mutex::default(),
             patience: Patience::default(),
-            polls: Polls::default(),
+            polls: Polls::new(),
         }))
     }
 
@@ -95,6 +99,11 @@ impl Network {
 
     pub(crate) fn current(&self) -> Arc<Trust> {
         self.0.belief.read().trust.clone()
+    }
+
+    pub(crate) fn check_trust(&self) -> Result<(), Distrust> {
+        let now = now();
+        if now.0 < self.0.sound_until.load(Relaxed) { Ok(()) } else { self.current().check(now) }
     }
 
     pub(crate) fn patience(&self) -> &Patience {
@@ -216,6 +225,7 @@ impl Network {
                 Ok(())
             });
             if moved || matches!(heard, Err(Distrust::Conflict(_))) {
+                network.0.sound_until.store(trust.sound_until().0, Relaxed);
                 *network.0.belief.write() = Belief { trust: Arc::new(trust), seals: VecDeque::new() };
                 network.0.polls.make_due();
                 network.0.moved.notify_waiters();

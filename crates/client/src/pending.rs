@@ -1,30 +1,54 @@
-//! The submissions that one client has under way. Under overload a request may be resent while the first call
-//! still waits its turn. Whichever gets the receipt, the other then has it too: sent in its turn, it would take
-//! a place in a queue and a look-up on some validator's disk, for nothing.
+//! The submissions that one client has under way. Under overload requests are resent, many times, while their first
+//! calls still wait. Each copy that left would take a place in some queue, for nothing. So only a few copies are sent
+//! at once. The other calls follow the one that is sending, and whichever gets the receipt, all have it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochal_protocol::{Receipt, RequestId};
+use epochal_protocol::{Receipt, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// A request, and one call's own number.
-type Key = (RequestId, u64);
+use crate::limits;
+
+/// With the end of the signature, so that a void does not follow the request that it races.
+type Name = (RequestId, u32);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Sends,
+    Copies,
+    Follows,
+}
+
+/// The last is the call's own number.
+type Key = (Name, Role, u64);
 
 /// Holds only what some call is waiting for.
 #[derive(Default)]
 pub struct Pending {
-    calls: Mutex<BTreeMap<Key, oneshot::Sender<Box<Receipt>>>>,
+    calls: Mutex<Calls>,
     /// Each call that keeps watch on a validator holds a copy.
     watching: Arc<()>,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// A follower is dropped from here when its turn to send has come.
+    by_key: BTreeMap<Key, oneshot::Sender<Arc<Receipt>>>,
+    copies: usize,
 }
 
 /// One call's place.
 pub struct Place<'a> {
     pending: &'a Pending,
     key: Key,
-    receipt: oneshot::Receiver<Box<Receipt>>,
+    receipt: oneshot::Receiver<Arc<Receipt>>,
+}
+
+fn up_to(last: Role, name: Name) -> RangeInclusive<Key> {
+    (name, Role::Sends, 0)..=(name, last, u64::MAX)
 }
 
 impl Pending {
@@ -37,30 +61,63 @@ impl Pending {
         Arc::strong_count(&self.watching) - 1
     }
 
-    pub fn join(&self, id: RequestId, call: u64) -> Place<'_> {
+    pub fn join(&self, request: &Request, call: u64) -> Place<'_> {
+        let name = (request.id(), u32::from_be_bytes(*request.bytes().last_chunk().expect("it is signed")));
         let (sender, receipt) = oneshot::channel();
-        self.calls.lock().insert((id, call), sender);
-        Place { pending: self, key: (id, call), receipt }
+        let mut calls = self.calls.lock();
+        let role = match calls.by_key.range(up_to(Role::Copies, name)).next() {
+            None => Role::Sends,
+            Some(_) if calls.copies < limits::MAX_COPIES => Role::Copies,
+            Some(_) => Role::Follows,
+        };
+        calls.copies += usize::from(role == Role::Copies);
+        calls.by_key.insert((name, role, call), sender);
+        Place { pending: self, key: (name, role, call), receipt }
     }
 }
 
 impl Place<'_> {
-    /// The verified receipt that another call got.
-    pub async fn overtaken(&mut self) -> Box<Receipt> {
-        (&mut self.receipt).await.expect("a sender leaves only by sending, or with its place")
+    pub fn follows(&self) -> bool {
+        self.key.1 == Role::Follows
+    }
+
+    /// The verified receipt that another call got, once. Nothing if those that this one followed have ended without
+    /// it, and it must now send.
+    pub async fn overtaken(&mut self) -> Option<Arc<Receipt>> {
+        if self.receipt.is_terminated() {
+            std::future::pending::<()>().await;
+        }
+        let receipt = (&mut self.receipt).await.ok();
+        if receipt.is_none() {
+            let sender;
+            ((sender, self.receipt), self.key.1) = (oneshot::channel(), Role::Sends);
+            self.pending.calls.lock().by_key.insert(self.key, sender);
+        }
+        receipt
     }
 
     /// Passes a verified receipt to the other calls for the same request.
     pub fn share(&self, receipt: &Receipt) {
-        let (id, mut calls) = (self.key.0, self.pending.calls.lock());
-        for (_, other) in calls.extract_if((id, 0)..=(id, u64::MAX), |key, _| *key != self.key) {
-            _ = other.send(Box::new(receipt.clone()));
+        let (all, mut shared) = (up_to(Role::Follows, self.key.0), None);
+        for (_, other) in self.pending.calls.lock().by_key.extract_if(all, |key, _| *key != self.key) {
+            _ = other.send(shared.get_or_insert_with(|| Arc::new(receipt.clone())).clone());
         }
     }
 }
 
 impl Drop for Place<'_> {
+    /// Followers are never left without a call to follow.
     fn drop(&mut self) {
-        self.pending.calls.lock().remove(&self.key);
+        let mut calls = self.pending.calls.lock();
+        calls.copies -= usize::from(self.key.1 == Role::Copies);
+        let (name, _, call) = self.key;
+        calls.by_key.remove(&self.key).or_else(|| calls.by_key.remove(&(name, Role::Sends, call)));
+        if let Some((&follower @ (_, Role::Follows, next), _)) =
+            calls.by_key.range(up_to(Role::Follows, name)).next()
+        {
+            calls.by_key.remove(&follower);
+            // It counts as sending from now, though it may not wake for a while.
+            calls.by_key.insert((name, Role::Sends, next), oneshot::channel().0);
+        }
     }
 }

@@ -1,31 +1,42 @@
 //! When the validators are next asked for their checkpoints. One client does it for all.
 
-use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use crate::limits;
 
-#[derive(Default)]
 pub struct Polls {
-    /// How many have begun, and when the next is due if not at once.
-    schedule: Mutex<(usize, Option<Instant>)>,
+    origin: Instant,
+    /// When the next is due, in milliseconds from the origin. Every call on every thread looks, so it has no lock.
+    due: AtomicU64,
+    begun: AtomicUsize,
     first_ended: SetOnce<()>,
 }
 
 impl Polls {
+    pub fn new() -> Self {
+        Self { origin: Instant::now(), due: 0.into(), begun: 0.into(), first_ended: SetOnce::new() }
+    }
+
+    fn millis(&self, time: Instant) -> u64 {
+        (time - self.origin).as_millis() as u64
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.due.load(Relaxed) <= self.millis(now)
+    }
+
     /// The number of the poll, for the one caller that is to make it.
     pub fn claim(&self, now: Instant) -> Option<usize> {
-        let (begun, due) = &mut *self.schedule.lock();
-        due.is_none_or(|due| due <= now).then(|| {
-            *due = Some(now + limits::POLL_GAP);
-            std::mem::replace(begun, *begun + 1)
-        })
+        let next = |due| (due <= self.millis(now)).then(|| self.millis(now + limits::POLL_GAP));
+        self.due.fetch_update(Relaxed, Relaxed, next).ok().map(|_| self.begun.fetch_add(1, Relaxed))
     }
 
     /// A checkpoint that one validator gave is held against the others' at once.
     pub fn make_due(&self) {
-        self.schedule.lock().1 = None;
+        self.due.store(0, Relaxed);
     }
 
     pub fn ended(&self) {

@@ -8,6 +8,7 @@
 //! to stand in line. Left here they would crawl, while later calls were served elsewhere.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
@@ -68,14 +69,18 @@ impl<Q: Streamed> Stream<Q> {
         outbox.held_until.is_some() || outbox.unsent.len() + outbox.unanswered.len() >= outbox.window.size()
     }
 
+    pub fn has_line(&self) -> bool {
+        !self.outbox.lock().line.is_empty()
+    }
+
     /// A place in line, unless a request may be handed in at once.
-    pub fn line_up(&self, age: u64) -> Option<Place<'_, Q>> {
+    pub fn line_up(&self, age: u64) -> Option<Place<Q>> {
         let mut outbox = self.outbox.lock();
         let must_wait = outbox.vacancies() == 0 || !outbox.line.is_empty();
         must_wait.then(|| {
             outbox.line.join(age);
             outbox.wake();
-            Place { outbox: &self.outbox, age }
+            Place { outbox: self.outbox.clone(), age }
         })
     }
 
@@ -106,19 +111,21 @@ impl<Q: Streamed> Drop for Stream<Q> {
     }
 }
 
-/// Dropping it makes way for the next in line.
-pub struct Place<'a, Q: Streamed> {
-    outbox: &'a Mutex<Outbox<Q>>,
+/// It is ready once it is called. Dropping it makes way for the next in line.
+pub struct Place<Q: Streamed> {
+    outbox: Arc<Mutex<Outbox<Q>>>,
     age: u64,
 }
 
-impl<Q: Streamed> Place<'_, Q> {
-    pub async fn called(self) {
-        std::future::poll_fn(|context| self.outbox.lock().line.poll_called(self.age, context)).await;
+impl<Q: Streamed> Future for Place<Q> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        self.outbox.lock().line.poll_called(self.age, context)
     }
 }
 
-impl<Q: Streamed> Drop for Place<'_, Q> {
+impl<Q: Streamed> Drop for Place<Q> {
     fn drop(&mut self) {
         let mut outbox = self.outbox.lock();
         outbox.line.leave(self.age);
@@ -198,9 +205,14 @@ impl<Q: Streamed> Outbox<Q> {
         self.held_until.is_none() && self.unanswered.len() < self.window.size()
     }
 
+    /// Those in the window, and a few that are ready to go.
+    fn places(&self) -> usize {
+        self.window.size() + self.window.size().min(limits::BEYOND_WINDOW)
+    }
+
     /// How many more may be handed in.
     fn vacancies(&self) -> usize {
-        (self.window.size() + limits::BEYOND_WINDOW).saturating_sub(self.unsent.len() + self.unanswered.len())
+        self.places().saturating_sub(self.unsent.len() + self.unanswered.len())
     }
 
     fn poll_next(&mut self, context: &Context) -> Poll<Option<Q>> {
@@ -234,7 +246,7 @@ impl<Q: Streamed> Outbox<Q> {
             }
             Some(_) => {}
         }
-        while Q::LINES_UP && self.unsent.len() > self.window.size() + limits::BEYOND_WINDOW {
+        while self.unsent.len() > self.places() {
             self.unsent.pop_last();
         }
         // The caller may have just stopped waiting.

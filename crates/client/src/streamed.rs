@@ -13,8 +13,6 @@ pub trait Streamed: Send + Sized + 'static {
     type Answer: Send;
     /// The most that may be unanswered.
     const WINDOW: usize;
-    /// Whether calls for which there is no room wait in line.
-    const LINES_UP: bool;
 
     fn open(
         api: Api,
@@ -31,7 +29,6 @@ pub trait Streamed: Send + Sized + 'static {
 impl Streamed for SubmitRequest {
     type Answer = ReceiptResponse;
     const WINDOW: usize = limits::MAX_WINDOW;
-    const LINES_UP: bool = true;
 
     async fn open(
         mut api: Api,
@@ -52,7 +49,6 @@ impl Streamed for SubmitRequest {
 impl Streamed for GetBalanceRequest {
     type Answer = BalanceResponse;
     const WINDOW: usize = limits::MAX_READINGS;
-    const LINES_UP: bool = false;
 
     async fn open(
         mut api: Api,

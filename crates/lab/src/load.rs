@@ -53,6 +53,14 @@ struct Shard {
     saved: AtomicU64,
 }
 
+/// What the steps of one shard have in common.
+struct Offering {
+    load: Arc<Load>,
+    shard: usize,
+    clock: Clock,
+    _in_flight: mpsc::Sender<()>,
+}
+
 struct Prepared {
     step: Step,
     /// For a transfer; and for a resend, the transfer's.
@@ -162,61 +170,79 @@ impl Load {
     }
 
     async fn pace(self: Arc<Self>, shard: usize, clock: Clock) {
-        let (in_flight, mut all_landed) = mpsc::channel::<()>(1);
+        let (_in_flight, mut all_landed) = mpsc::channel::<()>(1);
+        let offering = Arc::new(Offering { load: self.clone(), shard, clock, _in_flight });
         for (nth, prepared) in self.shards[shard].steps.iter().enumerate() {
             clock.reach(prepared.step.at_us).await;
-            let (load, in_flight) = (self.clone(), in_flight.clone());
-            tokio::spawn(async move {
-                load.take(&load.shards[shard], nth, clock).await;
-                drop(in_flight);
-            });
+            tokio::spawn(offering.clone().take(nth));
             tokio::task::consume_budget().await;
         }
-        drop(in_flight);
+        drop(offering);
         all_landed.recv().await;
     }
+}
 
-    async fn take(&self, shard: &Shard, nth: usize, clock: Clock) {
-        let Prepared { step, request } = &shard.steps[nth];
-        let (client, sent_us) = (&shard.clients[&step.client], clock.now());
-        let limit = crate::clock::span(self.plan.deadline_us() - sent_us);
-        match (step.call, request) {
-            (Call::Transfer { from, to, amount }, Some(request)) => {
-                shard.sent.fetch_add(1, Relaxed);
+impl Offering {
+    fn shard(&self) -> &Shard {
+        &self.load.shards[self.shard]
+    }
+
+    /// An overload has millions of these under way, so each holds little while it waits.
+    async fn take(self: Arc<Self>, nth: usize) {
+        let (Prepared { step, request }, sent_us) = (&self.shard().steps[nth], self.clock.now());
+        let client = &self.shard().clients[&step.client];
+        let limit = crate::clock::span(self.load.plan.deadline_us() - sent_us);
+        match (&step.call, request) {
+            (Call::Transfer { .. }, Some(request)) => {
+                self.shard().sent.fetch_add(1, Relaxed);
                 let answer = if limit.is_zero() { None } else { Some(client.submit(request, limit).await) };
-                let (fate, retries) = match answer {
-                    None => (Fate::Unsent, 0),
-                    Some(Ok(saved)) => {
-                        shard.saved.fetch_add(1, Relaxed);
-                        (Fate::Certified(certified(&saved, clock)), saved.retries)
-                    }
-                    Some(Err(Error::Unknown { code: Some(_), .. })) => (Fate::PutOff, 0),
-                    Some(Err(_)) => (Fate::Unanswered, 0),
-                };
-                let (client, sequence, due_us) = (step.client, request.id().sequence, step.at_us);
-                let mut record = shard.record.lock();
-                record.transfers.push(Offer { client, sequence, from, to, amount, due_us, retries, fate });
-                record
-                    .lags_us
-                    .extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
+                self.note_transfer(step, request.id().sequence, sent_us, answer);
             }
-            (Call::Read(_), _) if limit.is_zero() => shard.record.lock().failed_reads += 1,
-            (Call::Resend, Some(request)) => match Box::pin(client.resend_elsewhere(request, limit)).await {
+            (Call::Read(_), _) if limit.is_zero() => self.shard().record.lock().failed_reads += 1,
+            (Call::Resend, Some(request)) => match client.resend_elsewhere(request, limit).await {
                 Ok(saved) => {
-                    let (sequence, receipt) = (request.id().sequence, certified(&saved, clock));
-                    shard.record.lock().resends.push(Resend { client: step.client, sequence, receipt });
+                    let (sequence, receipt) = (request.id().sequence, certified(&saved, self.clock));
+                    self.shard().record.lock().resends.push(Resend {
+                        client: step.client,
+                        sequence,
+                        receipt,
+                    });
                 }
-                Err(_) => shard.record.lock().failed_resends += 1,
+                Err(_) => self.shard().record.lock().failed_resends += 1,
             },
-            (Call::Read(account), _) => match Box::pin(read(client, account, limit)).await {
+            (Call::Read(account), _) => match read(client, *account, limit).await {
                 Some(reading) => {
-                    let read = Read { client: step.client, sent_us, done_us: clock.now(), reading };
-                    shard.record.lock().reads.push(read);
+                    let read = Read { client: step.client, sent_us, done_us: self.clock.now(), reading };
+                    self.shard().record.lock().reads.push(read);
                 }
-                None => shard.record.lock().failed_reads += 1,
+                None => self.shard().record.lock().failed_reads += 1,
             },
             (_, None) => unreachable!("every transfer is signed, and every resend follows one"),
         }
+    }
+
+    fn note_transfer(
+        &self,
+        step: &Step,
+        sequence: Sequence,
+        sent_us: i64,
+        answer: Option<Result<Saved, Error>>,
+    ) {
+        let Step { client, at_us: due_us, call: Call::Transfer { from, to, amount } } = *step else {
+            unreachable!("it is a transfer")
+        };
+        let (fate, retries) = match answer {
+            None => (Fate::Unsent, 0),
+            Some(Ok(saved)) => {
+                self.shard().saved.fetch_add(1, Relaxed);
+                (Fate::Certified(certified(&saved, self.clock)), saved.retries)
+            }
+            Some(Err(Error::Unknown { code: Some(_), .. })) => (Fate::PutOff, 0),
+            Some(Err(_)) => (Fate::Unanswered, 0),
+        };
+        let mut record = self.shard().record.lock();
+        record.transfers.push(Offer { client, sequence, from, to, amount, due_us, retries, fate });
+        record.lags_us.extend((due_us >= 0).then_some((sent_us - due_us).clamp(0, u32::MAX.into()) as u32));
     }
 }
 

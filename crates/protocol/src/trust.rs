@@ -102,14 +102,18 @@ impl Trust {
 
     /// Fails once trust has expired or has met a conflict.
     pub fn check(&self, now: Time) -> Result<(), Distrust> {
-        let latest = self.latest();
         match &self.conflict {
             Some(conflict) => Err(Distrust::Conflict(conflict.clone())),
-            None if now > latest.statement.time + Duration::from_secs(latest.trusting_seconds) => {
-                Err(Distrust::Expired { epoch: latest.epoch() })
-            }
+            None if now > self.sound_until() => Err(Distrust::Expired { epoch: self.latest().epoch() }),
             None => Ok(()),
         }
+    }
+
+    /// The end of the trusting period, or zero after a conflict.
+    pub fn sound_until(&self) -> Time {
+        let latest = self.latest();
+        let end = latest.statement.time + Duration::from_secs(latest.trusting_seconds);
+        if self.conflict.is_none() { end } else { Time(0) }
     }
 
     /// Moves on to this checkpoint if it is the next, and otherwise holds it against the one known for its

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use epochal_client::{Code, Error, Saved};
+use epochal_client::{Client, Code, Error, Saved};
+use epochal_protocol::{Operation, Request};
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 
@@ -200,4 +201,70 @@ async fn a_request_that_went_straight_out_and_was_dropped_is_not_excused_by_the_
     let (dropped, other) = tokio::join!(client.submit(&request, Duration::from_secs(2)), other);
     assert!(is_put_off(&other), "{other:?}");
     assert!(matches!(dropped, Err(Error::Unknown { code: None, .. })), "{dropped:?}");
+}
+
+#[tokio::test]
+async fn each_of_a_burst_of_different_requests_to_a_busy_validator_ends_as_busy() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Says(Code::Busy));
+    let client = scene.client(0);
+    let requests: Vec<_> = (0..30_000).map(|_| scene.request()).collect();
+    let ends =
+        join_all(requests.into_iter().map(|request| submit(&client, request, Duration::from_secs(4)))).await;
+    assert_eq!(ends.into_iter().filter(|end| !is_put_off(end.as_ref().unwrap())).count(), 0);
+}
+
+fn submit(client: &Client, request: Request, deadline: Duration) -> JoinHandle<Result<Saved, Error>> {
+    let client = client.clone();
+    tokio::spawn(async move { client.submit(&request, deadline).await })
+}
+
+/// Ten calls for one request, in a stall. The first and three copies have reached the validator.
+async fn resent(scene: &Scene, client: &Client, request: &Request) -> Vec<JoinHandle<Result<Saved, Error>>> {
+    scene.chain.lock().stalled = true;
+    let calls = (0..10).map(|_| submit(client, request.clone(), DEADLINE)).collect();
+    until(|| scene.submissions()[0] >= 4).await;
+    calls
+}
+
+#[tokio::test]
+async fn few_copies_of_a_request_are_sent_and_every_call_has_its_receipt() {
+    let scene = Scene::new(1);
+    let calls = resent(&scene, &scene.client(0), &scene.request()).await;
+    scene.chain.lock().stalled = false;
+    for call in join_all(calls).await {
+        assert_eq!(call.unwrap().unwrap().entry, scene.history().entries[0]);
+    }
+    assert_eq!(scene.submissions(), [4]);
+}
+
+#[tokio::test]
+async fn one_call_takes_over_when_those_that_were_sending_its_request_are_given_up() {
+    let scene = Scene::new(1);
+    let mut calls = resent(&scene, &scene.client(0), &scene.request()).await;
+    calls.drain(..7).for_each(|call| call.abort());
+    until(|| scene.submissions()[0] > 4).await;
+    scene.chain.lock().stalled = false;
+    assert!(join_all(calls).await.into_iter().all(|call| call.unwrap().is_ok()));
+    assert_eq!(scene.submissions(), [5]);
+}
+
+#[tokio::test]
+async fn a_void_does_not_wait_behind_the_request_that_it_races() {
+    let scene = Scene::new(1);
+    let client = scene.client(0);
+    let opening = scene.signer.sign(&Operation::OpenAccount { currency: "EUR".parse().unwrap() }).unwrap();
+    let _calls = resent(&scene, &client, &opening).await;
+    let _void = submit(&client, scene.signer.void(opening.id().sequence).unwrap(), DEADLINE);
+    until(|| scene.submissions()[0] == 5).await;
+}
+
+/// One window after another, each waiting out its patience, would take ten seconds.
+#[tokio::test]
+async fn readings_in_line_leave_a_silent_validator_as_soon_as_those_ahead_have() {
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Drops);
+    let client = scene.client(0);
+    assert!(join_all((0..5000).map(|_| client.seal(DEADLINE))).await.iter().all(Result::is_ok));
+    assert!(scene.validators[0].readings() < 1000, "{}", scene.validators[0].readings());
 }
