@@ -161,9 +161,12 @@ impl Ledger {
         Ok(record.as_ref().and_then(Account::from_record))
     }
 
-    /// Proves the account, or that there is none. Nothing only for a number beyond the address space.
-    pub fn prove(&mut self, account: AccountId) -> Result<Option<LeafProof>, Damage> {
-        state_tree::address_of(account).map(|address| self.state.prove(address)).transpose()
+    /// Proves each account, or that there is none, at the least cost if they ascend. Nothing only for a number beyond
+    /// the address space.
+    pub fn prove(&mut self, accounts: &[AccountId]) -> Result<Vec<Option<LeafProof>>, Damage> {
+        let addresses = accounts.iter().map(|&account| state_tree::address_of(account));
+        let mut proofs = self.state.prove(&addresses.clone().flatten().collect::<Vec<_>>())?.into_iter();
+        Ok(addresses.map(|address| address.and_then(|_| proofs.next())).collect())
     }
 
     /// How many accounts have been opened.

@@ -39,6 +39,12 @@ impl Appetite {
         self.standing >= STANDING_REVIEWS && (1..held).contains(&lately)
     }
 
+    /// How many were placed in the last second, or none if that has stopped.
+    pub fn rate(&self) -> usize {
+        const REVIEWS: usize = (1000 / REVIEW_PERIOD.as_millis()) as usize;
+        if self.placed[..2] == [0, 0] { 0 } else { self.placed[1..=REVIEWS].iter().sum() }
+    }
+
     /// How many were placed in about the time that it takes to hear of a placing. With fewer on their way,
     /// a busy node could not keep up its rate.
     pub fn in_flight(&self, round: Duration) -> usize {

@@ -24,6 +24,7 @@ mod admission;
 mod appetite;
 mod backfill;
 mod backlog;
+mod balances;
 mod books;
 mod cadence;
 mod call;

@@ -40,6 +40,8 @@ pub(crate) const EARLY_BYTES: usize = 16 << 20;
 
 /// Reads that wait for a position or for the disk.
 pub(crate) const WAITING_READS: usize = 16 << 10;
+/// Balances proved before other work gets a turn.
+pub(crate) const BALANCE_BATCH: usize = 2048;
 /// Reads from the disk that one peer may have under way.
 pub(crate) const READS_PER_PEER: u8 = 4;
 /// One page of the log, for a client or a peer.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_ledger::Damage;
-use epochal_protocol::{Balance, Position, Receipt, RequestId, Seal, Time};
+use epochal_protocol::{Position, Receipt, RequestId, Seal, Time};
 
+use crate::balances::Wanted;
 use crate::{Action, Answer, Asker, Call, Problem, Replica, Reply, Task, Ticket, limits};
 
 /// How long a call waits for a node that is a little behind.
@@ -72,7 +73,10 @@ impl Replica {
                 self.read_checkpoints(Asker::Client { ticket, seal: None }, from, limits::CHECKPOINT_PAGE);
                 return Ok(());
             }
-            Call::Balance { min_position, .. } => min_position,
+            Call::Balance { account, min_position } => {
+                self.ask_for_balance(Wanted { account, min_position, ticket, until });
+                return Ok(());
+            }
             Call::Log { from, .. } => from,
             _ => Position(0),
         };
@@ -93,10 +97,6 @@ impl Replica {
                 return Ok(());
             }
             Call::Receipt(_) => Err(Problem::NotFound),
-            Call::Balance { account, .. } => match ledger.prove(account)? {
-                Some(proof) => Ok(Answer::Balance(Balance { proof, seal })),
-                None => Err(Problem::Malformed("account numbers are below 2^40")),
-            },
             Call::Sequences(sender) => {
                 ledger.sequences(sender)?.map(Answer::Sequences).ok_or(Problem::UnknownSender)
             }
@@ -109,18 +109,19 @@ impl Replica {
                 self.read_for_client(ticket, position, task);
                 return Ok(());
             }
-            Call::Status | Call::Checkpoints { .. } => unreachable!("served above"),
+            Call::Status | Call::Checkpoints { .. } | Call::Balance { .. } => unreachable!("served above"),
         };
         self.reply(ticket, answer);
         Ok(())
     }
 
     /// A node that is a step behind waits a moment. One that has a long way to go says so at once.
-    fn postpone(&mut self, ticket: Ticket, call: Call, until: Time) {
+    pub(crate) fn postpone(&mut self, ticket: Ticket, call: Call, until: Time) {
         let hopeful = self.books.is_some() && self.out.now < until;
         if hopeful && self.reads.waiting.len() < limits::WAITING_READS {
             self.reads.stirred |= !self.is_ready();
             self.reads.waiting.push_back((ticket, call, until));
+            self.out.wake_at(until);
         } else if self.is_readable() {
             self.reply(ticket, Err(Problem::NotYet));
         } else if self.recovery.is_asking() {

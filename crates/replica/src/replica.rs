@@ -11,6 +11,7 @@ use epochal_protocol::{
 use crate::admission::Admission;
 use crate::backfill::Backfill;
 use crate::backlog::Backlog;
+use crate::balances::Balances;
 use crate::books::Books;
 use crate::cadence::Cadence;
 use crate::copy::CopyServer;
@@ -75,6 +76,7 @@ pub struct Replica {
     pub(crate) lag: Lag,
     pub(crate) counter: Counter,
     pub(crate) reads: Reads,
+    pub(crate) balances: Balances,
     halted: bool,
 }
 
@@ -130,6 +132,7 @@ impl Replica {
             lag: Lag::default(),
             counter: Counter::default(),
             reads: Reads::default(),
+            balances: Balances::default(),
             replay: None,
             copying: Copying::No(None),
             copy_server: CopyServer::new(&setup.tuning.copy),
@@ -214,6 +217,7 @@ impl Replica {
         self.admit();
         self.check_backlog()?;
         self.serve_reads();
+        self.serve_balances();
         self.watch_peers();
         self.fill_history();
         self.copy_state();

@@ -11,6 +11,7 @@ mod effects;
 mod hashing;
 mod memory;
 mod page;
+mod prover;
 mod redone;
 mod sweep;
 #[cfg(test)]
@@ -32,13 +33,14 @@ pub use chunk::{
 };
 pub use effects::Effects;
 use effects::EffectsWriter;
-use hashing::{Node, hash_leaves, join_pairs};
+use hashing::{Node, hash_leaves};
 pub use memory::MemoryPages;
 pub use page::{
     Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash, page_hashes,
     zero_page_hash,
 };
-use page::{LEAVES_PER_PAGE, LEVELS_IN_PAGE, join_pages};
+use page::{LEAVES_PER_PAGE, join_pages};
+use prover::Prover;
 pub use redone::Redone;
 use sweep::Sweep;
 pub use sweep::{Flush, Flushed, Update};
@@ -217,19 +219,11 @@ impl State {
         Hash(self.tree.committed(PAGE_DEPTH, 0))
     }
 
-    /// Proves the record under the committed root.
-    pub fn prove(&mut self, address: u64) -> Result<LeafProof, Damage> {
-        let (page, slot) = (PageIndex::of(address), self.slot_of(address)?);
-        let bytes = self.committed_page(page, slot);
-        let (leaves, leaf) = (bytes.as_chunks().0, leaf_in_page(address));
-        let mut nodes = hash_leaves(leaves);
-        let mut path = Vec::new();
-        for level in 0..LEVELS_IN_PAGE {
-            path.push(Hash(nodes[(leaf >> level) ^ 1]));
-            nodes = join_pairs(&nodes);
-        }
-        path.extend(self.tree.path(0, page.0));
-        Ok(LeafProof { leaf: Box::new(leaves[leaf]), path })
+    /// Proves the records under the committed root, at the least cost if they ascend.
+    pub fn prove(&mut self, addresses: &[u64]) -> Result<Vec<LeafProof>, Damage> {
+        self.prefetch(addresses.iter().copied())?;
+        let mut prover = Prover::new(self);
+        addresses.iter().map(|&address| prover.prove(address)).collect()
     }
 
     /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].

@@ -34,7 +34,7 @@ enum Step {
     Abandon(Vec<(u64, u64)>),
     RollBack,
     Commit,
-    Prove(u64),
+    Prove(Vec<u64>),
     Serve(u64),
     Flush(u64),
     /// The flush in flight has reached the file in those words that these bits pick.
@@ -56,7 +56,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => writes().prop_map(Step::Abandon),
         2 => Just(Step::RollBack),
         6 => Just(Step::Commit),
-        4 => address().prop_map(Step::Prove),
+        4 => prop::collection::vec(address(), 1..8).prop_map(Step::Prove),
         2 => address().prop_map(Step::Serve),
         4 => (0..350u64).prop_map(Step::Flush),
         2 => any::<u64>().prop_map(Step::Tear),
@@ -133,9 +133,12 @@ proptest! {
                     state.commit(Position(committed as u64));
                     versions.pop_front();
                 }
-                Step::Prove(address) => {
-                    let proved = state.prove(address)?.record(address, &root_of(&versions[0]))?;
-                    prop_assert_eq!(proved, versions[0].get(&address).copied().unwrap_or_default());
+                Step::Prove(addresses) => {
+                    let root = root_of(&versions[0]);
+                    for (address, proof) in addresses.iter().zip(state.prove(&addresses)?) {
+                        let expected = versions[0].get(address).copied().unwrap_or_default();
+                        prop_assert_eq!(proof.record(*address, &root)?, expected);
+                    }
                 }
                 Step::Serve(address) => {
                     let index = u32::try_from(PageIndex::of(address).0 / PAGES_PER_CHUNK as u64)?;
@@ -191,7 +194,7 @@ fn a_page_that_differs_from_its_hash_is_damage() {
     let mut state = State::open(file.clone(), file.hashes(), 1 << 20, Position(0));
     file.insert(PageIndex(3), &[2; PAGE_BYTES]);
     assert!(state.get(3 * RECORDS_PER_PAGE).is_err());
-    assert!(state.prove(3 * RECORDS_PER_PAGE).is_err());
+    assert!(state.prove(&[3 * RECORDS_PER_PAGE]).is_err());
 }
 
 #[test]

@@ -13,7 +13,11 @@ fn a_transfer_moves_money_and_is_proved_under_the_new_root() {
     assert_eq!((net.balance(1), net.balance(2)), (BALANCE - 300, BALANCE + 300));
     let root = net.ledger.tip().statement.state_root;
     let mut proved = |id| {
-        net.ledger.prove(AccountId(id)).unwrap().map(|proof| proof.account(AccountId(id), &root).unwrap())
+        net.ledger
+            .prove(&[AccountId(id)])
+            .unwrap()
+            .remove(0)
+            .map(|proof| proof.account(AccountId(id), &root).unwrap())
     };
     assert_eq!(proved(2).unwrap().unwrap().balance, BALANCE + 300);
     assert_eq!((proved(1 << 30), proved(u64::MAX)), (Some(None), None));
@@ -91,7 +95,7 @@ fn accounts_numbered_above_2_to_the_32_are_opened_paid_and_proved() {
     let root = net.ledger.tip().statement.state_root;
     // The last is what the payer's number would be in 32 bits.
     for (id, balance) in [(COUNT - 1, BALANCE - 300), (COUNT, 300), ((1 << 30) - 1, BALANCE)] {
-        let proof = net.ledger.prove(AccountId(id)).unwrap().unwrap();
+        let proof = net.ledger.prove(&[AccountId(id)]).unwrap().remove(0).unwrap();
         assert_eq!(proof.account(AccountId(id), &root), Ok(Some(Account { balance, ..account })));
     }
 }

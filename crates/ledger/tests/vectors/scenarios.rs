@@ -73,7 +73,7 @@ impl History {
     }
 
     fn balance(&mut self, account: u64, seal: Seal) -> Balance {
-        Balance { proof: self.net.ledger.prove(AccountId(account)).unwrap().unwrap(), seal }
+        Balance { proof: self.net.ledger.prove(&[AccountId(account)]).unwrap().remove(0).unwrap(), seal }
     }
 
     fn keep(&mut self, name: &str, value: &impl borsh::BorshSerialize) {

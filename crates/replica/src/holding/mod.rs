@@ -18,6 +18,9 @@ const STEP_BACK: Duration = Duration::from_micros(50);
 const FLOOD: usize = 1024;
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
+/// Requests are queueing if it would take this long to place them, and they are at least so many.
+const QUEUEING_MS: usize = 400;
+const SHORTEST_QUEUE: usize = 256;
 /// A client that has waited this long is told to retry. Its request is still held.
 const CLIENT_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -88,6 +91,13 @@ impl Holding {
         self.firsts
             .checked_div(self.held.len() as u128)
             .map_or(Duration::ZERO, |mean| now - Time(mean as u64))
+    }
+
+    /// How many a second are placed, if requests are queueing for that. Callers' own ages have no say in it.
+    pub fn rate_of_queue(&self) -> Option<usize> {
+        let rate = self.appetite.rate();
+        let queue = (rate * QUEUEING_MS / 1000).clamp(SHORTEST_QUEUE, limits::HELD_REQUESTS / 4);
+        (rate > 0 && self.count >= queue).then_some(rate)
     }
 
     /// Makes room for a request if it can. A congested queue takes those that have waited longer than its own, so

@@ -1,0 +1,82 @@
+//! Balances are proved in batches, since the proofs of one batch share most of their work.
+//!
+//! While transfers queue, reads are rationed: a batch is made only now and then, and
+//! those who cannot be served soon are told to retry. Otherwise a storm of reads would crowd the transfers out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochal_protocol::{AccountId, Balance, Position, Time};
+
+use crate::{Answer, Call, Problem, Replica, Ticket, limits};
+
+const RATIONS_A_SECOND: u32 = 10;
+const RATIONS_WAITING: usize = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct Balances {
+    /// The oldest is first.
+    wanted: VecDeque<Wanted>,
+    next_ration: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Wanted {
+    pub account: AccountId,
+    pub min_position: Position,
+    pub ticket: Ticket,
+    /// When to stop waiting for a ledger that is behind.
+    pub until: Time,
+}
+
+impl Replica {
+    pub(crate) fn ask_for_balance(&mut self, wanted: Wanted) {
+        let room = self.ration().map_or(limits::WAITING_READS, |ration| RATIONS_WAITING * ration);
+        if self.balances.wanted.len() >= room {
+            return self.reply(wanted.ticket, Err(Problem::Busy));
+        }
+        self.balances.wanted.push_back(wanted);
+    }
+
+    pub(crate) fn serve_balances(&mut self) {
+        let ration = self.ration();
+        if self.balances.wanted.is_empty() || ration.is_some() && !self.out.due(self.balances.next_ration) {
+            return;
+        }
+        let oldest = ..self.balances.wanted.len().min(ration.unwrap_or(limits::BALANCE_BATCH));
+        let batch = self.balances.wanted.drain(oldest).collect();
+        self.balances.next_ration = self.out.now + Duration::from_secs(1) / RATIONS_A_SECOND;
+        self.prove_balances(batch);
+        if !self.balances.wanted.is_empty() {
+            self.out.wake_at(self.out.now);
+        }
+    }
+
+    /// None is needed while transfers go straight through, or while none settles.
+    fn ration(&self) -> Option<usize> {
+        self.admission.holding.rate_of_queue().map(|_| limits::BALANCE_BATCH)
+    }
+
+    fn prove_balances(&mut self, mut batch: Vec<Wanted>) {
+        let seal = self.books.as_ref().and_then(|books| books.seal.clone()).filter(|_| self.is_readable());
+        let position = self.position();
+        for early in batch.extract_if(.., |wanted| seal.is_none() || position < wanted.min_position) {
+            let Wanted { account, min_position, ticket, until } = early;
+            self.postpone(ticket, Call::Balance { account, min_position }, until);
+        }
+        let Some((seal, books)) = seal.zip(self.books.as_mut()) else { return };
+        batch.sort_unstable_by_key(|wanted| wanted.account);
+        match books.ledger.prove(&batch.iter().map(|wanted| wanted.account).collect::<Vec<_>>()) {
+            Ok(proofs) => {
+                for (Wanted { ticket, .. }, proof) in batch.into_iter().zip(proofs) {
+                    let answer = proof.map(|proof| Answer::Balance(Balance { proof, seal: seal.clone() }));
+                    self.reply(ticket, answer.ok_or(Problem::Malformed("account numbers are below 2^40")));
+                }
+            }
+            Err(damage) => {
+                self.repair(&damage);
+                batch.into_iter().for_each(|wanted| self.reply(wanted.ticket, Err(Problem::CatchingUp)));
+            }
+        }
+    }
+}
