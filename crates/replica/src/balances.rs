@@ -1,6 +1,6 @@
 //! Balances are proved in batches, since the proofs of one batch share most of their work.
 //!
-//! While transfers queue, reads are rationed: a batch is made only now and then, and
+//! While transfers queue, reads are rationed: a batch is made only now and then, in proportion to what settles, and
 //! those who cannot be served soon are told to retry. Otherwise a storm of reads would crowd the transfers out.
 
 use std::collections::VecDeque;
@@ -11,7 +11,11 @@ use epochal_protocol::{AccountId, Balance, Position, Time};
 use crate::{Answer, Call, Problem, Replica, Ticket, limits};
 
 const RATIONS_A_SECOND: u32 = 10;
-const RATIONS_WAITING: usize = 8;
+/// A ration has one read for so many transfers.
+const TRANSFERS_PER_READ: usize = 4;
+const SMALLEST_RATION: usize = 64;
+/// So many may wait, which is less than it takes a client to ask elsewhere.
+const RATIONS_WAITING: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Balances {
@@ -54,7 +58,8 @@ impl Replica {
 
     /// None is needed while transfers go straight through, or while none settles.
     fn ration(&self) -> Option<usize> {
-        self.admission.holding.rate_of_queue().map(|_| limits::BALANCE_BATCH)
+        let reads = self.admission.holding.rate_of_queue()? / TRANSFERS_PER_READ;
+        Some((reads / RATIONS_A_SECOND as usize).clamp(SMALLEST_RATION, limits::BALANCE_BATCH))
     }
 
     fn prove_balances(&mut self, mut batch: Vec<Wanted>) {

@@ -140,6 +140,12 @@ impl World {
         self.begin_errand(0, Call::Receipt(id), at)
     }
 
+    /// Asks this node for a balance.
+    pub fn read(&mut self, account: u64, at: MachineId) -> ErrandId {
+        let (account, min_position) = (AccountId(account % self.plan.accounts), self.clients.clients[0].seen);
+        self.begin_errand(0, Call::Balance { account, min_position }, Some(at))
+    }
+
     pub fn is_finished(&self, errand: ErrandId) -> bool {
         !self.clients.errands.contains_key(&errand)
     }

@@ -1,0 +1,60 @@
+//! A storm of reads gives way to transfers that are queueing and moving, and to nothing else.
+
+use std::time::Duration;
+
+use epochal_replica::Tuning;
+use epochal_sim::{Plan, Verdict, World, ms};
+
+use crate::script::*;
+
+const STORM: u64 = 1000;
+
+/// It settles a few thousand transfers a second.
+fn slow_network() -> Verdict<World> {
+    let (tuning, checking) = (Tuning { timeout_ms: 2000, ..Tuning::default() }, Duration::from_nanos(500));
+    running(Plan { tuning, checking, load: None, ..Plan::calm(&[25; 4]) })
+}
+
+fn pay_for(world: &mut World, each_ms: usize, millis: usize) -> Verdict {
+    (0..millis).try_for_each(|_| {
+        (0..each_ms).for_each(|_| _ = world.pay(Some(0)));
+        world.run_for(ms(1))
+    })
+}
+
+/// How many of a storm's reads are answered at once. All are in the end.
+fn storm(world: &mut World) -> Verdict<u64> {
+    let reads: Vec<_> = (0..STORM).map(|nth| world.read(nth * 7, 0)).collect();
+    world.run_for(ms(50))?;
+    let at_once = reads.iter().filter(|&&read| world.is_finished(read)).count();
+    wait(world, "every read is answered", |world| reads.iter().all(|&read| world.is_finished(read)))?;
+    Ok(at_once as u64)
+}
+
+#[test]
+fn reads_are_served_at_once_while_transfers_go_straight_through() -> Verdict {
+    let mut world = slow_network()?;
+    pay_for(&mut world, 1, 600)?;
+    assert_eq!(storm(&mut world)?, STORM);
+    Ok(())
+}
+
+#[test]
+fn reads_are_rationed_while_transfers_queue_and_the_rest_are_told_to_retry() -> Verdict {
+    let mut world = slow_network()?;
+    pay_for(&mut world, 10, 1000)?;
+    let refused = world.coverage.count("client told Busy");
+    assert!((1..STORM / 4).contains(&storm(&mut world)?));
+    assert!(world.coverage.count("client told Busy") > refused + STORM / 2);
+    Ok(())
+}
+
+#[test]
+fn reads_are_served_at_once_while_nothing_settles() -> Verdict {
+    let mut world = slow_network()?;
+    pay_for(&mut world, 10, 1000)?;
+    world.lose_messages(Box::new(|_, _, _| true));
+    world.run_for(ms(3000))?;
+    assert_eq!(storm(&mut world)?, STORM);
+    Ok(())
+}
