@@ -75,6 +75,10 @@ impl<'a> Asking<'a> {
         self.retries
     }
 
+    pub fn refusers(&self) -> &[Arc<Endpoint>] {
+        &self.refusers
+    }
+
     /// Returns the first answer, and how often the call was repeated to get it.
     pub async fn run<T, F>(
         &mut self,
@@ -115,7 +119,7 @@ impl<'a> Asking<'a> {
         let _watching = self.pending.watch();
         let first = first.or_else(|| self.choose(attempts.all(), start));
         let first = first.ok_or_else(|| Error::Usage("no endpoints were given".into()))?;
-        let is_queueing = first.endpoint.is_queueing(start);
+        let is_queueing = self.kind != Kind::Read && first.endpoint.is_queueing(start);
         let first_look = start + if is_queueing { self.patience.limit() } else { limits::MIN_PATIENCE };
         let mut timer = pin!(sleep_until(deadline.min(first_look)));
         attempts.add(launch(first, start, Duration::ZERO));
@@ -128,7 +132,10 @@ impl<'a> Asking<'a> {
                             self.answered(&ended, attempts.all());
                             return Ok(Some(answer));
                         }
-                        Err(Setback::TurnedBack) => return Ok(None),
+                        Err(Setback::TurnedBack) => {
+                            self.forget_failures();
+                            return Ok(None);
+                        }
                         Err(setback) => setback,
                     };
                     if let Some((connection, since, pause)) = self.after(setback, ended, attempts.all())? {
@@ -162,6 +169,13 @@ impl<'a> Asking<'a> {
             let failed = std::mem::take(&mut self.failed).len();
             routes.choose(&except[failed..], now)
         })
+    }
+
+    /// Its next turn is wherever a new call's would be. Those who are still at fault are shunned in any case.
+    fn forget_failures(&mut self) {
+        if self.kind != Kind::Resend {
+            self.failed.clear();
+        }
     }
 
     fn answered<F>(&self, by: &Attempt<F>, others: &[Attempt<F>]) {

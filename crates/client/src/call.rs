@@ -10,12 +10,12 @@ use epochal_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Error;
-use crate::asking::Kind;
+use crate::asking::{Asking, Kind};
 use crate::connection::Connection;
 use crate::routes::Routes;
 use crate::stream::Stream;
 use crate::streamed::Streamed;
+use crate::{Error, limits};
 
 pub struct Call {
     pub kind: Kind,
@@ -24,21 +24,25 @@ pub struct Call {
     pub since: Instant,
     /// The highest position that the client had verified when it began.
     pub seen: Position,
+    /// Whether it has had to wait because a validator was busy.
     pub was_held_back: AtomicBool,
 }
+
+/// What a call has learned in turns that came to nothing. Few calls have any.
+pub type Earlier<'a> = Option<Box<Asking<'a>>>;
 
 impl Call {
     /// Waits until the validator of choice has room.
     pub async fn take_turn<Q: Streamed>(
         &self,
         routes: &Mutex<Routes>,
+        earlier: &Earlier<'_>,
         stream_of: impl Fn(&Connection) -> Option<Arc<Stream<Q>>>,
     ) -> Option<Arc<Connection>> {
-        let mut choice = self.choose(routes)?;
-        while let Some(place) = stream_of(&choice).and_then(|stream| stream.line_up(self.age)) {
-            self.was_held_back.store(true, Relaxed);
+        let mut choice = self.choose(routes, earlier)?;
+        while let Some(place) = stream_of(&choice).and_then(|to| to.line_up(self.age, &self.was_held_back)) {
             place.await;
-            let caller = std::mem::replace(&mut choice, self.choose(routes)?);
+            let caller = std::mem::replace(&mut choice, self.choose(routes, earlier)?);
             if Arc::ptr_eq(&caller, &choice) {
                 break;
             }
@@ -46,24 +50,63 @@ impl Call {
         Some(choice)
     }
 
-    fn choose(&self, routes: &Mutex<Routes>) -> Option<Arc<Connection>> {
+    /// A validator could keep a line waiting for ever by serving it one at a time. So a call that has waited long goes to
+    /// another, unless the next few are busy too.
+    fn choose(&self, routes: &Mutex<Routes>, earlier: &Earlier) -> Option<Arc<Connection>> {
         let (mut routes, now) = (routes.lock(), Instant::now());
-        let usual = routes.choose(&[], now)?;
-        let other =
-            (self.kind == Kind::Resend).then(|| routes.choose(std::slice::from_ref(&usual.endpoint), now));
-        Some(other.flatten().unwrap_or(usual))
+        let mut except = earlier.as_ref().map(|asking| asking.refusers().to_vec()).unwrap_or_default();
+        let mut choice = routes.choose(&except, now)?;
+        if self.kind == Kind::Resend {
+            except.push(choice.endpoint.clone());
+            choice = routes.choose(&except, now).unwrap_or(choice);
+        }
+        let waited = now - self.since;
+        let is_hasty = || self.kind == Kind::Read && !choice.endpoint.is_queueing(now);
+        if waited < limits::MIN_PATIENCE || waited < limits::MAX_PATIENCE && !is_hasty() {
+            return Some(choice);
+        }
+        except.push(choice.endpoint.clone());
+        Some(routes.choose_idle(&except, now).unwrap_or(choice))
+    }
+
+    /// For a call that has only waited for others: if its validator is busy, that is why.
+    pub fn has_waited(&self, routes: &Mutex<Routes>) {
+        let now = Instant::now();
+        let is_busy = |usual: Arc<Connection>| usual.endpoint.was_busy_within(limits::LONGEST_SILENCE, now);
+        self.was_held_back.fetch_or(routes.lock().choose(&[], now).is_some_and(is_busy), Relaxed);
+    }
+
+    /// The deadline has passed before its turn.
+    pub fn expire(&self, routes: &Mutex<Routes>) -> Error {
+        self.has_waited(routes);
+        self.explain(Error::Unknown {
+            code: None,
+            reason: "no validator answered the calls ahead of it".into(),
+        })
+    }
+
+    /// Keeps what was learned if there must be another turn.
+    pub fn after_turn<'a, T>(
+        &self,
+        answer: Result<Option<T>, Error>,
+        asking: Asking<'a>,
+        earlier: &mut Earlier<'a>,
+    ) -> Result<Option<(T, u32)>, Error> {
+        let answer = answer.map_err(|error| self.explain(error))?.map(|answer| (answer, asking.retries()));
+        if answer.is_none() {
+            self.was_held_back.store(true, Relaxed);
+            *earlier = Some(Box::new(asking));
+        }
+        Ok(answer)
     }
 
     /// A call that was held back may never have been refused itself, but the cause is the same.
-    pub fn after_turn<T>(&self, answer: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
-        self.was_held_back.fetch_or(matches!(answer, Ok(None)), Relaxed);
-        answer.map_err(|error| match error {
-            Error::Unknown { code: None, .. } if self.was_held_back.load(Relaxed) => held_back(),
+    fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Unknown { code: None, .. } if self.was_held_back.load(Relaxed) => {
+                Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
+            }
             error => error,
-        })
+        }
     }
-}
-
-pub fn held_back() -> Error {
-    Error::Unknown { code: Some(Code::Busy), reason: "the validator is busy".into() }
 }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::asking::{Asking, Kind};
-use crate::call::{Call, held_back};
+use crate::call::{Call, Earlier};
 use crate::connection::{Connection, Options};
 use crate::endpoint::Endpoint;
 use crate::patience::Patience;
@@ -123,33 +123,30 @@ impl Client {
     }
 
     async fn submit_as(&self, kind: Kind, request: &Request, deadline: Duration) -> Result<Saved, Error> {
-        let call = self.begin_call(kind)?;
+        let (call, mut earlier) = (self.begin_call(kind)?, None);
         let mut place = self.0.pending.join(request, call.age);
-        call.was_held_back.store(place.follows(), Relaxed);
         let mut expiry = pin!(sleep_until(call.since + deadline.min(limits::MAX_DEADLINE)));
-        let mut retries = 0;
-        let receipt = loop {
+        let saved = Saved::new(loop {
             let first = tokio::select! {
                 biased;
-                first = call.take_turn(&self.0.routes, |to| to.submissions().ok()), if !place.follows() => first,
-                receipt = place.overtaken() => match receipt {
-                    Some(receipt) => {
-                        retries += 1;
-                        break Arc::unwrap_or_clone(receipt);
+                first = call.take_turn(&self.0.routes, &earlier, |to| to.submissions().ok()), if !place.follows() => first,
+                () = &mut expiry => return Err(call.expire(&self.0.routes)),
+                receipt = place.overtaken() => {
+                    if let Some(receipt) = receipt {
+                        let retries = earlier.as_ref().map_or(0, |asking| asking.retries());
+                        break (Arc::unwrap_or_clone(receipt), retries + 1);
                     }
-                    None if Instant::now() < expiry.deadline() => continue,
-                    None => return Err(held_back()),
-                },
-                () = &mut expiry => return Err(held_back()),
+                    call.has_waited(&self.0.routes);
+                    continue;
+                }
             };
             let turn =
-                Box::pin(self.send(&call, request, first, expiry.deadline(), &mut place, &mut retries));
-            if let Some(receipt) = turn.await? {
-                place.share(&receipt);
-                break receipt;
+                Box::pin(self.send(&call, request, first, expiry.deadline(), &mut place, &mut earlier));
+            if let Some(answer) = turn.await? {
+                place.share(&answer.0);
+                break answer;
             }
-        };
-        let saved = Saved::new((receipt, retries));
+        });
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             _ => Err(Error::SequenceTaken(Box::new(saved))),
@@ -157,15 +154,15 @@ impl Client {
     }
 
     /// One turn of a submission. Nothing if it must wait for another.
-    async fn send(
-        &self,
+    async fn send<'a>(
+        &'a self,
         call: &Call,
         request: &Request,
         first: Option<Arc<Connection>>,
         expiry: Instant,
         place: &mut Place<'_>,
-        retries: &mut u32,
-    ) -> Result<Option<Receipt>, Error> {
+        earlier: &mut Earlier<'a>,
+    ) -> Result<Option<(Receipt, u32)>, Error> {
         let attempt = |connection: Arc<Connection>| async move {
             let stream = connection.submissions()?;
             let is_held_back = stream.is_holding_back();
@@ -179,17 +176,15 @@ impl Client {
         };
         // A resend that went straight out is owed its own validator's answer, which is what its caller asked for.
         let will_do = |_: &_| call.kind != Kind::Resend || call.was_held_back.load(Relaxed);
-        let mut asking = self.asking(call.kind);
+        let mut asking = self.resume(call, earlier);
         let answer = tokio::select! {
             biased;
             answer = asking.run_turn(first, expiry, attempt) => answer,
             Some(receipt) = async { place.overtaken().await.filter(will_do) } => {
-                *retries += 1;
-                Ok(Some(Arc::unwrap_or_clone(receipt)))
+                return Ok(Some((Arc::unwrap_or_clone(receipt), asking.retries() + 1)));
             }
         };
-        *retries += asking.retries();
-        call.after_turn(answer)
+        call.after_turn(answer, asking, earlier)
     }
 
     /// The entry of whatever request used that sequence. Nothing if several validators know of none, which
@@ -222,30 +217,30 @@ impl Client {
     }
 
     async fn read(&self, account: AccountId, deadline: Duration) -> Result<(Reading, Seal), Error> {
-        let call = self.begin_call(Kind::Read)?;
+        let (call, mut earlier) = (self.begin_call(Kind::Read)?, None);
         let mut expiry = pin!(sleep_until(call.since + deadline.min(limits::MAX_DEADLINE)));
         loop {
             let first = tokio::select! {
                 biased;
-                first = call.take_turn(&self.0.routes, |to| to.balances().ok()) => first,
-                () = &mut expiry => return Err(held_back()),
+                first = call.take_turn(&self.0.routes, &earlier, |to| to.balances().ok()) => first,
+                () = &mut expiry => return Err(call.expire(&self.0.routes)),
             };
-            if let Some(reading) =
-                Box::pin(self.ask_balance(&call, account, first, expiry.deadline())).await?
-            {
+            let turn = Box::pin(self.ask_balance(&call, account, first, expiry.deadline(), &mut earlier));
+            if let Some((reading, _)) = turn.await? {
                 return Ok(reading);
             }
         }
     }
 
     /// One turn of a reading. Nothing if it must wait for another.
-    async fn ask_balance(
-        &self,
+    async fn ask_balance<'a>(
+        &'a self,
         call: &Call,
         account: AccountId,
         first: Option<Arc<Connection>>,
         expiry: Instant,
-    ) -> Result<Option<(Reading, Seal)>, Error> {
+        earlier: &mut Earlier<'a>,
+    ) -> Result<Option<((Reading, Seal), u32)>, Error> {
         let attempt = |connection: Arc<Connection>| async move {
             let ask = GetBalanceRequest { account: account.0, min_position: call.seen.0, tag: 0 };
             let answer = connection.balances()?.ask(ask, call.age, call.since, &call.was_held_back).await?;
@@ -259,7 +254,8 @@ impl Client {
             self.has_seen(statement.position);
             Ok((Reading { epoch: statement.epoch, position: statement.position, account }, balance.seal))
         };
-        call.after_turn(self.asking(Kind::Read).run_turn(first, expiry, attempt).await)
+        let mut asking = self.resume(call, earlier);
+        call.after_turn(asking.run_turn(first, expiry, attempt).await, asking, earlier)
     }
 
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
@@ -373,6 +369,10 @@ impl Client {
         self.keep_trust_fresh(since)?;
         let age = self.0.calls.fetch_add(1, Relaxed);
         Ok(Call { kind, age, since, seen: self.seen(), was_held_back: false.into() })
+    }
+
+    fn resume<'a>(&'a self, call: &Call, earlier: &mut Earlier<'a>) -> Asking<'a> {
+        earlier.take().map_or_else(|| self.asking(call.kind), |asking| *asking)
     }
 
     fn asking(&self, kind: Kind) -> Asking<'_> {

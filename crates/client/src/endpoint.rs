@@ -82,6 +82,10 @@ impl Endpoint {
         self.health.lock().last_busy = Some(now);
     }
 
+    pub fn was_busy_within(&self, span: Duration, now: Instant) -> bool {
+        self.health.lock().last_busy.is_some_and(|last| now < last + span)
+    }
+
     /// Whether it has lately both been busy and given a receipt.
     pub fn is_queueing(&self, now: Instant) -> bool {
         let lately = |time: Option<Instant>| time.is_some_and(|time| now < time + limits::MAX_PATIENCE);

@@ -40,6 +40,8 @@ pub const SHUN_SILENT: Duration = ms(30_000);
 pub const SHUN_LIAR: Duration = ms(300_000);
 /// For how long one client keeps away from a validator that sat on a request which another then settled.
 pub const AVOID_SLOW: Duration = ms(30_000);
+/// For how long after a validator has been busy no other's line is moved to it.
+pub const LATELY_BUSY: Duration = ms(30_000);
 
 /// Connections that one client keeps open.
 pub const MAX_CONNECTIONS: usize = 6;
@@ -53,6 +55,8 @@ pub const MAX_WINDOW: usize = 1 << 17;
 pub const MAX_READINGS: usize = 256;
 /// So many more may be ready to go. The rest wait in line.
 pub const BEYOND_WINDOW: usize = 16;
+/// A "busy" that took this long to come is no refusal. The validator had room, and says only that it has not finished.
+pub const STILL_HELD: Duration = ms(3_000);
 /// For how long after the validator has said that it is busy their number grows slowly, and how slowly.
 pub const WARY: Duration = ms(3_000);
 pub const RECEIPTS_PER_TRY: usize = 12;

@@ -96,9 +96,10 @@ impl Place<'_> {
         receipt
     }
 
-    /// Passes a verified receipt to the other calls for the same request.
+    /// Passes a verified receipt to the other calls for the same sequence.
     pub fn share(&self, receipt: &Receipt) {
-        let (all, mut shared) = (up_to(Role::Follows, self.key.0), None);
+        let ((id, _), mut shared) = (self.key.0, None);
+        let all = ((id, 0), Role::Sends, 0)..=((id, u32::MAX), Role::Follows, u64::MAX);
         for (_, other) in self.pending.calls.lock().by_key.extract_if(all, |key, _| *key != self.key) {
             _ = other.send(shared.get_or_insert_with(|| Arc::new(receipt.clone())).clone());
         }

@@ -73,8 +73,7 @@ impl Routes {
             || self.last_overflow.is_none_or(|last| last + limits::OVERFLOW_GAP <= now);
         let mut fallback = None;
         for endpoint in self.endpoints.iter().filter(|endpoint| !holds(except, endpoint)) {
-            let standing =
-                (endpoint.fault(), self.avoided.iter().any(|(slow, _)| Arc::ptr_eq(slow, endpoint)));
+            let standing = (endpoint.fault(), self.is_avoided(endpoint));
             let is_at_hand = has_room || self.open.iter().any(|open| open.leads_to(endpoint));
             if standing == (None, false) && (is_at_hand || may_replace) {
                 return Some(self.connect(endpoint.clone(), now));
@@ -88,6 +87,20 @@ impl Routes {
         }
         let endpoint = fallback?.1.clone();
         Some(self.connect(endpoint, now))
+    }
+
+    /// One of the next few in good standing, if it has not been busy for a good while.
+    pub fn choose_idle(&mut self, except: &[Arc<Endpoint>], now: Instant) -> Option<Arc<Connection>> {
+        let is_sound = |endpoint: &&Arc<Endpoint>| {
+            !holds(except, endpoint) && endpoint.fault().is_none() && !self.is_avoided(endpoint)
+        };
+        let mut next = self.endpoints.iter().filter(is_sound).take(limits::MAX_ATTEMPTS - 1);
+        let idle = next.find(|endpoint| !endpoint.was_busy_within(limits::LATELY_BUSY, now))?.clone();
+        Some(self.connect(idle, now))
+    }
+
+    fn is_avoided(&self, endpoint: &Arc<Endpoint>) -> bool {
+        self.avoided.iter().any(|(slow, _)| Arc::ptr_eq(slow, endpoint))
     }
 
     /// Keeps this client away for a while. It may be the only one whose requests the validator drops.

@@ -75,9 +75,9 @@ impl Desk {
 
 impl Caller {
     /// Says `Busy` at once if the connection has too much in flight.
-    pub fn hand_in(&self, call: Call, reply_to: ReplyTo) -> Option<Reply> {
+    pub fn hand_in(&self, mut call: Call, reply_to: ReplyTo) -> Option<Reply> {
         let allowance = &self.allowance;
-        let slots = match &call {
+        let slots = match &mut call {
             Call::Submit(request, _) => allowance.take(request.bytes().len()),
             Call::Log { limit, .. } => {
                 allowance.take(limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES))
@@ -86,7 +86,10 @@ impl Caller {
             Call::Checkpoints { .. } | Call::Status => {
                 allowance.take(limits::OWN_SLOTS / 4 * limits::SLOT_BYTES)
             }
-            Call::Balance { .. } => allowance.take_for_reading(),
+            Call::Balance { is_modest, .. } => {
+                *is_modest = allowance.readings() < limits::MODEST_READINGS;
+                allowance.take_for_reading()
+            }
             Call::Receipt(_) | Call::Sequences(_) => allowance.take(0),
         };
         let taken = slots.is_some_and(|slots| {

@@ -38,6 +38,8 @@ pub const SHARED_SLOTS: usize = 1 << 18;
 /// Balances that one connection may have asked for at once. Each is proved on the replica's thread, perhaps from the
 /// disk, and votes wait meanwhile.
 pub const CONNECTION_READINGS: usize = 256;
+/// So many of those get a place even while reads are rationed.
+pub const MODEST_READINGS: usize = 2;
 /// A call that has had no reply for this long is told to retry. The replica says so itself a second sooner.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// What a page of the log is taken to weigh.

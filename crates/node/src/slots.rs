@@ -51,6 +51,11 @@ impl Allowance {
         Some(Slots { _of_connection, _of_pool, _reading: None })
     }
 
+    /// Balances asked for and not yet answered.
+    pub fn readings(&self) -> usize {
+        limits::CONNECTION_READINGS - self.readings.available_permits()
+    }
+
     /// Room for a call that asks for a balance.
     pub fn take_for_reading(&self) -> Option<Slots> {
         let reading = self.readings.clone().try_acquire_owned().ok()?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochal_protocol::{AccountId, Balance, Position, Time};
 
-use crate::{Answer, Call, Problem, Replica, Ticket, limits};
+use crate::{Answer, Problem, Replica, Ticket, limits};
 
 const RATIONS_A_SECOND: u32 = 10;
 /// A ration has one read for so many transfers.
@@ -27,15 +27,15 @@ pub(crate) struct Balances {
 #[derive(Debug)]
 pub(crate) struct Wanted {
     pub account: AccountId,
-    pub min_position: Position,
+    /// Where the ledger stood when it was asked for.
+    pub position: Position,
     pub ticket: Ticket,
-    /// When to stop waiting for a ledger that is behind.
-    pub until: Time,
 }
 
 impl Replica {
-    pub(crate) fn ask_for_balance(&mut self, wanted: Wanted) {
-        let room = self.ration().map_or(limits::WAITING_READS, |ration| RATIONS_WAITING * ration);
+    pub(crate) fn ask_for_balance(&mut self, wanted: Wanted, is_modest: bool) {
+        let ration = self.ration().filter(|_| !is_modest);
+        let room = ration.map_or(limits::WAITING_READS, |ration| RATIONS_WAITING * ration);
         if self.balances.wanted.len() >= room {
             return self.reply(wanted.ticket, Err(Problem::Busy));
         }
@@ -65,9 +65,9 @@ impl Replica {
     fn prove_balances(&mut self, mut batch: Vec<Wanted>) {
         let seal = self.books.as_ref().and_then(|books| books.seal.clone()).filter(|_| self.is_readable());
         let position = self.position();
-        for early in batch.extract_if(.., |wanted| seal.is_none() || position < wanted.min_position) {
-            let Wanted { account, min_position, ticket, until } = early;
-            self.postpone(ticket, Call::Balance { account, min_position }, until);
+        // The ledger may have been given up for a copy meanwhile.
+        for stranded in batch.extract_if(.., |wanted| seal.is_none() || position < wanted.position) {
+            self.reply(stranded.ticket, Err(Problem::CatchingUp));
         }
         let Some((seal, books)) = seal.zip(self.books.as_mut()) else { return };
         batch.sort_unstable_by_key(|wanted| wanted.account);

@@ -23,6 +23,8 @@ pub enum Call {
     Balance {
         account: AccountId,
         min_position: Position,
+        /// Whether its caller is waiting for few others. However many there are, such a one gets a place.
+        is_modest: bool,
     },
     Log {
         from: Position,

@@ -73,10 +73,7 @@ impl Replica {
                 self.read_checkpoints(Asker::Client { ticket, seal: None }, from, limits::CHECKPOINT_PAGE);
                 return Ok(());
             }
-            Call::Balance { account, min_position } => {
-                self.ask_for_balance(Wanted { account, min_position, ticket, until });
-                return Ok(());
-            }
+            Call::Balance { min_position, .. } => min_position,
             Call::Log { from, .. } => from,
             _ => Position(0),
         };
@@ -97,6 +94,10 @@ impl Replica {
                 return Ok(());
             }
             Call::Receipt(_) => Err(Problem::NotFound),
+            Call::Balance { account, is_modest, .. } => {
+                self.ask_for_balance(Wanted { account, position, ticket }, is_modest);
+                return Ok(());
+            }
             Call::Sequences(sender) => {
                 ledger.sequences(sender)?.map(Answer::Sequences).ok_or(Problem::UnknownSender)
             }
@@ -109,19 +110,18 @@ impl Replica {
                 self.read_for_client(ticket, position, task);
                 return Ok(());
             }
-            Call::Status | Call::Checkpoints { .. } | Call::Balance { .. } => unreachable!("served above"),
+            Call::Status | Call::Checkpoints { .. } => unreachable!("served above"),
         };
         self.reply(ticket, answer);
         Ok(())
     }
 
     /// A node that is a step behind waits a moment. One that has a long way to go says so at once.
-    pub(crate) fn postpone(&mut self, ticket: Ticket, call: Call, until: Time) {
+    fn postpone(&mut self, ticket: Ticket, call: Call, until: Time) {
         let hopeful = self.books.is_some() && self.out.now < until;
         if hopeful && self.reads.waiting.len() < limits::WAITING_READS {
             self.reads.stirred |= !self.is_ready();
             self.reads.waiting.push_back((ticket, call, until));
-            self.out.wake_at(until);
         } else if self.is_readable() {
             self.reply(ticket, Err(Problem::NotYet));
         } else if self.recovery.is_asking() {

@@ -141,9 +141,9 @@ impl World {
     }
 
     /// Asks this node for a balance.
-    pub fn read(&mut self, account: u64, at: MachineId) -> ErrandId {
+    pub fn read(&mut self, account: u64, at: MachineId, is_modest: bool) -> ErrandId {
         let (account, min_position) = (AccountId(account % self.plan.accounts), self.clients.clients[0].seen);
-        self.begin_errand(0, Call::Balance { account, min_position }, Some(at))
+        self.begin_errand(0, Call::Balance { account, min_position, is_modest }, Some(at))
     }
 
     pub fn is_finished(&self, errand: ErrandId) -> bool {
@@ -204,6 +204,7 @@ impl World {
             (3 | 4, _) => Call::Balance {
                 account: AccountId(chance.within(0..=self.plan.accounts - 1)),
                 min_position: seen,
+                is_modest: true,
             },
             _ => {
                 let count = chance.one_of([1, 1, 1, 3, 12]);
@@ -379,7 +380,7 @@ impl World {
                     self.pursue_changes()?;
                 }
             }
-            (&Call::Balance { account, min_position }, Ok(Answer::Balance(balance))) => {
+            (&Call::Balance { account, min_position, .. }, Ok(Answer::Balance(balance))) => {
                 ensure!(at >= min_position, Reads, "a client that had seen {min_position} read at {at}");
                 let read = balance
                     .proof

@@ -153,9 +153,8 @@ async fn a_validator_gets_no_more_readings_than_it_takes_and_the_rest_go_elsewhe
     assert!(join_all((0..1000).map(|_| client.seal(DEADLINE))).await.iter().all(Result::is_ok));
 }
 
-/// The last of a burst are handed in before the first refusal comes, and then never leave.
 #[tokio::test]
-async fn a_call_that_is_never_sent_for_a_busy_validators_sake_ends_as_busy() {
+async fn calls_that_follow_one_to_a_busy_validator_end_as_busy() {
     let scene = Scene::new(1);
     scene.validators[0].behave(Conduct::Says(Code::Busy));
     let (client, request) = (scene.client(0), scene.request());
@@ -203,8 +202,9 @@ async fn a_request_that_went_straight_out_and_was_dropped_is_not_excused_by_the_
     assert!(matches!(dropped, Err(Error::Unknown { code: None, .. })), "{dropped:?}");
 }
 
+/// The last of a burst are handed in before the first refusal comes, and then never leave.
 #[tokio::test]
-async fn each_of_a_burst_of_different_requests_to_a_busy_validator_ends_as_busy() {
+async fn a_call_that_is_never_sent_for_a_busy_validators_sake_ends_as_busy() {
     let scene = Scene::new(1);
     scene.validators[0].behave(Conduct::Says(Code::Busy));
     let client = scene.client(0);
@@ -267,4 +267,38 @@ async fn readings_in_line_leave_a_silent_validator_as_soon_as_those_ahead_have()
     let client = scene.client(0);
     assert!(join_all((0..5000).map(|_| client.seal(DEADLINE))).await.iter().all(Result::is_ok));
     assert!(scene.validators[0].readings() < 1000, "{}", scene.validators[0].readings());
+}
+
+#[tokio::test]
+async fn a_line_leaves_a_validator_that_serves_it_one_at_a_time() {
+    const BACKLOG: usize = 4000;
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Holds(1));
+    let client = scene.client(0);
+    let backlog = join_all((0..BACKLOG).map(|_| submit(&client, scene.request(), DEADLINE))).await;
+    assert!(backlog.into_iter().all(|call| call.unwrap().is_ok()));
+    assert!(scene.submissions()[1] > BACKLOG / 4, "{:?}", scene.submissions());
+}
+
+#[tokio::test]
+async fn calls_that_wait_behind_others_at_a_silent_validator_do_not_say_that_it_is_busy() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Drops);
+    let (client, request, deadline) = (scene.client(0), scene.request(), Duration::from_millis(300));
+    let submissions = join_all((0..10).map(|_| client.submit(&request, deadline))).await;
+    let readings = join_all((0..1000).map(|_| client.seal(deadline))).await;
+    let ends = submissions.into_iter().map(Result::err).chain(readings.into_iter().map(Result::err));
+    ends.for_each(|end| assert!(matches!(end, Some(Error::Unknown { code: None, .. })), "{end:?}"));
+}
+
+#[tokio::test]
+async fn a_call_that_is_turned_back_does_not_ask_again_one_that_refused_it() {
+    const BACKLOG: usize = 300;
+    let scene = Scene::new(3);
+    scene.validators[0].behave(Conduct::Says(Code::WrongKey));
+    scene.validators[1..].iter().for_each(|validator| validator.behave(Conduct::Holds(4)));
+    let client = scene.client(0);
+    let backlog = join_all((0..BACKLOG).map(|_| submit(&client, scene.request(), DEADLINE))).await;
+    assert!(backlog.into_iter().all(|call| call.unwrap().is_ok()));
+    assert_eq!(scene.submissions()[0], BACKLOG);
 }

@@ -46,7 +46,7 @@ pub fn reading(call: &GetBalanceRequest) -> Result<Call, String> {
     let (account, min_position) = (AccountId(call.account), Position(call.min_position));
     state_tree::address_of(account)
         .ok_or_else(|| format!("account numbers are below {}", state_tree::FIRST_ACCOUNT))?;
-    Ok(Call::Balance { account, min_position })
+    Ok(Call::Balance { account, min_position, is_modest: false })
 }
 
 pub async fn get_log(caller: Caller, call: GetLogRequest) -> LogResponse {

@@ -97,7 +97,8 @@ impl Holding {
     pub fn rate_of_queue(&self) -> Option<usize> {
         let rate = self.appetite.rate();
         let queue = (rate * QUEUEING_MS / 1000).clamp(SHORTEST_QUEUE, limits::HELD_REQUESTS / 4);
-        (rate > 0 && self.count >= queue).then_some(rate)
+        let unplaced = self.count - self.held.len() + self.queue.len() + self.sent;
+        (rate > 0 && unplaced >= queue).then_some(rate)
     }
 
     /// Makes room for a request if it can. A congested queue takes those that have waited longer than its own, so
