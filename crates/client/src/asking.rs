@@ -173,6 +173,7 @@ impl<'a> Asking<'a> {
 
     /// Its next turn is wherever a new call's would be. Those who are still at fault are shunned in any case.
     fn forget_failures(&mut self) {
+        self.overtaken = false;
         if self.kind != Kind::Resend {
             self.failed.clear();
         }
@@ -202,6 +203,9 @@ impl<'a> Asking<'a> {
     ) -> Result<Option<(Arc<Connection>, Instant, Duration)>, Error> {
         let endpoint = connection.endpoint.clone();
         let next = self.judge(&setback, &endpoint)?;
+        if let Some(code @ (Code::Busy | Code::NoQuorum | Code::CatchingUp)) = setback.code() {
+            self.routes.lock().was_told(code, Instant::now());
+        }
         let no_quorum = setback.code() == Some(Code::NoQuorum);
         self.retries += 1;
         // A validator's reason says more than a dead one's silence.

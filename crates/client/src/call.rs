@@ -39,10 +39,10 @@ impl Call {
         earlier: &Earlier<'_>,
         stream_of: impl Fn(&Connection) -> Option<Arc<Stream<Q>>>,
     ) -> Option<Arc<Connection>> {
-        let mut choice = self.choose(routes, earlier)?;
+        let mut choice = self.choose(routes, earlier, &stream_of)?;
         while let Some(place) = stream_of(&choice).and_then(|to| to.line_up(self.age, &self.was_held_back)) {
             place.await;
-            let caller = std::mem::replace(&mut choice, self.choose(routes, earlier)?);
+            let caller = std::mem::replace(&mut choice, self.choose(routes, earlier, &stream_of)?);
             if Arc::ptr_eq(&caller, &choice) {
                 break;
             }
@@ -52,7 +52,12 @@ impl Call {
 
     /// A validator could keep a line waiting for ever by serving it one at a time. So a call that has waited long goes to
     /// another, unless the next few are busy too.
-    fn choose(&self, routes: &Mutex<Routes>, earlier: &Earlier) -> Option<Arc<Connection>> {
+    fn choose<Q: Streamed>(
+        &self,
+        routes: &Mutex<Routes>,
+        earlier: &Earlier,
+        stream_of: impl Fn(&Connection) -> Option<Arc<Stream<Q>>>,
+    ) -> Option<Arc<Connection>> {
         let (mut routes, now) = (routes.lock(), Instant::now());
         let mut except = earlier.as_ref().map(|asking| asking.refusers().to_vec()).unwrap_or_default();
         let mut choice = routes.choose(&except, now)?;
@@ -62,27 +67,25 @@ impl Call {
         }
         let waited = now - self.since;
         let is_hasty = || self.kind == Kind::Read && !choice.endpoint.is_queueing(now);
-        if waited < limits::MIN_PATIENCE || waited < limits::MAX_PATIENCE && !is_hasty() {
+        let is_overdue = waited >= limits::MAX_PATIENCE || waited >= limits::MIN_PATIENCE && is_hasty();
+        let is_crowded =
+            || choice.endpoint.was_busy(now) || stream_of(&choice).is_some_and(|to| to.has_line());
+        if !is_overdue || !is_crowded() {
             return Some(choice);
         }
         except.push(choice.endpoint.clone());
         Some(routes.choose_idle(&except, now).unwrap_or(choice))
     }
 
-    /// For a call that has only waited for others: if its validator is busy, that is why.
+    /// For a call that has only waited for others: if those were told "busy", that is why.
     pub fn has_waited(&self, routes: &Mutex<Routes>) {
-        let now = Instant::now();
-        let is_busy = |usual: Arc<Connection>| usual.endpoint.was_busy_within(limits::LONGEST_SILENCE, now);
-        self.was_held_back.fetch_or(routes.lock().choose(&[], now).is_some_and(is_busy), Relaxed);
+        self.was_held_back.fetch_or(routes.lock().lately_told(Instant::now()) == Some(Code::Busy), Relaxed);
     }
 
     /// The deadline has passed before its turn.
     pub fn expire(&self, routes: &Mutex<Routes>) -> Error {
-        self.has_waited(routes);
-        self.explain(Error::Unknown {
-            code: None,
-            reason: "no validator answered the calls ahead of it".into(),
-        })
+        let code = routes.lock().lately_told(Instant::now());
+        self.explain(Error::Unknown { code, reason: "it was waiting for the calls ahead of it".into() })
     }
 
     /// Keeps what was learned if there must be another turn.

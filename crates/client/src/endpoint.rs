@@ -82,8 +82,8 @@ impl Endpoint {
         self.health.lock().last_busy = Some(now);
     }
 
-    pub fn was_busy_within(&self, span: Duration, now: Instant) -> bool {
-        self.health.lock().last_busy.is_some_and(|last| now < last + span)
+    pub fn was_busy(&self, now: Instant) -> bool {
+        self.health.lock().last_busy.is_some_and(|last| now < last + limits::LATELY_BUSY)
     }
 
     /// Whether it has lately both been busy and given a receipt.

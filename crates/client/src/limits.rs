@@ -55,8 +55,6 @@ pub const MAX_WINDOW: usize = 1 << 17;
 pub const MAX_READINGS: usize = 256;
 /// So many more may be ready to go. The rest wait in line.
 pub const BEYOND_WINDOW: usize = 16;
-/// A "busy" that took this long to come is no refusal. The validator had room, and says only that it has not finished.
-pub const STILL_HELD: Duration = ms(3_000);
 /// For how long after the validator has said that it is busy their number grows slowly, and how slowly.
 pub const WARY: Duration = ms(3_000);
 pub const RECEIPTS_PER_TRY: usize = 12;

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
+use epochal_api::problem::Code;
 use tokio::time::Instant;
 
 use crate::connection::{Connection, Options};
@@ -18,6 +19,8 @@ pub struct Routes {
     avoided: Vec<(Arc<Endpoint>, Instant)>,
     /// When a connection last pushed out one that calls were waiting on, and which they keep alive.
     last_overflow: Option<Instant>,
+    /// The latest reason that a validator gave this client for trying again.
+    told: Option<(Code, Instant)>,
     options: Arc<Options>,
     order: RandomState,
 }
@@ -44,6 +47,7 @@ impl Routes {
             open: Vec::new(),
             avoided: Vec::new(),
             last_overflow: None,
+            told: None,
             options,
             order: RandomState::new(),
         }
@@ -68,14 +72,11 @@ impl Routes {
     /// connections. So a client that has all it may keep makes do with those, mostly.
     pub fn choose(&mut self, except: &[Arc<Endpoint>], now: Instant) -> Option<Arc<Connection>> {
         self.avoided.retain(|(_, until)| now < *until);
-        let has_room = self.open.len() < limits::MAX_CONNECTIONS;
-        let may_replace = self.open.iter().any(Open::is_idle)
-            || self.last_overflow.is_none_or(|last| last + limits::OVERFLOW_GAP <= now);
         let mut fallback = None;
         for endpoint in self.endpoints.iter().filter(|endpoint| !holds(except, endpoint)) {
             let standing = (endpoint.fault(), self.is_avoided(endpoint));
-            let is_at_hand = has_room || self.open.iter().any(|open| open.leads_to(endpoint));
-            if standing == (None, false) && (is_at_hand || may_replace) {
+            let is_at_hand = self.is_at_hand(endpoint);
+            if standing == (None, false) && (is_at_hand || self.may_replace(now)) {
                 return Some(self.connect(endpoint.clone(), now));
             }
             if endpoint.claim_probe(now) {
@@ -95,12 +96,29 @@ impl Routes {
             !holds(except, endpoint) && endpoint.fault().is_none() && !self.is_avoided(endpoint)
         };
         let mut next = self.endpoints.iter().filter(is_sound).take(limits::MAX_ATTEMPTS - 1);
-        let idle = next.find(|endpoint| !endpoint.was_busy_within(limits::LATELY_BUSY, now))?.clone();
-        Some(self.connect(idle, now))
+        let idle = next.find(|endpoint| !endpoint.was_busy(now))?.clone();
+        (self.is_at_hand(&idle) || self.may_replace(now)).then(|| self.connect(idle, now))
+    }
+
+    fn is_at_hand(&self, endpoint: &Arc<Endpoint>) -> bool {
+        self.open.len() < limits::MAX_CONNECTIONS || self.open.iter().any(|open| open.leads_to(endpoint))
+    }
+
+    fn may_replace(&self, now: Instant) -> bool {
+        self.open.iter().any(Open::is_idle)
+            || self.last_overflow.is_none_or(|last| last + limits::OVERFLOW_GAP <= now)
     }
 
     fn is_avoided(&self, endpoint: &Arc<Endpoint>) -> bool {
         self.avoided.iter().any(|(slow, _)| Arc::ptr_eq(slow, endpoint))
+    }
+
+    pub fn was_told(&mut self, code: Code, now: Instant) {
+        self.told = Some((code, now));
+    }
+
+    pub fn lately_told(&self, now: Instant) -> Option<Code> {
+        self.told.filter(|&(_, then)| now < then + limits::LONGEST_SILENCE).map(|(code, _)| code)
     }
 
     /// Keeps this client away for a while. It may be the only one whose requests the validator drops.

@@ -34,8 +34,8 @@ pub struct Stream<Q: Streamed> {
 /// Holds only what some caller is waiting for. A request's age is its tag.
 struct Outbox<Q: Streamed> {
     unsent: BTreeMap<u64, (Q, Instant, Reply<Q>)>,
-    /// Each with when it left, and the count of refusals then.
-    unanswered: BTreeMap<u64, (Reply<Q>, Instant, u64)>,
+    /// Each with the count of refusals when it left.
+    unanswered: BTreeMap<u64, (Reply<Q>, u64)>,
     window: Window,
     line: Line,
     /// Nothing leaves until then, or until a receipt shows that there is room.
@@ -148,7 +148,7 @@ impl<Q: Streamed> Drop for Withdraw<'_, Q> {
         let mut outbox = self.outbox.lock();
         let while_unsent = match outbox.unsent.remove(&self.age) {
             Some(_) => Some(outbox.refusals),
-            None => outbox.unanswered.remove(&self.age).map(|(_, _, refusals)| refusals),
+            None => outbox.unanswered.remove(&self.age).map(|(_, refusals)| refusals),
         };
         self.was_busy.fetch_or(while_unsent > Some(self.refusals), Relaxed);
         outbox.wake();
@@ -223,9 +223,8 @@ impl<Q: Streamed> Outbox<Q> {
         if self.has_room()
             && let Some((tag, (request, since, reply))) = self.unsent.pop_first()
         {
-            let now = Instant::now();
-            self.unanswered.insert(tag, (reply, now, self.refusals));
-            return Poll::Ready(Some(request.stamped(tag, now - since)));
+            self.unanswered.insert(tag, (reply, self.refusals));
+            return Poll::Ready(Some(request.stamped(tag, since.elapsed())));
         }
         self.sending = Some(context.waker().clone());
         Poll::Pending
@@ -234,14 +233,13 @@ impl<Q: Streamed> Outbox<Q> {
     fn deliver(&mut self, answer: Q::Answer) {
         let (tag, problem) = Q::heading(&answer);
         let (waiting, now) = (self.unanswered.remove(&tag), Instant::now());
-        let is_prompt = waiting.as_ref().is_some_and(|&(_, left, _)| now < left + limits::STILL_HELD);
         match problem {
             // Even if nobody is waiting. A stream of resends that the first calls overtake would never widen.
             None => {
                 self.window.served(now);
                 self.release();
             }
-            Some(problem) if problem.code() == Code::Busy && is_prompt => {
+            Some(problem) if problem.code() == Code::Busy && waiting.is_some() => {
                 self.refusals += 1;
                 self.window.refused(self.unanswered.len(), now);
                 self.held_until.get_or_insert(now + retry_after(problem));
@@ -252,7 +250,7 @@ impl<Q: Streamed> Outbox<Q> {
             self.unsent.pop_last();
         }
         // The caller may have just stopped waiting.
-        let _ = waiting.map(|(reply, ..)| reply.send(answer));
+        let _ = waiting.map(|(reply, _)| reply.send(answer));
     }
 
     fn release(&mut self) {
@@ -283,16 +281,4 @@ fn a_receipt_widens_the_window_though_its_call_has_had_one_from_elsewhere() {
     outbox.window.refused(1, Instant::now());
     outbox.deliver(epochal_api::ReceiptResponse::default());
     assert_eq!(outbox.window.size(), 2);
-}
-
-#[test]
-fn only_a_prompt_busy_shrinks_the_window() {
-    let window_after = |wait| {
-        let mut outbox = Outbox::<epochal_api::SubmitRequest>::new();
-        outbox.unanswered.insert(0, (oneshot::channel().0, Instant::now() - wait, 0));
-        let problem = Some(epochal_api::Problem { code: Code::Busy.into(), ..Default::default() });
-        outbox.deliver(epochal_api::ReceiptResponse { problem, ..Default::default() });
-        outbox.window.size()
-    };
-    assert_eq!([limits::MIN_PATIENCE, limits::STILL_HELD].map(window_after), [1, limits::MAX_WINDOW]);
 }

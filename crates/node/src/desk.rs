@@ -87,7 +87,7 @@ impl Caller {
                 allowance.take(limits::OWN_SLOTS / 4 * limits::SLOT_BYTES)
             }
             Call::Balance { is_modest, .. } => {
-                *is_modest = allowance.readings() < limits::MODEST_READINGS;
+                *is_modest = allowance.is_modest_reader();
                 allowance.take_for_reading()
             }
             Call::Receipt(_) | Call::Sequences(_) => allowance.take(0),

@@ -51,9 +51,9 @@ impl Allowance {
         Some(Slots { _of_connection, _of_pool, _reading: None })
     }
 
-    /// Balances asked for and not yet answered.
-    pub fn readings(&self) -> usize {
-        limits::CONNECTION_READINGS - self.readings.available_permits()
+    /// Whether it is waiting for so few balances that one more must find a place.
+    pub fn is_modest_reader(&self) -> bool {
+        limits::CONNECTION_READINGS - self.readings.available_permits() < limits::MODEST_READINGS
     }
 
     /// Room for a call that asks for a balance.
@@ -66,6 +66,15 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reader_is_modest_while_it_waits_for_few() {
+        let allowance = Pool::default().allowance();
+        let mut readings = vec![allowance.take_for_reading(), allowance.take_for_reading()];
+        assert!(!allowance.is_modest_reader());
+        readings.pop();
+        assert!(allowance.is_modest_reader());
+    }
 
     #[test]
     fn floods_are_bounded_and_leave_others_room_for_the_largest_request() {

@@ -16,6 +16,8 @@ const TRANSFERS_PER_READ: usize = 4;
 const SMALLEST_RATION: usize = 64;
 /// So many may wait, which is less than it takes a client to ask elsewhere.
 const RATIONS_WAITING: usize = 4;
+/// If modest callers make the queue longer than this, the ration grows.
+const MOST_RATIONS_WAITING: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Balances {
@@ -47,8 +49,9 @@ impl Replica {
         if self.balances.wanted.is_empty() || ration.is_some() && !self.out.due(self.balances.next_ration) {
             return;
         }
-        let oldest = ..self.balances.wanted.len().min(ration.unwrap_or(limits::BALANCE_BATCH));
-        let batch = self.balances.wanted.drain(oldest).collect();
+        let waiting = self.balances.wanted.len();
+        let most = ration.map_or(limits::BALANCE_BATCH, |ration| ration.max(waiting / MOST_RATIONS_WAITING));
+        let batch = self.balances.wanted.drain(..waiting.min(most)).collect();
         self.balances.next_ration = self.out.now + Duration::from_secs(1) / RATIONS_A_SECOND;
         self.prove_balances(batch);
         if !self.balances.wanted.is_empty() {

@@ -302,3 +302,13 @@ async fn a_call_that_is_turned_back_does_not_ask_again_one_that_refused_it() {
     assert!(backlog.into_iter().all(|call| call.unwrap().is_ok()));
     assert_eq!(scene.submissions()[0], BACKLOG);
 }
+
+#[tokio::test]
+async fn calls_that_follow_others_report_what_those_were_told() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Says(Code::NoQuorum));
+    let (client, request) = (scene.client(0), scene.request());
+    for end in join_all((0..10).map(|_| client.submit(&request, Duration::from_secs(1)))).await {
+        assert!(matches!(end, Err(Error::Unknown { code: Some(Code::NoQuorum), .. })), "{end:?}");
+    }
+}
