@@ -50,8 +50,7 @@ storm resends a large client's latest request many times, and the SDK takes each
 streams opened to 66,000 places and were served at 30,000 to 60,000 a second. That was one run, beside a compiler that starved it of processors
 and stalled it for seconds, so it shows the cause and not a gain. A larger bound is no cure, since any bound can be reached.
 
-**Still to do.** Have the SDK send only a few calls for one request at once. Prove balances once for each page and commit, or off the replica's thread.
-Find what stalls the first second. With twenty validators on one machine that cannot be enough, since the clients alone take a quarter of the validators' cores.
+**Next.** [Journal 047](047-rationing-a-storm.md) follows these leads.
 
 **Wrong guesses.** That waking other threads took a quarter of the replica's: that report had added up all threads, and it is 1%. That what holds for 50 validators, short of processors, holds for four. That the storm was most of the gap with 50: with none, a run still falls short of its own clearing. That the clearing shows what the
 network can settle of its ordinary traffic: it is an easier load than any that was offered.
