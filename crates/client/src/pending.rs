@@ -2,6 +2,7 @@
 //! calls still wait. Each copy that left would take a place in some queue, for nothing. So only a few copies are sent
 //! at once. The other calls follow the one that is sending, and whichever gets the receipt, all have it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,8 +13,9 @@ use tokio::sync::oneshot;
 
 use crate::limits;
 
-/// With the end of the signature, so that a void does not follow the request that it races.
-type Name = (RequestId, u32);
+/// With the end of the signature, so that a void does not follow the request that it races. The latest come first, where
+/// the map's search reads the least.
+type Name = (Reverse<RequestId>, u32);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Role {
@@ -62,7 +64,8 @@ impl Pending {
     }
 
     pub fn join(&self, request: &Request, call: u64) -> Place<'_> {
-        let name = (request.id(), u32::from_be_bytes(*request.bytes().last_chunk().expect("it is signed")));
+        let name =
+            (Reverse(request.id()), u32::from_be_bytes(*request.bytes().last_chunk().expect("it is signed")));
         let (sender, receipt) = oneshot::channel();
         let mut calls = self.calls.lock();
         let role = match calls.by_key.range(up_to(Role::Copies, name)).next() {

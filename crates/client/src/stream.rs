@@ -186,7 +186,7 @@ impl<Q: Streamed> Outbox<Q> {
         Self {
             unsent: BTreeMap::new(),
             unanswered: BTreeMap::new(),
-            window: Window::new(Q::WINDOW),
+            window: Window::new(Q::WINDOW, Q::FEWEST_PER_TRY),
             line: Line::default(),
             held_until: None,
             refusals: 0,

@@ -13,6 +13,8 @@ pub trait Streamed: Send + Sized + 'static {
     type Answer: Send;
     /// The most that may be unanswered.
     const WINDOW: usize;
+    /// The fewest answers after which a small window tries for one more place.
+    const FEWEST_PER_TRY: usize;
 
     fn open(
         api: Api,
@@ -29,6 +31,7 @@ pub trait Streamed: Send + Sized + 'static {
 impl Streamed for SubmitRequest {
     type Answer = ReceiptResponse;
     const WINDOW: usize = limits::MAX_WINDOW;
+    const FEWEST_PER_TRY: usize = 1;
 
     async fn open(
         mut api: Api,
@@ -49,6 +52,8 @@ impl Streamed for SubmitRequest {
 impl Streamed for GetBalanceRequest {
     type Answer = BalanceResponse;
     const WINDOW: usize = limits::MAX_READINGS;
+    /// A ration leaves most windows tiny, and a third of all readings would be refused.
+    const FEWEST_PER_TRY: usize = limits::RECEIPTS_PER_TRY;
 
     async fn open(
         mut api: Api,

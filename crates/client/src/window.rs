@@ -10,13 +10,15 @@ use crate::limits;
 pub struct Window {
     size: usize,
     largest: usize,
+    /// The fewest receipts between two tries, however small it is.
+    fewest: usize,
     /// While it grows slowly: when it was last refused, and the receipts since.
     wary: Option<(Instant, usize)>,
 }
 
 impl Window {
-    pub fn new(largest: usize) -> Self {
-        Self { size: largest, largest, wary: None }
+    pub fn new(largest: usize, fewest: usize) -> Self {
+        Self { size: largest, largest, fewest, wary: None }
     }
 
     pub fn size(&self) -> usize {
@@ -33,7 +35,7 @@ impl Window {
         });
         if let Some((_, receipts)) = &mut self.wary {
             *receipts += 1;
-            if !receipts.is_multiple_of(self.size.min(limits::RECEIPTS_PER_TRY)) {
+            if !receipts.is_multiple_of(self.size.clamp(self.fewest, limits::RECEIPTS_PER_TRY)) {
                 return;
             }
         }
@@ -43,7 +45,7 @@ impl Window {
 
 #[test]
 fn it_creeps_after_a_refusal_and_doubles_once_that_is_past() {
-    let (mut window, now) = (Window::new(limits::MAX_WINDOW), Instant::now());
+    let (mut window, now) = (Window::new(limits::MAX_WINDOW, 1), Instant::now());
     window.refused(100, now);
     (0..limits::RECEIPTS_PER_TRY).for_each(|_| window.served(now));
     assert_eq!(window.size(), 101);
