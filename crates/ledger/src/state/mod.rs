@@ -22,7 +22,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, RECORDS_PER_LEAF, Record};
+use epochal_protocol::state_tree::{FIRST_ACCOUNT, LeafProof, Record};
 use epochal_protocol::{Hash, Position, Time};
 use prefetch_index::prefetch_index;
 
@@ -39,7 +39,7 @@ pub use page::{
     Damage, PAGE_BYTES, PAGE_DEPTH, Page, PageIndex, PageSource, RECORDS_PER_PAGE, page_hash, page_hashes,
     zero_page_hash,
 };
-use page::{LEAVES_PER_PAGE, join_pages};
+use page::{LEAVES_PER_PAGE, join_pages, leaf_in_page};
 use prover::Prover;
 pub use redone::Redone;
 use sweep::Sweep;
@@ -222,8 +222,13 @@ impl State {
     /// Proves the records under the committed root, at the least cost if they ascend.
     pub fn prove(&mut self, addresses: &[u64]) -> Result<Vec<LeafProof>, Damage> {
         self.prefetch(addresses.iter().copied())?;
-        let mut prover = Prover::new(self);
-        addresses.iter().map(|&address| prover.prove(address)).collect()
+        let mut prover = Prover::new();
+        let prove = |&address: &u64| {
+            let (slot, first) = (self.slot_of(address)?, address - address % RECORDS_PER_PAGE);
+            let replaced = self.tentative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
+            Ok(prover.prove(address, &self.cache[slot].frame, replaced, &self.tree))
+        };
+        addresses.iter().map(prove).collect()
     }
 
     /// The next pages to write, if any are due. Call it every 50 ms or so, and after each [`Self::flushed`].
@@ -383,8 +388,4 @@ fn page_of(replaced: &Replaced) -> PageIndex {
 fn within(layer: &[Replaced], range: Range<u64>) -> &[Replaced] {
     let rest = &layer[layer.partition_point(|replaced| replaced.address < range.start)..];
     &rest[..rest.iter().take_while(|replaced| replaced.address < range.end).count()]
-}
-
-fn leaf_in_page(address: u64) -> usize {
-    (address % RECORDS_PER_PAGE / RECORDS_PER_LEAF) as usize
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::Hash;
-use epochal_protocol::state_tree::{DEPTH, FIRST_ACCOUNT, LEAF_BYTES};
+use epochal_protocol::state_tree::{DEPTH, FIRST_ACCOUNT, LEAF_BYTES, RECORDS_PER_LEAF};
 
 use super::hashing::{Node, empty, hash_leaves, join_pairs};
 
@@ -30,6 +30,10 @@ impl PageIndex {
     pub const fn of(address: u64) -> Self {
         Self(address / RECORDS_PER_PAGE)
     }
+}
+
+pub(super) fn leaf_in_page(address: u64) -> usize {
+    (address % RECORDS_PER_PAGE / RECORDS_PER_LEAF) as usize
 }
 
 /// The stored state is not what it should be. Nothing may be concluded from the call that found it.
