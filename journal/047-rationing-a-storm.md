@@ -30,8 +30,8 @@ of the replica's thread to 3, though half as many reads were served.
 **The ration** is the real choice. Journal 046 rejected making reads wait, because it would starve those who did not cause the overload. A fixed
 ration (00d84ce) protects the replica's thread and starves almost nobody, but among twenty validators it never binds, and answering the storm
 still took three cores. A ration in proportion to what settles binds at any size. We took it, and kept the objection as a rule: a connection always has two places, so
-a modest reader waits under a second. **The price** is that a client in the storm waits for its reads about as long as for its transfers, where it
-waited a third of a second. There is no ration while nothing settles, since reads then take nothing from anyone.
+a modest reader waited 0.7 s at most, unless its validator was paused. **The price** is that a client in the storm waits for its reads about as long as for its transfers: 20 s at the median
+after ten seconds of it. In a lighter storm they used to take a third of a second. There is no ration while nothing settles, since reads then take nothing from anyone.
 
 **Resends.** A node lets four calls wait on a request, and ousts the oldest with "busy", which the SDK took for congestion. That made the end of a backlog
 crawl. A client now has at most three copies out of requests that it is already sending, and other calls follow the first. The bound is for each client, and not

@@ -38,7 +38,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (truth, seal) = (&NETWORK.first_block, Seal::Commit(Arc::new(NETWORK.certify(&NETWORK.ballot()))));
     let prove = |leaves| RangeProof::build(leaves, 5, |subtree| truth.growth.get(subtree).ok_or(())).unwrap();
     let excerpt = Excerpt { entries: truth.entries[1..3].to_vec(), proof: prove(1..3) };
-    let proof = NETWORK.ledger().prove(AccountId(1)).unwrap().unwrap();
+    let proof = NETWORK.ledger().prove(&[AccountId(1)]).unwrap().remove(0).unwrap();
     vec![
         codec::encode(&Receipt { entry: truth.entries[2].clone(), proof: prove(2..3), seal: seal.clone() }),
         codec::encode(&LogPage { excerpt, seal: seal.clone() }),
