@@ -21,7 +21,11 @@ speed drifted by about a tenth, so only large steps mean anything. Without an ov
 | **One read for four transfers** (8e9c07c) | 118,400, 114,600 | 77,000 to 92,300 | 8 to 9.5 |
 | A queued call first looks round when its patience ends, and is smaller again | | 79,200 to 90,000 | 7.8 |
 
-[docs/performance.md](../docs/performance.md#overload) has the independent measurement of the final code.
+By the independent method, d3c3b59 kept 83 to 91% with four validators and 79% with twenty. A third of rationed reads were being refused, because tiny windows
+tried for more every few answers. With that mended (ed5158b), twenty kept 87 to 89%, on a host that was also quicker. [docs/performance.md](../docs/performance.md#overload) has every run.
+
+At ordinary loads nothing changed. Alternately on one EPYC, the p99 of 16 validators at 60,000 a second was 2,128, 787 and 339 ms before, and 582, 377 and 339 after. That of
+50 at 24,000 was 2,953, 1,659 and 969, and then 1,695, 835 and 828. The host was busy until the last pair.
 
 **Proofs.** A proof copied its page, hashed all eight leaves, and searched the undo lists at each of 34 levels. Now it hashes only leaves with
 tentative writes, and takes from the proof before it every sibling above the point where their ways meet. Searching the undo lists fell from 16%
@@ -39,6 +43,14 @@ for each request or process: the first would not bound a storm, and the second w
 
 **Waiting.** A call in line took about 1,250 bytes, and a resend or a read nearly 2,000. Each now takes about 850, since all that its turn needs is made
 when that comes. Fresh pages were a fifth of the clients' time.
+
+## Still open
+
+In one of three runs with twenty validators, waits did not return to normal. Late in the run, the p50 was 1.30, 1.39 and 1.11 times the calm's at 2dbfa29, and 0.72 to 1.04 at
+d3c3b59. With no overload it was 1.10. In that one run the validators used 20 cores afterwards, against 18 before. It may be the host, or memory that goes back to it, or something that the overload leaves behind.
+A profile of the half minute after the clearing should tell. Then all nine runs are due again, on one commit.
+
+Two runs of the older SDK, which sends most resends, against the new nodes were spoiled by cold memory. Their last three seconds settled 73,000 to 104,000, with four validators.
 
 ## What two reviews found
 
