@@ -707,17 +707,7 @@ impl Replica {
         } else if source == Source::Own && self.election.is_collector() {
             self.out.send_all(self.peers.neighbours(&self.cx), Message::certificate(qc));
         }
-        // We will not vote for a block that is certified already, so its leader gets the QC in place of our vote. Whoever
-        // made the QC may be keeping it from the leader, which may need every honest vote.
-        let leader = self.cx.leader(qc.vote_data.view);
-        if leader != self.cx.me
-            && !matches!(source, Source::Leader(_))
-            && self.safety.seat().is_some()
-            && qc.vote_data.view >= self.safety.view()
-            && self.safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank())
-        {
-            self.out.send(leader, Message::certificate(qc));
-        }
+        ordering::send_in_place_of_vote(&self.cx, &self.safety, qc, source, &mut self.out);
     }
 
     // ---- Blocks: from the network into the tree ----

@@ -1,0 +1,73 @@
+//! Passes on to a leader the certificates that it may be waiting for.
+//!
+//! Whoever can make a certificate chooses who sees it, and Byzantine validators can make one sooner than anyone else, since
+//! they need not share their own signatures. A leader that gets no Byzantine votes needs every honest one. So a validator
+//! must never act on a certificate in a way that costs the leader its vote, unless it sends the leader that certificate.
+
+use epochal_consensus::Safety;
+use epochal_protocol::Qc;
+
+use super::election::Source;
+use crate::Message;
+use crate::context::Context;
+use crate::outbox::Outbox;
+
+/// Takes a new QC, before the safety rules have seen it. Nobody votes for a block that is certified already, so if we have
+/// yet to vote for this one, its leader gets the QC in place of our vote.
+pub(crate) fn send_in_place_of_vote(
+    cx: &Context,
+    safety: &Safety,
+    qc: &Qc,
+    source: Source,
+    out: &mut Outbox,
+) {
+    let leader = cx.leader(qc.vote_data.view);
+    let leader_has_it = leader == cx.me || matches!(source, Source::Leader(_));
+    let owes_vote = safety.seat().is_some()
+        && qc.vote_data.view >= safety.view()
+        && safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank());
+    if owes_vote && !leader_has_it {
+        out.send(leader, Message::certificate(qc));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::PublicKey;
+
+    use super::*;
+    use crate::testing::{Fixture, node};
+
+    /// A node in a view that another leads.
+    fn follower() -> Fixture {
+        let mut fixture = Fixture::new();
+        fixture.fail_view();
+        while fixture.cx.leads(fixture.safety.view()) {
+            fixture.fail_view();
+        }
+        fixture
+    }
+
+    fn recipients(fixture: &mut Fixture, qc: &Qc, source: Source) -> Vec<PublicKey> {
+        send_in_place_of_vote(&fixture.cx, &fixture.safety, qc, source, &mut fixture.out);
+        fixture.sent().into_iter().flat_map(|(to, _)| to).collect()
+    }
+
+    #[test]
+    fn a_qc_goes_to_the_leader_only_if_it_came_from_elsewhere_and_before_our_vote() {
+        let mut fixture = follower();
+        let (view, stranger) = (fixture.safety.view(), Source::Collector(node(9)));
+        let leader = fixture.cx.leader(view);
+        let block = fixture.block(view.0, fixture.tree.root(), &fixture.root_qc());
+        let (at, qc) = (block.header().reference(), fixture.qc(&block));
+        assert_eq!(recipients(&mut fixture, &qc, stranger), [leader]);
+        assert_eq!(recipients(&mut fixture, &qc, Source::Carried), [leader]);
+        assert_eq!(recipients(&mut fixture, &qc, Source::Leader(leader)), []);
+
+        assert!(fixture.tree.insert(at, block));
+        let _vote = fixture.safety.vote(&fixture.tree, fixture.tree.get(at).unwrap()).unwrap();
+        assert_eq!(recipients(&mut fixture, &qc, stranger), []);
+        fixture.fail_view();
+        assert_eq!(recipients(&mut fixture, &qc, stranger), [], "its view is over");
+    }
+}
