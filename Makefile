@@ -16,7 +16,7 @@ LOCALNET_FOLDERS := sdk/python sdk/java proto deploy crates/node/console
 # Cargo would otherwise look for make's job server, and warn that it is closed.
 RUN := env -u MAKEFLAGS -u MFLAGS
 
-.PHONY: quick test tools format lint doc deny build doctests nextest-tool nextest
+.PHONY: quick test tools format lint doc deny build doctests nextest-tool nextest upgrade
 .PHONY: $(COMPUTED_FOLDERS) $(LOCALNET_FOLDERS)
 
 # Steps that only compute run side by side. Those that run against a real clock come after them, so that no
@@ -25,6 +25,7 @@ test: tools
 	@$(MAKE) --no-print-directory --output-sync -j$(CORES) $(COMPUTED_FOLDERS) nextest-tool deny format build lint doc doctests
 	@$(MAKE) --no-print-directory nextest
 	@$(MAKE) --no-print-directory --output-sync -j$(LOCALNETS_AT_ONCE) $(LOCALNET_FOLDERS)
+	@$(MAKE) --no-print-directory upgrade
 	@echo "Every check passed."
 
 quick: format lint
@@ -59,6 +60,10 @@ nextest-tool:
 
 nextest: nextest-tool
 	$(RUN) cargo nextest run --locked --workspace
+
+# It builds the node a second time and then measures, so it runs alone.
+upgrade:
+	$(RUN) release/upgrade
 
 $(COMPUTED_FOLDERS) $(LOCALNET_FOLDERS):
 	$(RUN) $@/check

@@ -112,6 +112,7 @@ a transfer's. The files and types that they name may have moved.
 | 040 | [The creep](040-the-creep.md) | The trim is superseded by [043](043-the-allocator.md) |
 | 043 | [The allocator](043-the-allocator.md) | |
 | 053 | [Counting the stake that votes](053-counting-the-stake-that-votes.md) | |
+| 100 | [Two wire versions at once](100-two-wire-versions.md) | |
 
 ## Testing
 

@@ -29,6 +29,7 @@ mod trust;
 mod values;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -39,7 +40,7 @@ use crate::session::block_on;
 
 /// A settlement log kept by a changing committee of validators, some of which may crash or lie.
 #[derive(Parser)]
-#[command(name = "epochal", version, max_term_width = 110, after_help = AFTER_HELP)]
+#[command(name = "epochal", version = VERSION.as_str(), max_term_width = 110, after_help = AFTER_HELP)]
 struct Cli {
     /// Print JSON, one value to a line
     #[arg(long, global = true)]
@@ -47,6 +48,16 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
 }
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let wire: Vec<_> = epochal_node::WIRE_VERSIONS.iter().map(|version| version.number.to_string()).collect();
+    format!(
+        "{} (wire {}, protocol {})",
+        epochal_node::SOFTWARE,
+        wire.join(" and "),
+        epochal_protocol::VERSION
+    )
+});
 
 const AFTER_HELP: &str = "\
 Start with `epochal localnet`.

@@ -4,10 +4,12 @@
 //! An event waits only for the earlier ones that it could depend on. What is done to a process waits for
 //! what was done to that process. What is asked of the ledger waits for that validator's earlier requests
 //! and for the last call of a close, and such a call waits for all before it. So a request that is stuck
-//! for want of a quorum never holds up the `start` that would bring the quorum back.
+//! for want of a quorum never holds up the `start` that would bring the quorum back. An upgrade also waits, as the
+//! runbook says, until this host's last one has left its validator ready.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_byzantine::Lie;
@@ -17,7 +19,7 @@ use epochal_protocol::{CertifiedCheckpoint, QuorumSignature, Refusal};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::{Clock, SECOND};
 use crate::coordinator::{Coordinator, Fact, Line};
@@ -33,6 +35,7 @@ use crate::workload::Action;
 /// How long an event, and so those after it, may wait to learn who leads.
 const LEADER_LIMIT_US: i64 = 5 * SECOND;
 const NO_LEADER: u64 = u64::MAX;
+const READY_POLL: Duration = Duration::from_millis(100);
 
 pub struct Director {
     pub plan: Arc<Plan>,
@@ -56,6 +59,7 @@ struct Lanes {
     processes: BTreeMap<u32, Done>,
     requests: BTreeMap<u32, Done>,
     close: Option<Done>,
+    upgrade: Option<Done>,
 }
 
 impl Director {
@@ -133,8 +137,13 @@ impl Director {
             lanes.requests.insert(validator, step);
         }
         if self.fleet.holds(validator) {
-            let step =
-                self.after(lanes.processes.remove(&validator), name, self.clone().handle(validator, action));
+            let is_rolling = matches!(action, Action::Upgrade { .. } | Action::Downgrade { .. });
+            let earlier =
+                lanes.processes.remove(&validator).into_iter().chain(lanes.upgrade.take_if(|_| is_rolling));
+            let step = self.after(earlier, name, self.clone().handle(validator, action));
+            if is_rolling {
+                lanes.upgrade = Some(step.clone());
+            }
             lanes.processes.insert(validator, step);
         }
     }
@@ -188,6 +197,17 @@ impl Director {
             Action::Start if !fleet.homes.exists(validator) => Ok(()),
             Action::Start | Action::Join { .. } => fleet.start(validator),
             Action::Pause | Action::Resume => fleet.set_paused(validator, action == Action::Pause).map(drop),
+            Action::Upgrade { down_ms } | Action::Downgrade { down_ms } => {
+                ensure!(fleet.homes.exists(validator), "it has not joined");
+                fleet.terminate(validator).await?;
+                sleep(Duration::from_millis(down_ms.into())).await;
+                fleet.set_upgraded(validator, matches!(action, Action::Upgrade { .. }));
+                fleet.start(validator)?;
+                while !self.probes.of(validator).status().await.is_some_and(|status| status.ready) {
+                    sleep(READY_POLL).await;
+                }
+                Ok(())
+            }
             Action::Lie(lie) => fleet.homes.lie(validator, lie),
             Action::Backup => {
                 // A copy of files that are changing is no state that the disk was ever in.

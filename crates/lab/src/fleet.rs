@@ -6,7 +6,7 @@ use std::process::Child;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use epochal_checker::Fault;
 use epochal_protocol::Time;
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +29,7 @@ pub struct Fleet {
 struct Slot {
     child: Option<Child>,
     paused: bool,
+    is_upgraded: bool,
     gauge: Gauge,
     /// The part of the gauge's CPU time that earlier processes used.
     earlier_cpu: Duration,
@@ -88,7 +89,8 @@ impl Fleet {
     pub fn start(&self, validator: u32) -> Result<()> {
         let mut slot = self.slot(validator);
         if slot.child.is_none() {
-            slot.child = Some(process::spawn_tied(&self.homes.command(validator), &self.log_of(validator))?);
+            let command = self.homes.command(validator, slot.is_upgraded);
+            slot.child = Some(process::spawn_tied(&command, &self.log_of(validator))?);
             (slot.paused, slot.earlier_cpu) = (false, slot.gauge.cpu);
             slot.gauge.starts += 1;
             self.note(Fault::Up(self.plan.node_key(validator)));
@@ -103,6 +105,23 @@ impl Fleet {
         self.note(Fault::Down(self.plan.node_key(validator)));
         tokio::task::spawn_blocking(move || child.wait()).await??;
         Ok(())
+    }
+
+    /// Stops a validator as its operator would, with SIGTERM, and demands that it exits cleanly.
+    pub async fn terminate(&self, validator: u32) -> Result<()> {
+        self.set_paused(validator, false)?;
+        if let Some(mut child) = self.take(validator) {
+            process::signal(&child, Signal::TERM)?;
+            self.note(Fault::Down(self.plan.node_key(validator)));
+            let status = tokio::task::spawn_blocking(move || child.wait()).await??;
+            ensure!(status.success(), "it ended with {status}: {}", self.last_words(validator));
+        }
+        Ok(())
+    }
+
+    /// Chooses the binary for the validator's later starts.
+    pub fn set_upgraded(&self, validator: u32, is_upgraded: bool) {
+        self.slot(validator).is_upgraded = is_upgraded;
     }
 
     fn take(&self, validator: u32) -> Option<Child> {

@@ -28,6 +28,7 @@ pub struct Homes {
     proxy: Arc<Proxy>,
     root: PathBuf,
     binary: PathBuf,
+    upgraded_binary: PathBuf,
     /// What every validator's configuration has in common.
     template: Config,
 }
@@ -43,6 +44,8 @@ impl Homes {
             "there is no {}; build it, or give --epochal",
             binary.display()
         );
+        let upgraded_binary = machine.upgrade_to.clone().unwrap_or_else(|| binary.clone());
+        ensure!(local == 0 || upgraded_binary.is_file(), "there is no {}", upgraded_binary.display());
 
         let anywhere = (plan.layout.listen_on, 0).into();
         let mut template = Config::new(anywhere, anywhere);
@@ -66,7 +69,7 @@ impl Homes {
             Some(data) => data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].desk_port)),
             None => machine.out.join("homes"),
         };
-        Ok(Self { plan, proxy, root, binary, template })
+        Ok(Self { plan, proxy, root, binary, upgraded_binary, template })
     }
 
     pub fn root(&self) -> &Path {
@@ -86,10 +89,11 @@ impl Homes {
         self.of(validator).trusted().is_ok()
     }
 
-    pub fn command(&self, validator: u32) -> Vec<OsString> {
+    pub fn command(&self, validator: u32, is_upgraded: bool) -> Vec<OsString> {
+        let binary = if is_upgraded { &self.upgraded_binary } else { &self.binary };
         let may_lie = self.plan.workload.events.iter().any(|event| event.may_corrupt(validator));
         let (program, verb) =
-            if may_lie { (Path::new(process::OWN_BINARY), "liar") } else { (&*self.binary, "node") };
+            if may_lie { (Path::new(process::OWN_BINARY), "liar") } else { (binary.as_path(), "node") };
         vec![program.into(), verb.into(), "--home".into(), self.of(validator).path().into()]
     }
 

@@ -122,6 +122,9 @@ pub struct Machine {
     /// The node's binary [default: the one beside this]
     #[arg(long, value_name = "PATH")]
     pub epochal: Option<PathBuf>,
+    /// The binary that an `upgrade` event starts [default: the same]
+    #[arg(long, value_name = "PATH")]
+    pub upgrade_to: Option<PathBuf>,
     /// Each node's threads [default: by its share of the cores]
     #[arg(long)]
     pub threads: Option<usize>,

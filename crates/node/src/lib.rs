@@ -38,7 +38,7 @@ pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::Credential;
 pub use home::import::Import;
 pub use home::key_file::{read_key, write_key};
-pub use p2p::{Hello, WIRE_VERSION, key_in};
+pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};
 pub use run::{run, run_with};
 pub use runtime::driver::Machine;
 

@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use epochal_protocol::{Invalid, Time, codec};
+use epochal_protocol::{Invalid, Time};
 use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
 use epochal_storage::{Options, Store};
 use rand::Rng;
@@ -14,7 +14,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::account_index::Index;
 use crate::api::Auth;
-use crate::p2p::{Arrival, Deliver, Peers, Resolver};
+use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::driver::{Driver, Machine};
@@ -38,6 +38,7 @@ pub fn run_with<M: Machine>(
     // Check the home and claim the ports first, so that mistakes show before a recovery that may take a while.
     let config = home.config()?;
     start_logging(config.log_format);
+    tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
     let _lock = home.lock()?;
     home.check_for_conflict()?;
     let (node_key, trusted, auth) = (home.node_key()?, home.trusted()?, Auth::new(home, &config)?);
@@ -78,8 +79,8 @@ pub fn run_with<M: Machine>(
     let client_runtime = runtime("clients", config.cores().div_ceil(4)).build().map_err(Error::System)?;
     // Bulk links run beside the clients, so that state sync never delays a vote.
     let runtimes = [peer_runtime.handle().clone(), client_runtime.handle().clone()];
-    let peers =
-        Peers::new(&config, &node_key, network, runtimes, Resolver::system(), deliver_to(inbox.clone()));
+    let deliver = deliver_to(inbox.clone());
+    let peers = Peers::new(&config, &node_key, Build::own(), network, runtimes, Resolver::system(), deliver);
     let (key, seeds) = (node_key.public(), config.seeds.iter());
     let seeds =
         seeds.map(|seed| Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }).collect();
@@ -129,8 +130,8 @@ fn deliver_to(inbox: Inbox) -> Deliver {
         inbox.push(match arrival {
             Arrival::Connected => Input::Event(Event::Connected(from)),
             Arrival::Disconnected => Input::Event(Event::Disconnected(from)),
-            Arrival::Message(bytes, credit) => {
-                Input::Message { from, message: codec::decode(bytes)?, credit }
+            Arrival::Message(wire, bytes, credit) => {
+                Input::Message { from, message: (WireVersion::numbered(wire).decode)(bytes)?, credit }
             }
         });
         Ok(())

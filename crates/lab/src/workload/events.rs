@@ -25,6 +25,8 @@ pub enum Action {
     Start,
     Pause,
     Resume,
+    Upgrade { down_ms: u32 },
+    Downgrade { down_ms: u32 },
     Wipe { keys: bool },
     Backup,
     Restore { keys: bool },
@@ -120,7 +122,9 @@ impl Cast {
             ensure!(known.contains(&validator), "validator {validator} is no founder, and has not joined");
             match action {
                 Action::Kill => drop(self.maybe_dead.insert(validator)),
-                Action::Start => drop(self.maybe_dead.remove(&validator)),
+                Action::Start | Action::Upgrade { .. } | Action::Downgrade { .. } => {
+                    self.maybe_dead.remove(&validator);
+                }
                 Action::Join { .. } => {
                     self.members.insert(validator);
                     self.maybe_dead.remove(&validator);
@@ -165,6 +169,8 @@ impl Action {
             "start" => Self::Start,
             "pause" => Self::Pause,
             "resume" => Self::Resume,
+            "upgrade" => Self::Upgrade { down_ms: number("value", value)? },
+            "downgrade" => Self::Downgrade { down_ms: number("value", value)? },
             "wipe" => Self::Wipe { keys: keys()? },
             "backup" => keys().map(|_| Self::Backup)?,
             "restore" => Self::Restore { keys: keys()? },
@@ -188,6 +194,8 @@ impl fmt::Display for Action {
             Self::Start => "start",
             Self::Pause => "pause",
             Self::Resume => "resume",
+            Self::Upgrade { .. } => "upgrade",
+            Self::Downgrade { .. } => "downgrade",
             Self::Wipe { .. } => "wipe",
             Self::Backup => "backup",
             Self::Restore { .. } => "restore",

@@ -14,7 +14,7 @@ use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::hello::{ConnectionId, Hello};
+use super::hello::{Build, ConnectionId, Hello};
 use super::{Channel, raw_keys};
 use crate::limits;
 
@@ -33,6 +33,10 @@ pub struct Connection {
     /// The id chosen by the end with the lower key. If a pair has two connections, both ends thus keep the same
     /// one.
     pub id: ConnectionId,
+    /// What the other end says that it runs.
+    pub build: Build,
+    /// The newest wire version that both ends speak.
+    pub wire: u16,
     /// The encrypted stream.
     pub stream: Stream,
 }
@@ -41,6 +45,8 @@ pub struct Connection {
 pub struct Handshaker {
     /// This node's key.
     pub key: PublicKey,
+    /// What this node runs.
+    pub build: Build,
     network: NetworkId,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -52,10 +58,11 @@ pub struct Handshaker {
 
 impl Handshaker {
     /// A handshaker that proves `key`, and accepts only peers of `network`.
-    pub fn new(key: &SecretKey, network: NetworkId) -> Self {
+    pub fn new(key: &SecretKey, build: Build, network: NetworkId) -> Self {
         let (client, server) = raw_keys::configs(key).expect("every seed is a key, and TLS 1.3 is built in");
         Self {
             key: key.public(),
+            build,
             network,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
@@ -77,11 +84,12 @@ impl Handshaker {
             return Err(OVERTAKEN.into());
         }
         let ours = self.send_hello(&mut stream, channel).await?;
-        let theirs = Hello::hear(&mut stream, self.network).await.map_err(|error| match error.kind() {
+        let heard = Hello::hear(&mut stream, &self.build, self.network).await;
+        let (Hello { build, id: theirs, .. }, wire) = heard.map_err(|error| match error.kind() {
             io::ErrorKind::Other => error,
-            _ => io::Error::other("it hung up; it may not know this node, its network or its wire version"),
+            _ => io::Error::other("it hung up; it may not know this node"),
         })?;
-        Ok(Connection { peer, channel, id: if self.key < peer { ours } else { theirs.id }, stream })
+        Ok(Connection { peer, channel, id: if self.key < peer { ours } else { theirs }, build, wire, stream })
     }
 
     /// Performs the accepting end's handshake. It fails unless `admits` allows the key that the other end proves.
@@ -96,8 +104,9 @@ impl Handshaker {
         if !admits(&peer) {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
         }
-        let Hello { channel, id: theirs, .. } = match Hello::hear(&mut stream, self.network).await {
-            Ok(hello) => hello,
+        let heard = Hello::hear(&mut stream, &self.build, self.network).await;
+        let (Hello { build, channel, id: theirs, .. }, wire) = match heard {
+            Ok(heard) => heard,
             // The dialling end logs the failure, and needs our hello to say what differs.
             Err(error) if error.kind() == io::ErrorKind::Other => {
                 _ = self.send_hello(&mut stream, Channel::Consensus).await;
@@ -110,7 +119,7 @@ impl Handshaker {
             return Err(OVERTAKEN.into());
         }
         let ours = self.send_hello(&mut stream, channel).await?;
-        Ok(Connection { peer, channel, id: if self.key < peer { ours } else { theirs }, stream })
+        Ok(Connection { peer, channel, id: if self.key < peer { ours } else { theirs }, build, wire, stream })
     }
 
     /// Whether this handshake may go on: no other with the peer has sent a hello since `began`. When two nodes dial
@@ -133,7 +142,7 @@ impl Handshaker {
 
     async fn send_hello(&self, stream: &mut Stream, channel: Channel) -> io::Result<ConnectionId> {
         let id = ConnectionId { process: self.process, serial: self.serial.fetch_add(1, Relaxed) };
-        let hello = Hello::new(self.network, channel, id);
+        let hello = Hello::new(self.build, self.network, channel, id);
         stream.write_all(&codec::encode(&hello)).await?;
         stream.flush().await?;
         Ok(id)

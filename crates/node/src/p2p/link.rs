@@ -30,6 +30,11 @@ impl Frame {
         (length as u32, message).serialize(&mut bytes).expect("encoding into memory cannot fail");
         Self(bytes.into())
     }
+
+    /// The encoded message, without its length.
+    pub fn body(&self) -> &[u8] {
+        &self.0[LENGTH_BYTES..]
+    }
 }
 
 /// A received message's share of its link's inbound budget. While the budget is spent, the link is not read.
@@ -37,20 +42,23 @@ pub type Credit = OwnedSemaphorePermit;
 
 /// The sending side of a link's outbound queue, which is bounded in bytes.
 pub struct Outbox {
+    /// The wire version in which its frames must be encoded.
+    pub wire: u16,
     frames: mpsc::UnboundedSender<Frame>,
     bytes: Arc<AtomicUsize>,
 }
 
 /// The other end of an [`Outbox`].
 pub struct Unsent {
+    wire: u16,
     frames: mpsc::UnboundedReceiver<Frame>,
     bytes: Arc<AtomicUsize>,
 }
 
-/// Makes an empty outbound queue.
-pub fn outbox() -> (Outbox, Unsent) {
+/// Makes an empty outbound queue, for frames of one wire version.
+pub fn outbox(wire: u16) -> (Outbox, Unsent) {
     let ((sender, receiver), bytes) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
-    (Outbox { frames: sender, bytes: bytes.clone() }, Unsent { frames: receiver, bytes })
+    (Outbox { wire, frames: sender, bytes: bytes.clone() }, Unsent { wire, frames: receiver, bytes })
 }
 
 impl Outbox {
@@ -65,8 +73,12 @@ impl Outbox {
 }
 
 impl Unsent {
-    /// Moves the queued frames to another link, as far as they fit.
+    /// Moves the queued frames to another link, as far as they fit. If that link speaks another version then the peer
+    /// has restarted, and they are lost like the rest of what was in flight.
     pub fn pass_to(mut self, outbox: &Outbox) {
+        if self.wire != outbox.wire {
+            return;
+        }
         while self.frames.try_recv().is_ok_and(|frame| outbox.offer(&frame)) {}
     }
 }

@@ -3,6 +3,7 @@
 //! A link is a TLS connection on which both ends have proved their node keys. Each pair of nodes keeps one consensus
 //! link open, dialled by whichever can reach the other. A second, bulk link is opened by the first to need it, so that
 //! a vote never queues behind a chunk of state. Sending never blocks: a message that cannot be queued is dropped.
+//! Each link speaks the newest wire version that its two ends have in common.
 
 mod channel;
 mod handshake;
@@ -13,6 +14,7 @@ mod resolver;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -34,13 +36,14 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::channel::Channel;
 use self::handshake::{Connection, Handshaker, OVERTAKEN};
 use self::hello::ConnectionId;
-pub use self::hello::{Hello, WIRE_VERSION};
+pub use self::hello::{Build, Hello, SOFTWARE};
 pub use self::link::{Credit, Frame};
 use self::link::{Outbox, Unsent};
 pub use self::raw_keys::key_in;
 use self::resolver::Owner;
 pub use self::resolver::Resolver;
 pub use self::traffic::Traffic;
+pub use self::wire::{WIRE_VERSION, WIRE_VERSIONS, WireVersion};
 use crate::runtime::listen;
 use crate::runtime::pending::PendingConnections;
 use crate::{Config, Seed, limits};
@@ -51,8 +54,8 @@ pub enum Arrival<'a> {
     Connected,
     /// The link is down, and what was in flight on it is lost.
     Disconnected,
-    /// An encoded message, and the credit that it holds until it is handled.
-    Message(&'a [u8], Credit),
+    /// The link's wire version, a message encoded in it, and the credit that the message holds until it is handled.
+    Message(u16, &'a [u8], Credit),
 }
 
 /// The callback for arrivals. If it finds a message malformed, the link is closed.
@@ -84,6 +87,8 @@ struct Address {
 struct Known {
     address: Option<Address>,
     dialler: Option<Task>,
+    /// What it ran when it last connected.
+    build: Option<Build>,
     /// Tells the dialler that the consensus link has ended.
     lost: Arc<Notify>,
     /// Credit for incoming messages, by channel. It outlasts a link, so reconnecting gains a flooding peer nothing.
@@ -110,7 +115,7 @@ impl Drop for Task {
 impl Known {
     fn new() -> Self {
         let inbound = [(); 2].map(|()| Arc::new(Semaphore::new(limits::LINK_INBOX_BYTES)));
-        Self { address: None, dialler: None, lost: Arc::default(), inbound, links: [None, None] }
+        Self { address: None, dialler: None, build: None, lost: Arc::default(), inbound, links: [None, None] }
     }
 
     fn link(&mut self, channel: Channel) -> &mut Option<Link> {
@@ -127,13 +132,14 @@ impl Peers {
     pub fn new(
         config: &Config,
         key: &SecretKey,
+        build: Build,
         network: NetworkId,
         runtimes: [Handle; 2],
         resolver: Resolver,
         deliver: Deliver,
     ) -> Arc<Self> {
         Arc::new(Self {
-            handshaker: Handshaker::new(key, network),
+            handshaker: Handshaker::new(key, build, network),
             resolver,
             seeds: config.seeds.clone(),
             dial_from: config.dial_from,
@@ -176,22 +182,35 @@ impl Peers {
         }
     }
 
-    /// Never waits. The frame is lost to a peer that is not connected, or is far behind in reading.
-    pub fn send(self: &Arc<Self>, to: &[PublicKey], channel: Channel, frame: &Frame) {
+    /// Never waits. The message is lost to a peer that is not connected, or is far behind in reading.
+    ///
+    /// `encode` gives its frame in a wire version, if it has one there. It is called at most once for each version.
+    pub fn send(self: &Arc<Self>, to: &[PublicKey], channel: Channel, encode: impl Fn(u16) -> Option<Frame>) {
+        // Outside an upgrade every link speaks our newest version, so nothing is encoded under the lock.
+        let newest = self.handshaker.build.wire;
+        let (frame, mut older_frames) = (encode(newest), BTreeMap::new());
         let mut known = self.known.lock();
         for key in to {
-            let Some(peer) = known.get_mut(key).filter(|peer| peer.is_connected()) else { continue };
+            let Some(peer) = known.get_mut(key) else { continue };
+            let Some(wire) = peer.link(Channel::Consensus).as_ref().map(|link| link.outbox.wire) else {
+                continue;
+            };
             if peer.link(channel).is_none()
                 && let Some(address) = peer.address.clone()
             {
-                let (outbox, unsent) = link::outbox();
+                let (outbox, unsent) = link::outbox(wire);
                 let task = self.spawn(channel, self.clone().open_bulk(*key, address, unsent));
                 *peer.link(channel) = Some(Link { outbox, id: None, task });
             }
             // A peer that cannot be dialled gets its bulk messages over the one link that there is.
             let link =
                 peer.links[channel as usize].as_ref().or(peer.links[Channel::Consensus as usize].as_ref());
-            if !link.is_some_and(|link| link.outbox.offer(frame)) {
+            let outbox = &link.expect("it is connected").outbox;
+            let frame = match outbox.wire {
+                wire if wire == newest => &frame,
+                wire => older_frames.entry(wire).or_insert_with(|| encode(wire)),
+            };
+            if frame.as_ref().is_some_and(|frame| !outbox.offer(frame)) {
                 self.traffic.on(channel).dropped.fetch_add(1, Relaxed);
             }
         }
@@ -200,6 +219,13 @@ impl Peers {
     /// The peers to which there is a consensus link.
     pub fn connected(&self) -> Vec<PublicKey> {
         self.known.lock().iter().filter(|(_, peer)| peer.is_connected()).map(|(key, _)| *key).collect()
+    }
+
+    /// What this node runs, and what each admitted peer ran when it last connected.
+    pub fn builds(&self) -> BTreeMap<PublicKey, Build> {
+        let known = self.known.lock();
+        let peers = known.iter().filter_map(|(key, peer)| Some((*key, peer.build?)));
+        peers.chain([(self.handshaker.key, self.handshaker.build)]).collect()
     }
 
     /// Accepts connections from peers for as long as the node runs.
@@ -294,7 +320,7 @@ impl Peers {
 
     /// Makes the connection its pair's link, unless a later one is. `waiting` was queued during the dial.
     fn install(self: &Arc<Self>, connection: Connection, waiting: Option<Unsent>) {
-        let Connection { peer: key, channel, id, stream } = connection;
+        let Connection { peer: key, channel, id, build, wire, stream } = connection;
         let mut known = self.known.lock();
         let Some(peer) = known.get_mut(&key) else { return };
         if peer.link(channel).as_ref().and_then(|link| link.id).is_some_and(|held| !id.supersedes(held)) {
@@ -307,14 +333,16 @@ impl Peers {
                 self.announce(key, Arrival::Disconnected);
             }
             self.announce(key, Arrival::Connected);
+            peer.build = Some(build);
         }
-        let (outbox, unsent) = link::outbox();
+        let (outbox, unsent) = link::outbox(wire);
         if let Some(waiting) = waiting {
             waiting.pass_to(&outbox);
         }
         let (peers, inbound) = (self.clone(), peer.inbound[channel as usize].clone());
         let task = self.spawn(channel, async move {
-            let deliver = |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(message, credit));
+            let deliver =
+                |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(wire, message, credit));
             let error = link::carry(stream, unsent, inbound, peers.traffic.on(channel), deliver).await;
             peers.forget_own_link(key, channel, &error);
         });

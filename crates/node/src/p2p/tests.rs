@@ -2,7 +2,6 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use epochal_protocol::MemberId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use super::*;
@@ -25,6 +24,11 @@ struct Node {
 
 fn key(number: u8) -> PublicKey {
     SecretKey::from_seed(&[number; 32]).public()
+}
+
+/// Stands in for a message in a wire version. The receiver demands that the version is its link's.
+fn frame(wire: u16, message: &[u8]) -> Frame {
+    Frame::of(&(wire, message))
 }
 
 static DEAD_LOOK_UPS: AtomicUsize = AtomicUsize::new(0);
@@ -54,6 +58,20 @@ impl Node {
     }
 
     async fn start_on(number: u8, network: NetworkId, adjust: impl FnOnce(&mut Config)) -> Self {
+        Self::start_build(number, Build::own(), network, adjust).await
+    }
+
+    /// A node that speaks this wire version and the one before.
+    async fn of_wire(number: u8, wire: u16) -> Self {
+        Self::start_build(number, Build::new(wire - 1, wire, "test"), NETWORK, |_| {}).await
+    }
+
+    async fn start_build(
+        number: u8,
+        build: Build,
+        network: NetworkId,
+        adjust: impl FnOnce(&mut Config),
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let mut config = Config::new(address, address);
@@ -64,8 +82,10 @@ impl Node {
             _ = ear.send(match arrival {
                 Arrival::Connected => (Heard::Connected(from), None),
                 Arrival::Disconnected => (Heard::Disconnected(from), None),
-                Arrival::Message(bytes, credit) => {
-                    (Heard::Message(from, epochal_protocol::codec::decode(bytes)?), Some(credit))
+                Arrival::Message(wire, bytes, credit) => {
+                    let (encoded_in, message): (u16, _) = epochal_protocol::codec::decode(bytes)?;
+                    assert_eq!(encoded_in, wire);
+                    (Heard::Message(from, message), Some(credit))
                 }
             });
             Ok(())
@@ -73,7 +93,7 @@ impl Node {
         let (secret, runtimes) =
             (SecretKey::from_seed(&[number; 32]), [Handle::current(), Handle::current()]);
         let peers =
-            Peers::new(&config, &secret, network, runtimes, Resolver::new(look_up), Box::new(deliver));
+            Peers::new(&config, &secret, build, network, runtimes, Resolver::new(look_up), Box::new(deliver));
         tokio::spawn(peers.clone().listen(listener));
         Self { number, address: address.to_string(), peers, heard }
     }
@@ -91,7 +111,7 @@ impl Node {
     }
 
     fn send(&self, to: &Self, channel: Channel, message: &[u8]) {
-        self.peers.send(&[key(to.number)], channel, &Frame::of(&message));
+        self.peers.send(&[key(to.number)], channel, |wire| Some(frame(wire, message)));
     }
 
     async fn next_held(&mut self) -> (Heard, Option<Credit>) {
@@ -176,20 +196,68 @@ async fn strangers_other_networks_and_impostors_get_no_link() {
 }
 
 #[tokio::test]
-async fn a_member_that_speaks_another_wire_version_gets_no_link_and_is_told_ours() {
-    let mut host = Node::start(1).await;
-    host.peers.admit(vec![Peer { key: key(2), member: None, address: None }]);
-    let (client, _) = raw_keys::configs(&SecretKey::from_seed(&[2; 32])).unwrap();
-    let socket = tokio::net::TcpStream::connect(&host.address).await.unwrap();
-    let name = socket.peer_addr().unwrap().ip().into();
-    let mut stream = tokio_rustls::TlsConnector::from(Arc::new(client)).connect(name, socket).await.unwrap();
-    let hello = epochal_protocol::codec::encode(&(WIRE_VERSION - 1, NETWORK, Channel::Consensus, 3u64, 4u64));
-    stream.write_all(&hello).await.unwrap();
-    stream.flush().await.unwrap();
+async fn a_member_with_no_wire_version_in_common_gets_no_link_and_is_told_ours() {
+    for (theirs, ours, told) in
+        [(5, 7, "wire versions 6 to 7, and not 4 to 5"), (7, 5, "4 to 5, and not 6 to 7")]
+    {
+        let (caller, mut host) = (Node::of_wire(2, theirs).await, Node::of_wire(1, ours).await);
+        host.peers.admit(vec![caller.let_in()]);
+        let refusal = caller.peers.dial(key(1), &host.target(), Channel::Consensus).await.err().unwrap();
+        assert!(refusal.to_string().contains(told), "{refusal}");
+        until(|| host.peers.traffic.refused.load(Relaxed) == 1).await;
+        assert!(host.heard.try_recv().is_err());
+    }
+}
 
-    assert_eq!(stream.read_u16_le().await.unwrap(), WIRE_VERSION);
-    until(|| host.peers.traffic.refused.load(Relaxed) == 1).await;
-    assert!(host.heard.try_recv().is_err());
+#[tokio::test]
+async fn each_link_speaks_the_newest_version_of_both_and_a_message_is_encoded_once_for_each() {
+    for channel in [Channel::Consensus, Channel::Bulk] {
+        let mut sender = Node::of_wire(1, 6).await;
+        let mut others = Vec::new();
+        for (number, wire) in [(2, 5), (3, 5), (4, 6), (5, 7)] {
+            others.push(Node::of_wire(number, wire).await);
+        }
+        others.iter().for_each(|other| other.peers.admit(vec![sender.let_in()]));
+        sender.peers.admit(others.iter().map(Node::dialled).collect());
+        for other in &mut others {
+            assert_eq!(other.next().await, Heard::Connected(1));
+            assert!(matches!(sender.next().await, Heard::Connected(_)));
+        }
+        let (keys, encoded) = ([2, 3, 4, 5].map(key), Mutex::new(Vec::new()));
+        sender.peers.send(&keys, channel, |wire| (wire == 6).then(|| frame(wire, b"a new kind")));
+        sender.peers.send(&keys, channel, |wire| {
+            encoded.lock().push(wire);
+            Some(frame(wire, &[wire as u8]))
+        });
+        assert_eq!(encoded.into_inner(), [6, 5]);
+        for (other, wire) in others.iter_mut().zip([5, 5, 6, 6]) {
+            if wire == 6 {
+                assert_eq!(other.next().await, Heard::Message(1, b"a new kind".into()));
+            }
+            assert_eq!(other.next().await, Heard::Message(1, vec![wire]));
+            other.send(&sender, channel, b"reply");
+            assert_eq!(sender.next().await, Heard::Message(other.number, b"reply".into()));
+        }
+        assert_eq!(keys.map(|key| sender.peers.builds()[&key].wire), [5, 5, 6, 7]);
+    }
+}
+
+#[tokio::test]
+async fn frames_that_waited_for_a_bulk_link_are_not_sent_to_a_peer_that_has_changed_its_version() {
+    let (mut sender, stale) = (Node::of_wire(1, 6).await, Node::of_wire(2, 5).await);
+    let mut upgraded = Node::of_wire(2, 6).await;
+    // The sender still holds a link from the old process, when the new one answers at its address.
+    sender.peers.admit(vec![stale.let_in()]);
+    stale.peers.admit(vec![sender.dialled()]);
+    assert_eq!(sender.next().await, Heard::Connected(2));
+    sender.peers.admit(vec![upgraded.dialled()]);
+    upgraded.peers.admit(vec![sender.let_in()]);
+    sender.send(&upgraded, Channel::Bulk, b"in the old version");
+    let is_open = |link: &Link| link.id.is_some();
+    until(|| sender.peers.known.lock()[&key(2)].links[Channel::Bulk as usize].as_ref().is_some_and(is_open))
+        .await;
+    sender.send(&upgraded, Channel::Bulk, b"in the new version");
+    assert_eq!(upgraded.next().await, Heard::Message(1, b"in the new version".into()));
 }
 
 #[tokio::test]
@@ -206,7 +274,7 @@ async fn a_peer_is_cut_off_when_no_longer_admitted_and_redials_until_it_is_again
 async fn a_malformed_or_oversized_message_costs_the_link() {
     for frame in [Frame::of(&1u8), Frame::of(&vec![0u8; epochal_replica::limits::MAX_MESSAGE_BYTES])] {
         let (caller, mut host) = pair(1, 2).await;
-        caller.peers.send(&[key(2)], Channel::Consensus, &frame);
+        caller.peers.send(&[key(2)], Channel::Consensus, |_| Some(frame.clone()));
         assert_eq!(host.next().await, Heard::Disconnected(1));
     }
 }

@@ -2,19 +2,20 @@
 //!
 //! It owns the pools of credit. Every call holds credit until the replica replies, which is what bounds the queues.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochal_flow::CreditAccount;
-use epochal_protocol::Position;
+use epochal_protocol::{MemberId, Position};
 use epochal_replica::{Call, CallError, Reply, Response, Status};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::account_index::Index;
 use crate::limits;
-use crate::p2p::{Peers, Traffic};
+use crate::p2p::{Build, Peers, SOFTWARE, Traffic};
 use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
 use crate::runtime::inbox::Inbox;
 use crate::runtime::waiters::{Replies, ReplyTo, Waiter, Waiters};
@@ -51,6 +52,7 @@ pub struct Detail<'a> {
     status: &'a Status,
     traffic: &'a Traffic,
     software: &'static str,
+    builds: BTreeMap<MemberId, Build>,
     /// How far account statements reach, if it keeps them.
     statements: Option<Position>,
 }
@@ -82,7 +84,14 @@ impl Dispatcher {
     /// Adds the shell's part to a status.
     pub fn detail<'a>(&'a self, status: &'a Status) -> Detail<'a> {
         let statements = self.statements.as_ref().and_then(|index| index.position());
-        Detail { status, traffic: &self.peers.traffic, software: env!("CARGO_PKG_VERSION"), statements }
+        let builds = self.builds(status);
+        Detail { status, traffic: &self.peers.traffic, software: SOFTWARE, builds, statements }
+    }
+
+    /// What each member's validator said that it ran when it last connected, if it has since this node started.
+    pub fn builds(&self, status: &Status) -> BTreeMap<MemberId, Build> {
+        let builds = self.peers.builds();
+        status.members.iter().filter_map(|member| Some((member.id, *builds.get(&member.node_key)?))).collect()
     }
 
     /// Whether clients should use this node. One that is stopping says no, so that they move first.

@@ -8,7 +8,7 @@ use epochal_protocol::Time;
 use epochal_replica::{Action, Event, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::p2p::{Channel, Frame, Peers};
+use crate::p2p::{Channel, Peers, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Dispatcher;
@@ -95,7 +95,7 @@ impl Driver {
             match action {
                 Action::Send { to, message } => {
                     let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Consensus };
-                    self.peers.send(&to, channel, &Frame::of(&message));
+                    self.peers.send(&to, channel, |wire| (WireVersion::numbered(wire).encode)(&message));
                 }
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::Work(job) => self.threads.work(job),

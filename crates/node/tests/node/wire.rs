@@ -1,6 +1,6 @@
-//! Pins what peers say to one another. If this fails, old and new nodes cannot talk during an upgrade: raise
-//! `WIRE_VERSION`, so that they refuse each other. `EPOCHAL_BLESS=1` writes a new version's fixture, and never
-//! rewrites an old one.
+//! Pins what peers say to one another, in each wire version that this build speaks. If this fails, old and new nodes
+//! cannot talk during an upgrade: add a version, as `docs/compatibility.md` describes. `EPOCHAL_BLESS=1` writes a new
+//! version's fixture, and never rewrites an old one. Delete the fixture of a version that was never released.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_ledger::{ChunkIndex, Held};
-use epochal_node::WIRE_VERSION;
+use epochal_node::WIRE_VERSIONS;
 use epochal_protocol::log_tree::{Frontier, RangeProof};
 use epochal_protocol::*;
 use epochal_replica::{Message, PeerStatus, Shard, StateSyncAnswer, StateSyncMessage, Want};
@@ -141,20 +141,38 @@ fn samples() -> Vec<(&'static str, Message)> {
     ]
 }
 
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
 #[test]
 fn every_message_is_written_and_read_as_pinned() {
-    let line = |name: &str, message: &Message| format!("{name} {}\n", hex::encode(codec::encode(message)));
-    let written: String = samples().iter().map(|(name, message)| line(name, message)).collect();
-    let fixture = format!("{}/tests/fixtures/wire-{WIRE_VERSION}.txt", env!("CARGO_MANIFEST_DIR"));
-    if std::env::var_os("EPOCHAL_BLESS").is_some() && !std::fs::exists(&fixture).unwrap() {
-        std::fs::write(&fixture, &written).unwrap();
+    for version in WIRE_VERSIONS {
+        let line = |name: &str, message: &Message| {
+            (version.encode)(message).map(|frame| format!("{name} {}\n", hex::encode(frame.body())))
+        };
+        let written: String = samples().iter().filter_map(|(name, message)| line(name, message)).collect();
+        let fixture = format!("{FIXTURES}/wire-{}.txt", version.number);
+        if std::env::var_os("EPOCHAL_BLESS").is_some() && !std::fs::exists(&fixture).unwrap() {
+            std::fs::write(&fixture, &written).unwrap();
+        }
+        let pinned = std::fs::read_to_string(&fixture).expect("a new version needs a fixture");
+        assert_eq!(written.lines().count(), pinned.lines().count());
+        for (written, pinned) in written.split_inclusive('\n').zip(pinned.split_inclusive('\n')) {
+            assert_eq!(written, pinned, "a message has changed; see the top of this file");
+            let (name, bytes) = pinned.trim().split_once(' ').unwrap();
+            let read = (version.decode)(&hex::decode(bytes).unwrap()).unwrap();
+            assert_eq!(line(name, &read).unwrap(), pinned);
+        }
     }
-    let pinned = std::fs::read_to_string(&fixture).expect("a new version needs a fixture");
-    assert_eq!(written.lines().count(), pinned.lines().count());
-    for (written, pinned) in written.split_inclusive('\n').zip(pinned.split_inclusive('\n')) {
-        assert_eq!(written, pinned, "a message has changed; see the top of this file");
-        let (name, bytes) = pinned.trim().split_once(' ').unwrap();
-        assert_eq!(line(name, &codec::decode(&hex::decode(bytes).unwrap()).unwrap()), pinned);
+}
+
+#[test]
+fn the_two_newest_pinned_versions_are_spoken() {
+    let number = |name: &str| name.strip_prefix("wire-")?.strip_suffix(".txt")?.parse::<u16>().ok();
+    let files = std::fs::read_dir(FIXTURES).unwrap().map(|file| file.unwrap().file_name());
+    let pinned: BTreeSet<_> = files.filter_map(|name| number(name.to_str()?)).collect();
+    for number in pinned.into_iter().rev().take(2) {
+        let is_spoken = WIRE_VERSIONS.iter().any(|version| version.number == number);
+        assert!(is_spoken, "a node of wire version {number} could not connect; see the top of this file");
     }
 }
 
