@@ -81,12 +81,12 @@ def frame(network, purpose, message):
     return bytes([len(namespace)]) + namespace + message
 
 
-CLIENT, OPERATOR, GOVERNOR, NODE = range(4)
+CLIENT, OPERATOR, GOVERNOR, NODE, RECOVERY = range(5)
 REFUSALS = """insufficient_funds unknown_account not_owner currency_mismatch overflow unknown_client unknown_member
 unknown_observer key_in_use stake_too_small not_seated evicted nothing_to_withdraw not_absent already_approved too_many
 unknown_governor stake_above_ceiling quota_exceeded version_too_old late unknown_currency not_issuer no_issuer
 decimals_fixed unknown_hold not_payee hold_resolved hold_expired terms_differ debits_frozen credits_frozen
-account_closed not_empty unknown_payment""".split()
+account_closed not_empty unknown_payment not_due disputed no_key_change invalid_rules""".split()
 
 TRANSFER = struct("Transfer", payer="u64", payee="u64", amount="u64", reference=16)
 COUNTER = Option(struct("Counter", payer="u64", payee="u64", amount="u64"))
@@ -97,6 +97,8 @@ MOTION = Choice([
     *(struct(name) for name in "Remove EarlyClose ReplaceGovernor SetCeiling SetQuota AllowVersion".split()),
     struct("SetCurrency", currency=4, decimals="u8", issuer=Option("u32")),
     struct("FreezeMember", member="u32", freeze=FREEZE),
+    struct("SetRules", epoch=Option("u64"), trusting=Option("u64"), unbonding=Option("u64")),
+    struct("UpholdKeyChange", member="u32", replaces="u8", key=32),
 ])  # fmt: skip
 # The fields of what moves no money are left undecoded.
 OPERATION = Choice([
@@ -122,6 +124,10 @@ OPERATION = Choice([
     struct("CloseAccount", account="u64"),
     struct("FreezeAccount", account="u64", freeze=FREEZE),
     struct("VouchArchives"),
+    struct("SetRecoveryKey", key=32),
+    struct("RecoverOperatorKey", key=32),
+    struct("CancelKeyChange"),
+    struct("RequestRekey"),
 ])  # fmt: skip
 REQUEST = struct("Signed", key=32, role="u8", number="u32", sequence="u64", operation=OPERATION)
 OUTCOME = Choice([
@@ -134,6 +140,7 @@ OUTCOME = Choice([
     struct("Moved", amount="u64"),
     struct("Held", hold="u64", expires="u64"),
     struct("Resolved", hold=HOLD),
+    struct("Scheduled", due="u64"),
 ])  # fmt: skip
 SEAT = struct("Seat", member="u32", stake="u64", voting_key=128, node_key=32, address="bytes")
 CONTENT = Choice([

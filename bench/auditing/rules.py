@@ -1,11 +1,11 @@
-"""The rules on money in docs/ledger.md, as a serial replay that was written from that page alone.
+"""The rules on money and on recovery keys in docs/ledger.md, as a serial replay that was written from that page alone.
 
-It takes the log's word for what moves no money, and for the amounts of stake. No sum here comes near an overflow or a quota.
+It takes the log's word for what else moves no money, and for the amounts of stake. No sum here comes near an overflow or a quota.
 """
 
 from collections import ChainMap, Counter, namedtuple
 
-from .formats import REFUSALS
+from .formats import RECOVERY, REFUSALS
 from .schedule import BALANCE, CLIENTS
 
 Account = namedtuple("Account", "balance owner currency held postings debits credits closed", defaults=[0] * 5)
@@ -15,6 +15,9 @@ TREASURY, FUND, RUDE_BALANCE, RUDE_CLIENTS = 1 << 48, 1 << 62, 1 << 40, 2000
 # It stands for the stake currency, whatever its code.
 STAKE = None
 DONE = ("Done",)
+# A member's two keys, and the lab's delay before one replaces the other.
+OPERATOR_KEY, RECOVERY_KEY, RECOVERY_US = 0, 1, 1_000_000
+KeyChange = namedtuple("KeyChange", "key due upheld")
 
 
 class Refusal(Exception):
@@ -33,6 +36,7 @@ class Ledger:
         self.accounts, self.opened = ChainMap(), self.founding
         self.members, self.issuers, self.frozen, self.supply = {}, {}, {}, Counter()
         self.holds, self.ended = {}, {}
+        self.recovery_keys, self.key_changes, self.unbonding = {}, {}, 0
 
     def account(self, number):
         refuse_if(number >= self.opened, "unknown_account")
@@ -211,8 +215,42 @@ class Ledger:
         if entry.content.outcome.kind == "Moved":
             self.post((operation.account, -entry.content.outcome.amount, 0))
 
+    def replace_key(self, member, role, key, entry):
+        refuse_if(key == entry.content.request[:32], "key_in_use")
+        changes = self.key_changes.setdefault(member, {})
+        if member in self.recovery_keys:
+            if role not in changes or changes[role].key != key:
+                changes[role] = KeyChange(key, entry.time + RECOVERY_US, False)
+                return "Scheduled", changes[role].due
+            refuse_if(entry.time < changes[role].due, "not_due")
+            refuse_if(len(changes) == 2 and not changes[role].upheld, "disputed")
+        changes.clear()
+        if role == RECOVERY_KEY:
+            self.recovery_keys[member] = key
+        return DONE
+
+    def on_SetRecoveryKey(self, member, operation, entry):
+        return self.replace_key(member, RECOVERY_KEY, operation.key, entry)
+
+    def on_RecoverOperatorKey(self, member, operation, entry):
+        if self.recovery_keys.get(member) != entry.content.request[:32]:
+            return "no entry", "since it is not signed with the recovery key"
+        return self.replace_key(member, OPERATOR_KEY, operation.key, entry)
+
+    def on_CancelKeyChange(self, member, _, entry):
+        role = OPERATOR_KEY if entry.content.request[32] == RECOVERY else RECOVERY_KEY
+        refuse_if(self.key_changes.get(member, {}).pop(role, None) is None, "no_key_change")
+        return DONE
+
     def on_Approve(self, _, operation, entry):
         motion = operation.motion
+        if entry.content.outcome.kind == "Done" and motion.kind == "UpholdKeyChange":
+            changes = self.key_changes.get(motion.member, {})
+            refuse_if(motion.replaces not in changes or changes[motion.replaces].key != motion.key, "no_key_change")
+            changes.update({role: change._replace(upheld=role == motion.replaces) for role, change in changes.items()})
+        if entry.content.outcome.kind == "Done" and motion.kind == "SetRules" and motion.unbonding is not None:
+            refuse_if(motion.unbonding < self.unbonding, "invalid_rules")
+            self.unbonding = motion.unbonding
         if entry.content.outcome.kind == "Done" and motion.kind == "SetCurrency":
             self.issuers[motion.currency] = motion.issuer
         if entry.content.outcome.kind == "Done" and motion.kind == "FreezeMember":

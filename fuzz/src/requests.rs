@@ -52,6 +52,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Withdraw { account },
             RotateClient { client: ClientId(1), key },
             RevokeClient { client: ClientId(1) },
+            SetRecoveryKey { key },
+            SetRecoveryKey { key: PublicKey([8; 32]) },
+            CancelKeyChange,
             RotateOperatorKey { key },
         ],
     );
@@ -70,6 +73,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Approve(Motion::AllowVersion { version: 2 }),
             Approve(Motion::SetCurrency { currency: euro, decimals: 2, issuer: Some(ClientId(0)) }),
             Approve(Motion::FreezeMember { member: MemberId(1), freeze }),
+            Approve(Motion::SetRules(RuleChange { epoch_seconds: Some(5), ..Default::default() })),
+            Approve(Motion::UpholdKeyChange { member: MemberId(0), replaces: KeyRole::Recovery, key }),
             Approve(Motion::Remove { member: MemberId(1) }),
             Approve(Motion::EarlyClose { call: 1 }),
             Approve(Motion::ReplaceGovernor { governor: GovernorId(0), key }),
@@ -79,6 +84,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let possession = secret.prove_possession(network, MemberId(1), epoch);
     let mut nodes = vec![
         node(1, Answer { epoch, key: secret.public(), possession, newest_version: 1 }),
+        node(1, RequestRekey { epoch }),
         node(1, HoldHistory { epoch, through: Position(1) }),
         node(1, Accuse(Box::new(NETWORK.evidence()))),
     ];

@@ -49,6 +49,25 @@ pub struct Terms {
     pub client_members: Vec<MemberId>,
     /// The length of a business day. Each ends at a multiple of it.
     pub day_seconds: u64,
+    /// The rules on epochs, stake and keys that the network begins with.
+    pub rules: FirstRules,
+}
+
+/// The rules of genesis that the checker follows. The periods are in seconds.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FirstRules {
+    /// The length of an epoch.
+    pub epoch: u64,
+    /// The trusting period.
+    pub trusting: u64,
+    /// The unbonding period.
+    pub unbonding: u64,
+    /// The delay before a member's key can replace its other key.
+    pub recovery: u64,
+    /// The least time between rekeying closes.
+    pub rekey: u64,
+    /// The smallest stake that a member may ask for.
+    pub min_stake: u64,
 }
 
 /// Consecutive accounts, of which the i-th belongs to client `first_owner + i % owners`.

@@ -14,6 +14,8 @@ pub(crate) struct Members {
     asked: BTreeMap<MemberId, Stake>,
     /// The same as it stood when the open roll call began.
     frozen: BTreeMap<MemberId, Stake>,
+    /// Whether the next roll call only renews the voting keys, and so freezes nothing.
+    rekey_requested: bool,
     answers: BTreeMap<MemberId, VotingKey>,
     key_holders: BTreeMap<VotingKey, MemberId>,
     evicted: BTreeSet<MemberId>,
@@ -32,6 +34,7 @@ impl Members {
 
     pub fn follow(&mut self, entry: &Entry) {
         match &entry.content {
+            Content::RollCall if self.rekey_requested => self.rekey_requested = false,
             Content::RollCall => self.frozen = self.asked.clone(),
             Content::Close { next, .. } => self.seat(next),
             Content::Expired(_) | Content::DayEnd { .. } => {}
@@ -80,6 +83,7 @@ impl Members {
             (Sender::Node(member), Operation::Answer { key, .. }) => {
                 _ = self.answers.entry(member).or_insert(key)
             }
+            (_, Operation::RequestRekey { .. }) => self.rekey_requested = true,
             (_, Operation::Approve(Motion::Remove { member })) => _ = self.being_removed.insert(member),
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
                 _ = self.ceilings.insert(member, ceiling)

@@ -125,7 +125,7 @@ fn fields(id: AccountId, account: &Account) -> Value {
 fn notes(account: &Account, currency: &CurrencyStatus) -> String {
     let notes = [
         (account.held > 0).then(|| format!(", with {} more on hold", currency.format(account.held.into()))),
-        (account.frozen != Freeze::default()).then(|| format!(", {}", output::frozen(account.frozen))),
+        (account.frozen != Freeze::default()).then(|| format!(", {}", account.frozen)),
         account.closed.then(|| ", closed".into()),
     ];
     notes.into_iter().flatten().collect()

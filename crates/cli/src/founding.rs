@@ -132,6 +132,12 @@ pub struct AssembleArgs {
     /// For how long stake can be forfeited after its seat ends. Longer than the trusting period
     #[arg(long, default_value = "21days", value_parser = parse_duration)]
     unbonding_period: Duration,
+    /// How long a member's recovery key must wait to replace its operator key. Keep it below the unbonding period
+    #[arg(long, default_value = "7days", value_parser = parse_duration)]
+    recovery_delay: Duration,
+    /// The least time between two early closes that validators ask for because they have lost their voting keys
+    #[arg(long, default_value = "1hour", value_parser = parse_duration)]
+    rekey_interval: Duration,
     #[arg(long, default_value_t = Rules::default().stake_currency)]
     stake_currency: Currency,
     #[arg(long, default_value_t = Rules::default().min_stake)]
@@ -192,6 +198,8 @@ impl AssembleArgs {
                 epoch_seconds: self.epoch_length.as_secs(),
                 trusting_seconds: self.trusting_period.as_secs(),
                 unbonding_seconds: self.unbonding_period.as_secs(),
+                recovery_seconds: self.recovery_delay.as_secs(),
+                rekey_seconds: self.rekey_interval.as_secs(),
                 stake_currency: self.stake_currency,
                 min_stake: self.min_stake,
                 absences_to_remove: self.absences_to_remove,

@@ -8,6 +8,7 @@ mod evidence;
 mod exit;
 mod files;
 mod founding;
+mod governing;
 mod heap;
 mod holding;
 mod home;
@@ -132,15 +133,15 @@ enum Command {
     Backup(data::BackupArgs),
     /// Put a backup into a stopped node's home
     Restore(data::RestoreArgs),
-    /// A bank's clients and its operator key
+    /// A bank's clients and its offline keys
     #[command(subcommand)]
     Member(membership::MemberCommand),
     /// A bank's seat, stake and nodes
     #[command(subcommand)]
     Validator(membership::ValidatorCommand),
-    /// Approve a motion, as one of the governors
+    /// Make, list or approve motions, as one of the governors
     #[command(subcommand)]
-    Governor(membership::GovernorCommand),
+    Governor(governing::Command),
 
     /// Replay the log from genesis or a checkpoint, checking every signature, outcome, root and committee
     Audit(audit::Args),

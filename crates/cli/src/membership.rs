@@ -1,14 +1,12 @@
-//! `epochal member`, `epochal validator` and `epochal governor`. Each is one signed request on the log.
+//! `epochal member` and `epochal validator`. Each is one signed request on the log.
 
 use anyhow::Result;
-use epochal_protocol::{
-    AccountId, ClientId, GovernorId, MemberId, Motion, Operation, PublicKey, Quota, Sender, Stake,
-};
+use epochal_protocol::{AccountId, ClientId, MemberId, Operation, PublicKey, Sender, Stake};
 
 use crate::output::Output;
 use crate::sending::SigningArgs;
 
-/// Signed with the member's operator key.
+/// Signed with the member's operator key, unless a command says otherwise.
 #[derive(clap::Subcommand)]
 pub enum MemberCommand {
     /// Let a service own accounts and make payments
@@ -36,6 +34,27 @@ pub enum MemberCommand {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Name the key that can replace a lost or stolen operator key. The first takes effect at once. To replace it,
+    /// run this twice: now, and after the recovery delay
+    SetRecoveryKey {
+        public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Replace the operator key, signing with the recovery key. Run this twice: now, and after the recovery delay
+    RecoverOperatorKey {
+        public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Withdraw a pending set-recovery-key
+    CancelKeyChange {
+        /// Withdraw a pending recover-operator-key instead, signing with the recovery key
+        #[arg(long)]
+        recovery: bool,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
 }
 
 impl MemberCommand {
@@ -49,6 +68,14 @@ impl MemberCommand {
             Self::RotateOperatorKey { public_key: key, signing } => {
                 (Operation::RotateOperatorKey { key }, signing)
             }
+            Self::SetRecoveryKey { public_key: key, signing } => (Operation::SetRecoveryKey { key }, signing),
+            Self::RecoverOperatorKey { public_key: key, signing } => {
+                return signing.send(recovery, Operation::RecoverOperatorKey { key }, output).await;
+            }
+            Self::CancelKeyChange { recovery: true, signing } => {
+                return signing.send(recovery, Operation::CancelKeyChange, output).await;
+            }
+            Self::CancelKeyChange { recovery: false, signing } => (Operation::CancelKeyChange, signing),
         };
         signing.send(operator, operation, output).await
     }
@@ -126,103 +153,6 @@ fn operator(member: u32) -> Sender {
     Sender::Operator(MemberId(member))
 }
 
-/// Each governor runs the same command, alone, with its own key. The approval that reaches the threshold
-/// carries the motion out.
-#[derive(clap::Subcommand)]
-pub enum GovernorCommand {
-    /// Admit a bank as a member. Every governor must give exactly the same details
-    Admit {
-        #[arg(long)]
-        name: String,
-        #[arg(long, value_name = "PUBLIC_KEY")]
-        operator_key: PublicKey,
-        #[arg(long, value_name = "PUBLIC_KEY")]
-        node_key: PublicKey,
-        /// Where peers will reach its validator, as host:port
-        #[arg(long)]
-        address: String,
-        /// The most stake that it may ask for [default: the smallest stake in genesis]
-        #[arg(long, value_name = "STAKE")]
-        ceiling: Option<Stake>,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Set the most stake that a member may ask for. This also readmits a member that was removed
-    SetCeiling {
-        member: MemberId,
-        #[arg(value_name = "STAKE")]
-        ceiling: Stake,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Set how much a member may add to the state. `epochal status --json` shows its present quota
-    SetQuota {
-        member: MemberId,
-        /// How many clients it may register
-        #[arg(long, value_name = "COUNT")]
-        clients: u64,
-        /// How many accounts its clients may open
-        #[arg(long, value_name = "COUNT")]
-        accounts: u64,
-        /// How many of its clients may at once be 64 or more sequences ahead
-        #[arg(long, value_name = "COUNT")]
-        windows: u64,
-        /// How many holds its clients may have open at once
-        #[arg(long, value_name = "COUNT", default_value_t = Quota::default().holds)]
-        holds: u64,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Let the network move to this protocol version, at the first close at which a quorum can run it
-    AllowVersion {
-        #[arg(value_name = "VERSION")]
-        protocol_version: u32,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Take the seat of a member that has missed several roll calls in a row, and bar it from another
-    Remove {
-        member: MemberId,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Close the epoch early
-    Close {
-        /// Any number that the governors agree on and have not used before, such as the epoch's
-        call: u64,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-    /// Give a governor a new key, and void its open approvals. This needs a majority as well as the threshold
-    Replace {
-        governor: GovernorId,
-        public_key: PublicKey,
-        #[command(flatten)]
-        signing: SigningArgs,
-    },
-}
-
-impl GovernorCommand {
-    pub async fn run(self, output: Output) -> Result<()> {
-        let (motion, signing) = match self {
-            Self::Admit { name, operator_key, node_key, address, ceiling, signing } => {
-                (Motion::Admit { name, operator_key, node_key, address, ceiling }, signing)
-            }
-            Self::SetCeiling { member, ceiling, signing } => {
-                (Motion::SetCeiling { member, ceiling }, signing)
-            }
-            Self::SetQuota { member, clients, accounts, windows, holds, signing } => {
-                (Motion::SetQuota { member, quota: Quota { clients, accounts, windows, holds } }, signing)
-            }
-            Self::AllowVersion { protocol_version: version, signing } => {
-                (Motion::AllowVersion { version }, signing)
-            }
-            Self::Remove { member, signing } => (Motion::Remove { member }, signing),
-            Self::Close { call, signing } => (Motion::EarlyClose { call }, signing),
-            Self::Replace { governor, public_key: key, signing } => {
-                (Motion::ReplaceGovernor { governor, key }, signing)
-            }
-        };
-        signing.send(|id| Sender::Governor(GovernorId(id)), Operation::Approve(motion), output).await
-    }
+fn recovery(member: u32) -> Sender {
+    Sender::Recovery(MemberId(member))
 }

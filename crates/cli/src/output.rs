@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use epochal_protocol::{
-    AccountId, Content, CounterTransfer, Entry, Freeze, Motion, Operation, Outcome, Request, Time, Transfer,
+    AccountId, Content, CounterTransfer, Entry, Operation, Outcome, Request, Time, Transfer,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -108,25 +108,11 @@ fn operation(operation: &Operation) -> String {
         RotateNodeKey { key } => format!("changes its node key to {key}"),
         AddObserver { key } => format!("adds the observer {key}"),
         RemoveObserver { key } => format!("removes the observer {key}"),
-        Approve(Motion::Admit { name, address, operator_key, node_key, ceiling }) => {
-            let ceiling = ceiling.map_or("the default ceiling".into(), |stake| format!("ceiling {stake}"));
-            format!(
-                "approves admitting {name} at {address} with {ceiling}, operator key {operator_key}, node key {node_key}"
-            )
-        }
-        Approve(Motion::Remove { member }) => format!("approves removing member {member}"),
-        Approve(Motion::EarlyClose { call }) => format!("approves early close {call}"),
-        Approve(Motion::ReplaceGovernor { governor, key }) => {
-            format!("approves giving governor {governor} the key {key}")
-        }
-        Approve(Motion::SetCeiling { member, ceiling }) => {
-            format!("approves a ceiling of {ceiling} on the stake of member {member}")
-        }
-        Approve(Motion::SetQuota { member, quota }) => format!(
-            "approves a quota for member {member} of {} clients, {} accounts, {} windows and {} holds",
-            quota.clients, quota.accounts, quota.windows, quota.holds
-        ),
-        Approve(Motion::AllowVersion { version }) => format!("approves protocol versions up to {version}"),
+        SetRecoveryKey { key } => format!("asks to make {key} its recovery key"),
+        RecoverOperatorKey { key } => format!("asks to make {key} the operator key"),
+        CancelKeyChange => "withdraws its change of key".into(),
+        Approve(motion) => format!("approves {motion}"),
+        RequestRekey { .. } => "asks for a close that renews the voting keys".into(),
         Answer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
         VouchArchives { .. } => "vouches for the public archives".into(),
@@ -144,14 +130,7 @@ fn operation(operation: &Operation) -> String {
             original.position
         ),
         CloseAccount { account } => format!("closes account {account}"),
-        FreezeAccount { account, freeze } => format!("leaves account {account} {}", frozen(*freeze)),
-        Approve(Motion::SetCurrency { currency, decimals, issuer }) => {
-            let issuer = issuer.map_or("no one".into(), |client| format!("client {client}"));
-            format!("approves the currency {currency}, with {decimals} decimals, issued by {issuer}")
-        }
-        Approve(Motion::FreezeMember { member, freeze }) => {
-            format!("approves leaving member {member} {}", frozen(*freeze))
-        }
+        FreezeAccount { account, freeze } => format!("leaves account {account} {freeze}"),
     }
 }
 
@@ -163,20 +142,14 @@ pub fn against(counter: Option<CounterTransfer>) -> String {
     counter.map(words).unwrap_or_default()
 }
 
-pub fn frozen(freeze: Freeze) -> &'static str {
-    match (freeze.debits, freeze.credits) {
-        (false, false) => "not frozen",
-        (true, false) => "frozen for debits",
-        (false, true) => "frozen for credits",
-        (true, true) => "frozen for debits and credits",
-    }
-}
-
 pub fn outcome(request: &Request, outcome: &Outcome) -> String {
     match outcome {
         Outcome::Done => "done".into(),
         Outcome::Moved(amount) => format!("done; the amount was {amount}"),
         Outcome::Held { hold, expires } => format!("done; it is hold {hold}, until {}", date(*expires)),
+        Outcome::Scheduled { due } => {
+            format!("scheduled; send the same again from {} to complete it", date(*due))
+        }
         Outcome::Resolved(hold) => {
             let Transfer { from, to, amount, .. } = hold.transfer;
             format!("done; it was for {amount} from account {from} to account {to}")

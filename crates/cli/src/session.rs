@@ -8,10 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use epochal_client::{Client, Network, trust_file};
 use epochal_protocol::{LightClient, NetworkId, Position, Time, TrustError};
+use epochal_replica::Status;
 
 use crate::exit::{self, Unsettled};
 use crate::profile::{NetworkArgs, Profile};
 use crate::{evidence, files};
+
+/// How long to wait for a node that is behind, before asking for its status again.
+const STATUS_RETRY: Duration = Duration::from_millis(50);
 
 pub struct Session {
     pub client: Client,
@@ -41,6 +45,25 @@ impl Session {
         };
         session.client.has_seen(session.seen_before());
         Ok(session)
+    }
+
+    /// What some node says of the network, once it has reached every position that this client has seen. None of it
+    /// is proved.
+    pub async fn node_status(&self) -> Result<Status> {
+        let catch_up = async {
+            loop {
+                let detail = self.client.status(self.timeout).await?.detail;
+                let status: Status = serde_json::from_str(&detail)
+                    .context("cannot understand the node's status; is it of another version?")?;
+                if status.position >= self.client.seen() {
+                    return Ok(status);
+                }
+                tokio::time::sleep(STATUS_RETRY).await;
+            }
+        };
+        tokio::time::timeout(self.timeout, catch_up)
+            .await
+            .context("no node that is up to date gave its status")?
     }
 
     /// Where files that outlive the command belong.

@@ -1,7 +1,9 @@
 //! `epochal status`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow};
-use epochal_ledger::MemberStatus;
+use epochal_ledger::{Governance, KeyChange, MemberStatus, Rules};
 use epochal_replica::{Activity, SeatStatus, Status};
 use serde_json::Value;
 
@@ -61,6 +63,7 @@ fn describe(status: &Status, endpoint: &str) -> String {
             roll_call.called.difference(&roll_call.answered).map(|member| member.0).collect();
         format!("roll call   open; it waits for members {awaited:?}")
     }));
+    lines.extend(status.governance.iter().flat_map(governance));
     if let Some(allowed) = status.allowed_version.filter(|&allowed| allowed > status.version) {
         lines.push(format!(
             "upgrade     from protocol version {}; the governors allow {allowed}",
@@ -117,6 +120,28 @@ fn describe(status: &Status, endpoint: &str) -> String {
     lines.join("\n")
 }
 
+fn governance(governance: &Governance) -> Vec<String> {
+    let describe = |rules: &Rules| {
+        let [epoch, trusting, unbonding] =
+            [rules.epoch_seconds, rules.trusting_seconds, rules.unbonding_seconds]
+                .map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
+        format!(
+            "epoch {epoch}, trusting {trusting}, unbonding {unbonding}, minimum stake {}",
+            rules.min_stake
+        )
+    };
+    let mut lines = vec![
+        format!("rules       {}", describe(&governance.rules)),
+        format!("next close  from {}", date(governance.next_roll_call)),
+    ];
+    lines.extend(governance.next_rules.iter().map(|rules| format!("next rules  {}", describe(rules))));
+    if !governance.motions.is_empty() {
+        let numbers: Vec<_> = governance.motions.iter().map(|open| open.number.0).collect();
+        lines.push(format!("motions     {numbers:?} are open"));
+    }
+    lines
+}
+
 /// Whether the network would go on without this node, which is what an operator asks before stopping it.
 fn margin(status: &Status) -> String {
     let is_own_vote =
@@ -162,6 +187,14 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
     ] {
         // Four fifths leaves the governors time to raise it.
         note_if(used >= allowed - allowed / 5, &format!("has used {used} of its quota of {allowed} {what}"));
+    }
+    for KeyChange { replaces, key, due, upheld } in &member.key_changes {
+        let state = match (upheld, member.key_changes.len()) {
+            (true, _) => ", upheld by the governors",
+            (false, 1) => "",
+            (false, _) => ", DISPUTED",
+        };
+        note_if(true, &format!("its {replaces} key may be REPLACED by {key} from {}{state}", date(*due)));
     }
     note_if(member.absences > 0, &format!("missed {} roll call(s)", member.absences));
     note_if(member.next_node_key.is_some(), "its node key changes at the next close");

@@ -3,6 +3,7 @@
 //! A run on one machine is a split run with one host. [`host`] takes a host through a run from start to
 //! finish, and is the place to start reading; [`results`] judges what the hosts recorded.
 
+mod administration;
 mod clock;
 mod coordinator;
 mod director;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochal_checker::{Accounts, Terms};
+use epochal_checker::{Accounts, FirstRules, Terms};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
 use epochal_protocol::{
     AccountId, ClientId, Epoch, MemberId, NetworkId, PublicKey, Quota, Seat, SecretKey, Stake, Time,
@@ -177,6 +177,7 @@ impl Plan {
         Rules {
             epoch_seconds: self.scenario.epoch_length.unwrap_or(usual.epoch_seconds),
             day_seconds: self.scenario.two_phase.map_or(usual.day_seconds, |_| SHORT_DAY_SECONDS),
+            recovery_seconds: 1,
             quota: Quota { windows, ..usual.quota },
             ..usual
         }
@@ -201,10 +202,18 @@ impl Plan {
 
     /// What the checker must know of genesis.
     pub fn terms(&self) -> Terms {
-        let Rules { stake_currency: currency, day_seconds, .. } = self.rules();
+        let rules = self.rules();
         Terms {
-            currency,
-            day_seconds,
+            currency: rules.stake_currency,
+            day_seconds: rules.day_seconds,
+            rules: FirstRules {
+                epoch: rules.epoch_seconds,
+                trusting: rules.trusting_seconds,
+                unbonding: rules.unbonding_seconds,
+                recovery: rules.recovery_seconds,
+                rekey: rules.rekey_seconds,
+                min_stake: rules.min_stake.0,
+            },
             client_members: self.founding_clients().map(|client| self.member_of(client)).collect(),
         }
     }

@@ -11,6 +11,7 @@ use epochal_protocol::{
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
+use crate::administration;
 use crate::clock::{Clock, SECOND};
 use crate::governance::{Governance, created};
 use crate::plan::{Holder, Plan};
@@ -79,7 +80,7 @@ pub async fn offer(
         done.sort_unstable();
         Ok(done)
     };
-    Ok(tokio::try_join!(payments, tours)?.0)
+    Ok(tokio::try_join!(payments, tours, administration::tour(plan, governance, clock))?.0)
 }
 
 fn currencies() -> [Currency; 2] {

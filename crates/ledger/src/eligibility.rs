@@ -73,6 +73,7 @@ pub fn judge(
     let key = request.key();
     let is_right_key = match id.sender {
         Sender::Operator(member) => registry[member].operator_key == key,
+        Sender::Recovery(member) => registry[member].recovery_key == Some(key),
         Sender::Governor(governor) => registry.governors[governor.0 as usize].key == key,
         _ => !Client::read(&record).revoked && records.record(slot + 1)? == key.0,
     };
@@ -105,6 +106,7 @@ fn judge_node(
     let matters = match request.operation() {
         Operation::Answer { epoch, .. } => roll_call::awaits_answer(registry, id, epoch),
         Operation::Close { epoch } => roll_call::awaits_close(registry, id, epoch),
+        Operation::RequestRekey { epoch } => roll_call::allows_rekey(registry, id, epoch, now),
         Operation::VouchArchives { epoch } => history::awaits_archives(registry, id, epoch),
         Operation::HoldHistory { epoch, through } => history::helps(registry, id, epoch, through),
         Operation::Accuse(evidence) => {

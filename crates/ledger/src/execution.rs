@@ -9,15 +9,15 @@ use epochal_protocol::log_tree::{Frontier, NewNodes};
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{Record, address_of};
 use epochal_protocol::{
-    Content, Domain, Entry, Epoch, LedgerHead, Operation, Outcome, Position, Refusal, Request, RequestId,
-    Sender,
+    Content, Domain, Entry, Epoch, KeyRole, LedgerHead, Operation, Outcome, Position, Refusal, Request,
+    RequestId, Sender,
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict};
 use crate::eligibility::{self, Pass, Skip};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
-use crate::operations::{accounts, clients, holds, motions, nodes, stake, supply};
+use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
 use crate::simd_hash;
 use crate::state::{Damage, Effects};
@@ -282,17 +282,20 @@ fn perform(
         (Operator(id), RotateNodeKey { key }) => nodes::rotate_key(context, id, key),
         (Operator(id), AddObserver { key }) => nodes::add_observer(context, id, key),
         (Operator(id), RemoveObserver { key }) => nodes::remove_observer(context, id, key),
-        (Operator(id), RotateOperatorKey { key }) => {
-            context.edit()[id].operator_key = key;
-            Ok(Outcome::Done)
-        }
+        (Operator(id), RotateOperatorKey { key }) => keys::rotate_operator_key(context, id, key),
+        (Operator(id), SetRecoveryKey { key }) => keys::replace(context, id, KeyRole::Recovery, key),
+        (Operator(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Recovery),
 
-        (Governor(id), Approve(motion)) => motions::approve(context, id, motion),
+        (Recovery(id), RecoverOperatorKey { key }) => keys::replace(context, id, KeyRole::Operator, key),
+        (Recovery(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Operator),
+
+        (Governor(id), Approve(motion)) => motions::approve(context, id, motion, position),
 
         (Node(id), Answer { key, newest_version, .. }) => {
             roll_call::answer(context.edit(), id, Offer { key, newest_version })
         }
         (Node(id), Close { .. }) => roll_call::say_close(context.edit(), id),
+        (Node(id), RequestRekey { .. }) => roll_call::request_rekey(context, id),
         (Node(id), VouchArchives { .. }) => history::vouch_archives(context.edit(), id),
         (Node(id), HoldHistory { through, .. }) => history::hold(context.edit(), id, through),
 

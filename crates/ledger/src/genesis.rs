@@ -34,7 +34,7 @@ pub struct Genesis {
     pub name: String,
     /// When the network begins. The first epoch and the first trusting period run from here.
     pub time: Time,
-    /// The settings that never change.
+    /// The rules that it begins with.
     #[serde(default)]
     pub rules: Rules,
     /// The keys of governors 0 and up, in order.
@@ -211,6 +211,8 @@ impl Genesis {
             "it must be that 0 < epoch_seconds < trusting_seconds < unbonding_seconds"
         );
         demand!(self.rules.min_stake > Stake(0), "min_stake must be at least 1");
+        demand!(self.rules.recovery_seconds > 0, "recovery_seconds must be at least 1");
+        demand!(self.rules.rekey_seconds > 0, "rekey_seconds must be at least 1");
         demand!(self.rules.absences_to_remove > 0, "absences_to_remove must be at least 1");
         demand!(
             self.rules.cutoff_seconds < self.rules.day_seconds,

@@ -230,7 +230,7 @@ impl Ledger {
         self.committed.registry.header.forfeited
     }
 
-    /// The settings that genesis fixed.
+    /// The rules that are in force.
     pub fn rules(&self) -> Rules {
         self.committed.registry.header.rules
     }

@@ -15,6 +15,8 @@ pub const MAX_UNBONDING: usize = 8;
 pub const MAX_OPEN_APPROVALS: usize = 100;
 /// How long an approval counts toward its motion.
 pub const APPROVAL_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// The longest unbonding period that the governors can set, so that they cannot keep a leaver's stake for ever.
+pub const MAX_UNBONDING_SECONDS: u64 = 366 * 24 * 60 * 60;
 /// The most holds that can be open at once, whatever the members' quotas. It must be a power of two.
 pub const MAX_OPEN_HOLDS: u64 = 1 << 24;
 /// The most holds that expire in one block. Any more wait for the next, oldest first.

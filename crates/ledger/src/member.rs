@@ -1,10 +1,12 @@
 //! A member (a bank), as the state records it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Epoch, Freeze, MemberId, Position, PublicKey, Quota, Seat, Stake, Time, VotingKey};
+use epochal_protocol::{
+    Epoch, Freeze, KeyRole, MemberId, Position, PublicKey, Quota, Seat, Stake, Time, VotingKey,
+};
 
 use crate::limits::MAX_UNBONDING;
-use crate::{Change, Contact, MemberStatus, Unbonding, Usage, Wait};
+use crate::{Change, Contact, KeyChange, MemberStatus, Unbonding, Usage, Wait};
 
 /// A member's record. The fields that change most often come last, so that a change in the length of one
 /// shifts few bytes and keeps the block's effects small.
@@ -40,6 +42,11 @@ pub struct Member {
     pub holds: Position,
     /// The latest close through which it has vouched for the public archives.
     pub archived: Position,
+    pub recovery_key: Option<PublicKey>,
+    /// The pending requests of its two keys to replace each other. There is at most one for each.
+    pub key_changes: Vec<KeyChange>,
+    /// When its node last opened a rekeying roll call.
+    pub asked_rekey_at: Option<Time>,
     pub absences: u32,
     pub removal: Option<Removal>,
     /// The change that it has asked for, which the next roll call will freeze.
@@ -151,6 +158,9 @@ impl Member {
             left: None,
             holds: Position(0),
             archived: Position(0),
+            recovery_key: None,
+            key_changes: Vec::new(),
+            asked_rekey_at: None,
             absences: 0,
             removal: None,
             asked: None,
@@ -184,6 +194,11 @@ impl Member {
     pub fn set_ceiling(&mut self, ceiling: Stake) {
         self.ceiling = ceiling;
         self.ceiling_revision += 1;
+    }
+
+    /// The pending request to replace one of its two keys.
+    pub fn key_change(&self, replaces: KeyRole) -> Option<KeyChange> {
+        self.key_changes.iter().copied().find(|change| change.replaces == replaces)
     }
 
     pub fn has_or_wants_seat(&self) -> bool {
@@ -252,6 +267,8 @@ impl Member {
             id,
             name: self.name.clone(),
             operator_key: self.operator_key,
+            recovery_key: self.recovery_key,
+            key_changes: self.key_changes.clone(),
             node_key: self.node_key,
             address: self.address.clone(),
             next_node_key: self.next_node_key,

@@ -3,14 +3,15 @@
 //! It is shared between blocks and copied on write, a member at a time. So rolling back is dropping a
 //! copy, and a block writes only the records of the members that it changed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, Hash, LedgerHead, MemberId, NetworkId, Position,
-    PublicKey, Seat, Sender, Stake, Time,
+    Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, Hash, LedgerHead, MemberId, Motion, NetworkId,
+    Position, PublicKey, Seat, Sender, Stake, Time,
 };
 
 use crate::Rules;
@@ -20,9 +21,13 @@ use crate::member::Member;
 use crate::replay_window::SpareRings;
 use crate::state::Damage;
 
-// A sender's slot is one record for its replay window, followed by this many for the rest.
-const MEMBER_RECORDS: u64 = 47;
+// A slot begins with one record for each replay window: a governor's, or a member's operator's and recovery key's.
+// These many records follow.
+const MEMBER_WINDOWS: u64 = 2;
+const MEMBER_RECORDS: u64 = 54;
 const GOVERNOR_RECORDS: u64 = 127;
+
+const MOTION_RECORDS: u64 = 10;
 
 /// The ledger's global settings and counters, and the locations of its tables. It is stored at address 0.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,7 +52,7 @@ pub struct Header {
     pub spare_rings: SpareRings,
     /// Each client's replay window and status, then its key.
     pub clients: Table<2>,
-    pub members: Table<{ 1 + MEMBER_RECORDS }>,
+    pub members: Table<{ MEMBER_WINDOWS + MEMBER_RECORDS }>,
     pub governors: Table<{ 1 + GOVERNOR_RECORDS }>,
     /// The digest of every motion that was carried out.
     pub enacted: Table<1>,
@@ -62,6 +67,18 @@ pub struct Header {
     pub closed_at: Position,
     /// The latest close through which a quorum has vouched for the public archives.
     pub archived: Position,
+    /// When the last close was that could change seats, and so was no rekeying close.
+    pub reseated_at: Time,
+    /// When the last rekeying close was, or else genesis.
+    pub rekeyed_at: Time,
+    /// How many rekeying closes there have been.
+    pub rekeyings: u64,
+    /// The rules from the next epoch, if a motion has changed them.
+    pub next_rules: Option<Rules>,
+    /// How many motions have changed the rules.
+    pub rules_revision: u64,
+    /// What the governors' open approvals are for.
+    pub motions: Table<MOTION_RECORDS>,
 }
 
 /// How far the epoch's one roll call has got.
@@ -73,7 +90,10 @@ pub enum Phase {
     },
     Open {
         next_called: bool,
+        rekeys_only: bool,
     },
+    /// A validator has just asked for a rekeying, whose roll call is the next entry. No block ends in this phase.
+    Requested,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +108,15 @@ pub struct Approval {
     pub expires: Time,
 }
 
+/// The text of a motion that has, or once had, open approvals.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MotionText {
+    pub digest: Hash,
+    /// The position of the motion's first approval.
+    pub number: Position,
+    pub motion: Motion,
+}
+
 /// The decoded header, currencies, members and governors, as of one block.
 #[derive(Clone, Debug)]
 pub struct Registry {
@@ -97,6 +126,7 @@ pub struct Registry {
     pub accounts: u64,
     members: Vec<Arc<Member>>,
     pub governors: Vec<Arc<Governor>>,
+    pub motions: Vec<Arc<MotionText>>,
     enacted: Vec<Arc<Hash>>,
     /// In the order of their records, which is the order in which they became known.
     currencies: Arc<Vec<CurrencyStatus>>,
@@ -117,6 +147,12 @@ impl Registry {
             since: time,
             closed_at: Position(0),
             archived: Position(0),
+            reseated_at: time,
+            rekeyed_at: time,
+            rekeyings: 0,
+            next_rules: None,
+            rules_revision: 0,
+            motions: Table::default(),
             roll_call: Phase::Pending { called: false },
             forfeited: 0,
             heap: Heap::default(),
@@ -135,6 +171,7 @@ impl Registry {
             accounts: 0,
             members: Vec::new(),
             governors: Vec::new(),
+            motions: Vec::new(),
             enacted: Vec::new(),
             currencies: Arc::default(),
             has_frozen_members: false,
@@ -143,10 +180,13 @@ impl Registry {
 
     pub fn load(records: &mut impl Records) -> Result<Self, Damage> {
         let header: Header = records.gather(0, HEADER_RECORDS)?;
-        let members = header.members.slots().map(|slot| records.gather(slot + 1, MEMBER_RECORDS));
+        let members =
+            header.members.slots().map(|slot| records.gather(slot + MEMBER_WINDOWS, MEMBER_RECORDS));
         let members: Vec<Arc<Member>> = members.collect::<Result<_, _>>()?;
         let governors = header.governors.slots().map(|slot| records.gather(slot + 1, GOVERNOR_RECORDS));
         let governors = governors.collect::<Result<_, _>>()?;
+        let motions = header.motions.slots().map(|slot| records.gather(slot, MOTION_RECORDS));
+        let motions = motions.collect::<Result<_, _>>()?;
         let enacted = header.enacted.slots().map(|slot| records.gather(slot, 1)).collect::<Result<_, _>>()?;
         let mut currencies = Vec::new();
         for address in (FIRST_CURRENCY..).take(MAX_CURRENCIES) {
@@ -154,7 +194,7 @@ impl Registry {
         }
         let (accounts, has_frozen_members) = (count_accounts(records)?, any_frozen(&members));
         let currencies = Arc::new(currencies);
-        Ok(Self { header, accounts, members, governors, enacted, currencies, has_frozen_members })
+        Ok(Self { header, accounts, members, governors, motions, enacted, currencies, has_frozen_members })
     }
 
     /// The writes that turn a state which holds `before` into one that holds this registry. `None` stands for
@@ -163,7 +203,7 @@ impl Registry {
         let header = &self.header;
         let mut changes = Vec::new();
         differences(0, HEADER_RECORDS, header, before.map(|old| &old.header), &mut changes);
-        let slots = header.members.slots().map(|slot| slot + 1);
+        let slots = header.members.slots().map(|slot| slot + MEMBER_WINDOWS);
         list_differences(slots, MEMBER_RECORDS, &self.members, before.map(|old| &old.members), &mut changes);
         let slots = header.governors.slots().map(|slot| slot + 1);
         list_differences(
@@ -180,6 +220,8 @@ impl Registry {
             before.map(|old| &old.enacted),
             &mut changes,
         );
+        let old_motions = before.map(|old| &old.motions);
+        list_differences(header.motions.slots(), MOTION_RECORDS, &self.motions, old_motions, &mut changes);
         for (index, status) in self.currencies.iter().enumerate() {
             if before.and_then(|old| old.currencies.get(index)) != Some(status) {
                 changes.push((FIRST_CURRENCY + index as u64, status.to_record()));
@@ -221,6 +263,7 @@ impl Registry {
         match sender {
             Sender::Client(id) => self.header.clients.slot(id.0),
             Sender::Operator(id) => self.header.members.slot(id.0),
+            Sender::Recovery(id) => self.header.members.slot(id.0).map(|slot| slot + 1),
             Sender::Governor(id) => self.header.governors.slot(id.0),
             Sender::Node(_) => None,
         }
@@ -246,9 +289,33 @@ impl Registry {
         MemberId(self.members.len() as u32 - 1)
     }
 
+    /// Puts into force the rules that the governors have set for the next epoch, if they have.
+    pub fn adopt_next_rules(&mut self) {
+        let Some(rules) = self.header.next_rules.take() else { return };
+        self.header.rules = rules;
+        for id in self.select(|member| member.quota_revision == 0 && member.quota != rules.quota) {
+            self[id].quota = rules.quota;
+        }
+    }
+
     pub fn add_governor(&mut self, key: PublicKey) {
         self.header.governors.push(&mut self.header.heap);
         self.governors.push(Arc::new(Governor { key, approvals: Vec::new() }));
+    }
+
+    /// Keeps the text of a motion that has no live approval yet. It takes the slot that the motion had before, or
+    /// else the first whose motion has no live approval, so there are never more slots than there can be approvals.
+    pub fn keep_motion(&mut self, text: MotionText, now: Time) {
+        let approvals = self.governors.iter().flat_map(|governor| &governor.approvals);
+        let live: BTreeSet<_> = approvals.filter(|it| it.expires > now).map(|it| it.motion).collect();
+        let own = self.motions.iter().position(|kept| kept.digest == text.digest);
+        match own.or_else(|| self.motions.iter().position(|kept| !live.contains(&kept.digest))) {
+            Some(slot) => self.motions[slot] = Arc::new(text),
+            None => {
+                self.header.motions.push(&mut self.header.heap);
+                self.motions.push(Arc::new(text));
+            }
+        }
     }
 
     pub fn is_enacted(&self, motion: Hash) -> bool {
@@ -344,18 +411,30 @@ fn list_differences<T: BorshSerialize>(
 #[cfg(test)]
 mod tests {
     use epochal_protocol::limits::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES};
-    use epochal_protocol::{BlsKey, Position, VotingKey};
+    use epochal_protocol::{BlsKey, KeyRole, Position, VotingKey};
 
     use super::*;
-    use crate::Unbonding;
     use crate::limits::{MAX_OBSERVERS, MAX_OPEN_APPROVALS, MAX_UNBONDING};
     use crate::member::{Call, Departure, MembershipRequest, Offer, Removal, Tenure};
+    use crate::{KeyChange, Unbonding};
 
     #[test]
     fn the_largest_member_governor_and_header_fit_their_slots() {
         let key = VotingKey { bls: BlsKey::ZERO, ed25519: PublicKey::ZERO };
         let (address, request) = ("a".repeat(MAX_ADDRESS_BYTES), Some(MembershipRequest::new(Stake(1))));
+        let change =
+            KeyChange { replaces: KeyRole::Operator, key: PublicKey::ZERO, due: Time(1), upheld: true };
+        let admit = Motion::Admit {
+            name: "n".repeat(MAX_NAME_BYTES),
+            operator_key: PublicKey::ZERO,
+            node_key: PublicKey::ZERO,
+            address: address.clone(),
+            ceiling: Some(Stake(1)),
+        };
         let member = Member {
+            recovery_key: Some(PublicKey::ZERO),
+            key_changes: vec![change; 2],
+            asked_rekey_at: Some(Time(1)),
             next_node_key: Some(PublicKey::ZERO),
             next_address: Some(address.clone()),
             observers: vec![PublicKey::ZERO; MAX_OBSERVERS],
@@ -373,11 +452,15 @@ mod tests {
         };
         spread(&member, MEMBER_RECORDS);
 
+        // An admission is the largest motion.
+        spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion: admit }, MOTION_RECORDS);
+
         let approvals = vec![Approval { motion: Hash::ZERO, expires: Time(1) }; MAX_OPEN_APPROVALS];
         spread(&Governor { key: PublicKey::ZERO, approvals }, GOVERNOR_RECORDS);
 
-        // Eight tables, none of which could double more often than the address space allows.
-        let segments = vec![0u64; 8 * FIRST_ACCOUNT.ilog2() as usize];
-        spread(&(Registry::new(Rules::default(), 1, Stake(1), Time(0)).header, segments), HEADER_RECORDS);
+        // Nine tables, none of which could double more often than the address space allows.
+        let segments = vec![0u64; 9 * FIRST_ACCOUNT.ilog2() as usize];
+        let header = Registry::new(Rules::default(), 1, Stake(1), Time(0)).header;
+        spread(&(Header { next_rules: Some(Rules::default()), ..header }, segments), HEADER_RECORDS);
     }
 }

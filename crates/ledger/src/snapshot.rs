@@ -7,8 +7,9 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position};
 
 use crate::epoch::{history, roll_call};
+use crate::operations::motions;
 use crate::registry::Registry;
-use crate::{Contact, MemberStatus, RollCall};
+use crate::{Contact, Governance, MemberStatus, RollCall};
 
 /// The end of a ledger. With the state's pages, it is all that is needed to execute the next block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +48,23 @@ impl Snapshot {
     /// The status of every member that was ever admitted, in the order of their numbers.
     pub fn members(&self) -> Vec<MemberStatus> {
         self.registry.members().map(|(id, member)| member.status(id)).collect()
+    }
+
+    /// The rules, the governors and their open motions.
+    pub fn governance(&self) -> Governance {
+        let Registry { header, governors, .. } = &*self.registry;
+        Governance {
+            rules: header.rules,
+            next_rules: header.next_rules,
+            next_roll_call: roll_call::scheduled_at(&self.registry),
+            governors: governors.iter().map(|governor| governor.key).collect(),
+            motions: motions::open(&self.registry, self.tip.ledger_head.time),
+        }
+    }
+
+    /// Whether this member's `RequestRekey` would open a roll call now.
+    pub fn allows_rekey(&self, from: MemberId, epoch: Epoch) -> bool {
+        roll_call::allows_rekey(&self.registry, from, epoch, self.tip.ledger_head.time)
     }
 
     /// The progress of the roll call, if one is open.

@@ -1,10 +1,14 @@
-//! What the ledger reports about senders, members and the roll call.
+//! What the ledger reports about senders, members, motions and the roll call.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Epoch, Freeze, MemberId, Position, PublicKey, Quota, Sequence, Stake, Time};
+use epochal_protocol::{
+    Epoch, Freeze, GovernorId, KeyRole, MemberId, Motion, Position, PublicKey, Quota, Sequence, Stake, Time,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::Rules;
 
 /// Which sequences a sender has used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,53 @@ pub struct RollCall {
     pub answered: BTreeSet<MemberId>,
     /// The seated members that are willing to close the epoch without the missing answers.
     pub said_close: BTreeSet<MemberId>,
+    /// Whether a validator asked for it, so that it only renews the voting keys.
+    pub rekeys_only: bool,
+}
+
+/// What the governors have decided and are deciding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Governance {
+    /// The rules that are in force.
+    pub rules: Rules,
+    /// The rules from the next epoch, if a motion has changed them.
+    pub next_rules: Option<Rules>,
+    /// When the next roll call opens, unless the governors or a validator ask for one sooner.
+    pub next_roll_call: Time,
+    /// The keys of governors 0 and up.
+    pub governors: Vec<PublicKey>,
+    /// The motions that have some approvals and need more, oldest first.
+    pub motions: Vec<OpenMotion>,
+}
+
+/// A motion that has some approvals, and that more could carry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenMotion {
+    /// The position of its first approval. The entry there proves what the motion is.
+    pub number: Position,
+    /// The motion.
+    pub motion: Motion,
+    /// The motion in words.
+    pub summary: String,
+    /// The governors whose approvals still count.
+    pub approved_by: Vec<GovernorId>,
+    /// How many approvals carry it.
+    pub needed: u32,
+    /// When the first of those approvals stops counting.
+    pub expires: Time,
+}
+
+/// A request by one of a member's two offline keys to replace the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// The key that it replaces.
+    pub replaces: KeyRole,
+    /// The new key.
+    pub key: PublicKey,
+    /// From when a second request can complete it.
+    pub due: Time,
+    /// Whether the governors have decided that it goes ahead even if the other key disputes it.
+    pub upheld: bool,
 }
 
 /// A member, as the committed state records it.
@@ -50,6 +101,10 @@ pub struct MemberStatus {
     pub name: String,
     /// The key that signs its administrative requests.
     pub operator_key: PublicKey,
+    /// The key that can replace the operator key, if it has named one.
+    pub recovery_key: Option<PublicKey>,
+    /// The pending requests of those two keys to replace each other. Two are a dispute.
+    pub key_changes: Vec<KeyChange>,
     /// The key with which its validator connects to peers.
     pub node_key: PublicKey,
     /// Where its validator listens for peers.

@@ -16,6 +16,17 @@ pub struct Freeze {
     pub credits: bool,
 }
 
+impl std::fmt::Display for Freeze {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match (self.debits, self.credits) {
+            (false, false) => "not frozen",
+            (true, false) => "frozen for debits",
+            (false, true) => "frozen for credits",
+            (true, true) => "frozen for debits and credits",
+        })
+    }
+}
+
 /// A balance in one currency, which only its owner can spend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {

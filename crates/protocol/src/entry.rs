@@ -89,6 +89,11 @@ pub enum Outcome {
     },
     /// This hold was accepted or rejected, as the request asked.
     Resolved(Box<Hold>),
+    /// The change of key was recorded. The same request completes it once the recovery delay has passed.
+    Scheduled {
+        /// When that is.
+        due: Time,
+    },
 }
 
 impl Outcome {
@@ -220,4 +225,21 @@ pub enum Refusal {
     /// A return must name an earlier position of the log.
     #[error("a return must name an earlier position of the log")]
     UnknownPayment,
+    /// The recovery delay has not passed.
+    #[error("the recovery delay has not passed")]
+    NotDue,
+    /// The member's two keys have each asked to replace the other, and the governors have not upheld this one.
+    #[error(
+        "the member's two keys have each asked to replace the other, and the governors have not upheld this one"
+    )]
+    Disputed,
+    /// No such change of key is pending.
+    #[error("no such change of key is pending")]
+    NoKeyChange,
+    /// The rules would be out of their bounds.
+    #[error(
+        "the trusting and unbonding periods may only grow, to a year at most; trusting must be below unbonding and at \
+         least two epochs; and an epoch and the minimum stake must be above 0"
+    )]
+    InvalidRules,
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, BlsSignature, ClientId, CounterTransfer, Currency, Epoch, Evidence, Freeze, GovernorId,
-    HoldId, MemberId, PaymentId, Position, PublicKey, Reference, Stake, Transfer, VotingKey, limits,
+    HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Stake, Transfer, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -33,9 +33,13 @@ pub enum Sender {
     Governor(GovernorId),
     /// A member's validator, by its node key. It uses no sequences: every request says 0.
     Node(MemberId),
+    /// A member, by its recovery key. It has sequences of its own, so that a thief of the operator key cannot use
+    /// them up.
+    Recovery(MemberId),
 }
 
-/// What a request asks the ledger to do. Each operation is open to one kind of sender, except `Void`.
+/// What a request asks the ledger to do. Each operation is open to one kind of sender, except `Void` and
+/// `CancelKeyChange`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
@@ -216,100 +220,33 @@ pub enum Operation {
         /// The current epoch.
         epoch: Epoch,
     },
-}
 
-/// What the governors can decide.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Motion {
-    /// Admits a new member, which may then register clients and ask for a seat.
-    Admit {
-        /// The member's name.
-        name: String,
-        /// The key that will sign its administrative requests.
-        operator_key: PublicKey,
-        /// The key with which its validator will connect to peers.
-        node_key: PublicKey,
-        /// Where its validator listens, as `host:port`.
-        address: String,
-        /// The most stake that it may ask for. By default, the smallest stake in genesis.
-        ceiling: Option<Stake>,
-    },
-    /// Takes the seat of a member that has missed several roll calls in a row, and sets its ceiling to zero.
-    Remove {
-        /// The absent member.
-        member: MemberId,
-    },
-    /// Opens a roll call now or, if one is open, as soon as the next epoch begins.
-    EarlyClose {
-        /// Any number that distinguishes this motion from earlier ones, since each is carried out only once.
-        call: u64,
-    },
-    /// Gives a governor a new key, and voids the approvals that it has open.
-    ReplaceGovernor {
-        /// The governor whose key is replaced.
-        governor: GovernorId,
-        /// The new key.
+    // From an operator.
+    /// Names the member's recovery key. The first takes effect at once. Replacing one takes two requests with the
+    /// same key, one before the recovery delay and one after it.
+    SetRecoveryKey {
+        /// The new recovery key.
         key: PublicKey,
     },
-    /// Sets the most stake that a member may ask for. This also readmits a member that was removed. It cannot
-    /// go below the stake that the member has, or has already asked for.
-    SetCeiling {
-        /// The member concerned.
-        member: MemberId,
-        /// Its new ceiling.
-        ceiling: Stake,
-    },
-    /// Sets how much a member may add to the state. Lowering it takes nothing away, and only stops growth.
-    SetQuota {
-        /// The member concerned.
-        member: MemberId,
-        /// Its new quota.
-        quota: Quota,
-    },
-    /// Consents to protocol versions up to this one. The version moves at a close, once a quorum of the next
-    /// committee can run it. Until then a lower number withdraws the consent.
-    AllowVersion {
-        /// The newest version that may be adopted.
-        version: u32,
-    },
-    /// Registers a currency, or changes the issuer of one.
-    SetCurrency {
-        /// Its code.
-        currency: Currency,
-        /// Its decimals, at most [`limits::MAX_DECIMALS`]. For a known currency they must be the same as before.
-        decimals: u8,
-        /// The client that may issue it. Without one, it can be neither issued nor redeemed.
-        issuer: Option<ClientId>,
-    },
-    /// Sets which payments of all a member's accounts are stopped. The member cannot lift it. It leaves the
-    /// member's seat, its votes and its operator's requests alone.
-    FreezeMember {
-        /// The member concerned.
-        member: MemberId,
-        /// What is frozen from now on.
-        freeze: Freeze,
-    },
-}
 
-/// How much one member may add to the state, beyond what genesis gave it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Quota {
-    /// Clients that it may register, at 64 bytes each.
-    pub clients: u64,
-    /// Accounts that its clients may open, at 32 bytes each.
-    pub accounts: u64,
-    /// How many of its clients may at once be 64 or more sequences ahead of their floors, at 64 KiB each.
-    pub windows: u64,
-    /// How many holds its clients may have open at once as payers, at 160 bytes each.
-    pub holds: u64,
-}
+    // From a recovery key.
+    /// Replaces the member's operator key. It takes two requests with the same key, one before the recovery delay
+    /// and one after it.
+    RecoverOperatorKey {
+        /// The new operator key.
+        key: PublicKey,
+    },
 
-impl Default for Quota {
-    fn default() -> Self {
-        Self { clients: 100_000, accounts: 2_000_000_000, windows: 4_096, holds: 100_000 }
-    }
+    // From an operator or a recovery key.
+    /// Withdraws the sender's pending request to replace the member's other key.
+    CancelKeyChange,
+
+    // From a node.
+    /// Asks for an early close that only renews the voting keys, because the node has lost its own.
+    RequestRekey {
+        /// The epoch to close.
+        epoch: Epoch,
+    },
 }
 
 impl Operation {
@@ -328,9 +265,16 @@ impl Operation {
             | Return { .. }
             | CloseAccount { .. } => matches!(sender, Sender::Client(_)),
             Approve(_) => matches!(sender, Sender::Governor(_)),
-            Answer { .. } | Close { .. } | HoldHistory { .. } | Accuse(_) | VouchArchives { .. } => {
+            Answer { .. }
+            | Close { .. }
+            | HoldHistory { .. }
+            | Accuse(_)
+            | VouchArchives { .. }
+            | RequestRekey { .. } => {
                 matches!(sender, Sender::Node(_))
             }
+            RecoverOperatorKey { .. } => matches!(sender, Sender::Recovery(_)),
+            CancelKeyChange => matches!(sender, Sender::Operator(_) | Sender::Recovery(_)),
             _ => matches!(sender, Sender::Operator(_)),
         };
         match self {
@@ -377,6 +321,7 @@ impl std::fmt::Display for Sender {
             Self::Operator(id) => write!(f, "operator:{id}"),
             Self::Governor(id) => write!(f, "governor:{id}"),
             Self::Node(id) => write!(f, "node:{id}"),
+            Self::Recovery(id) => write!(f, "recovery:{id}"),
         }
     }
 }
@@ -390,7 +335,10 @@ impl std::str::FromStr for Sender {
             ("operator", Ok(id)) => Ok(Self::Operator(MemberId(id))),
             ("governor", Ok(id)) => Ok(Self::Governor(GovernorId(id))),
             ("node", Ok(id)) => Ok(Self::Node(MemberId(id))),
-            _ => Err(format!("`{text}` is not a sender; write client:7, operator:2 or governor:0")),
+            ("recovery", Ok(id)) => Ok(Self::Recovery(MemberId(id))),
+            _ => {
+                Err(format!("`{text}` is not a sender; write client:7, operator:2, recovery:2 or governor:0"))
+            }
         }
     }
 }

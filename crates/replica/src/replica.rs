@@ -1172,6 +1172,9 @@ impl Replica {
         };
         let directory = executor.directory();
         let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
+        if self.safety.seat().is_none() {
+            own_requests.ask_for_rekeying(&self.cx, directory.committed(), &mut self.out);
+        }
         if roll_call.take_call(member) {
             let (pledge, fresh_key) = self.safety.answer(member, &self.cx.node_key, &mut self.out.rng);
             self.startup.on_answered(fresh_key);
@@ -1869,6 +1872,7 @@ impl Replica {
             round_trip_us: cx.round_trip.as_micros() as u64,
             roll_call: self.epoch.governance.roll_call.open().cloned(),
             members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
+            governance: ledger.map(|ledger| ledger.governance()),
             copy: state_sync,
             history_gap: self.backfill.gap(),
             history: crate::HistoryStatus {

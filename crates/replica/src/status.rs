@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use epochal_ledger::{MemberStatus, RollCall};
+use epochal_ledger::{Governance, MemberStatus, RollCall};
 use epochal_protocol::{
     Epoch, Hash, Height, MemberId, NetworkId, Position, PublicKey, Seat, Stake, Time, View,
 };
@@ -52,6 +52,8 @@ pub struct Status {
     pub roll_call: Option<RollCall>,
     /// Every member that the committed ledger knows.
     pub members: Vec<MemberStatus>,
+    /// The rules and the open motions, if this node has a ledger to tell.
+    pub governance: Option<Governance>,
     /// The protocol version of this epoch.
     pub version: u32,
     /// The newest version that the governors consent to, if this node has a ledger to tell.

@@ -22,6 +22,10 @@ pub struct Plan {
     pub epoch_seconds: u64,
     /// The length of a business day.
     pub day_seconds: u64,
+    /// The delay before a member's key can replace its other key.
+    pub recovery_seconds: u64,
+    /// The least time between closes that validators ask for because they have lost their keys.
+    pub rekey_seconds: u64,
     /// Every replica's timers and limits.
     pub tuning: Tuning,
     /// Every store's settings.
@@ -58,6 +62,8 @@ impl Plan {
             accounts: 600,
             epoch_seconds: 86_400,
             day_seconds: 86_400,
+            recovery_seconds: 86_400,
+            rekey_seconds: 86_400,
             tuning: Tuning {
                 timeout_ms: 150,
                 term_ms: 200,
@@ -93,6 +99,8 @@ impl Plan {
             accounts: rng.one_of([12, 300, 3000]),
             epoch_seconds: rng.one_of([1, 1, 2, 86_400]),
             day_seconds: 86_400,
+            recovery_seconds: 86_400,
+            rekey_seconds: 86_400,
             tuning: Tuning {
                 timeout_ms,
                 term_ms: rng.one_of([30, 100, 400]),

@@ -20,6 +20,7 @@ use crate::cluster::resources::{Host, Step};
 use crate::event_queue::EventQueue;
 use crate::faults::injection::CrashPoint;
 use crate::search::Tap;
+use crate::workload::administration::Administration;
 use crate::workload::churn::Churn;
 use crate::workload::clients::{ClientEvent, Clients};
 use crate::workload::market::Market;
@@ -69,6 +70,8 @@ pub struct World {
     pub(crate) churn: Churn,
     /// The traders, once [`Self::open_market`] has made them.
     pub(crate) market: Option<Market>,
+    /// The changes of keys and rules, once [`Self::begin_administration`] has begun them.
+    pub(crate) administration: Option<Administration>,
     pub(crate) safety_checker: SafetyChecker,
     pub(crate) crash_points: Vec<CrashPoint>,
     /// None, unless an adversary is watching.
@@ -102,6 +105,7 @@ impl World {
             clients: Clients::new(&plan, &checkpoint),
             churn: Churn::default(),
             market: None,
+            administration: None,
             safety_checker: SafetyChecker::default(),
             crash_points: Vec::new(),
             tap: None,

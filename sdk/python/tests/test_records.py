@@ -90,7 +90,7 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
     window_record = WINDOW.ljust(RECORD_BYTES, b"\0")
 
     governors = state.table(128, [window_record + bytes.fromhex(key) for key in genesis["governors"]])
-    members = state.table(48, [window_record + member(each, quota(rules["quota"])) for each in founders])
+    members = state.table(56, [2 * window_record + member(each, quota(rules["quota"])) for each in founders])
     committees = state.table(1, [u64(time, 0, len(founders))])
     fingerprints = [hash_as("voting key", voting_key(founder))[:28] for founder in founders]
     seats = state.table(1, [u32(number) + key for number, key in enumerate(fingerprints)])
@@ -104,12 +104,15 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         u64(rules["epoch_seconds"], rules["trusting_seconds"], rules["unbonding_seconds"]),
         currency(rules["stake_currency"]) + u64(rules["min_stake"]) + u32(rules["absences_to_remove"]),
         quota(rules["quota"]) + u64(rules["day_seconds"], rules["cutoff_seconds"]),
+        u64(rules["recovery_seconds"], rules["rekey_seconds"]),
         u32(genesis["governor_threshold"]) + u64(min(founder["stake"] for founder in founders)),
         u32(1, 1) + u64(0),  # the version, the allowed version and its revision
         u64(1, time) + b"\0" + FALSE,  # epoch 1, whose roll call is pending
         bytes(16) + u64(state.heap, 0),  # nothing is forfeited, and no ring is spare
         clients + members + governors + enacted + committees + seats,
-        u64(rules["cutoff_seconds"] * 10**6),  # genesis is early on the first day; there are no holds
+        u64(rules["cutoff_seconds"] * 10**6),  # genesis is early on the first day
+        u64(0, 0) + state.table(4, []) + state.table(1, []),  # there are no holds
+        u64(0, 0, time, time),  # no epoch has closed, in either way
     ]
     state.write(0, b"".join(header))
 

@@ -1,10 +1,12 @@
-//! A model of the ledger's money, which says what each entry of the log should have been.
+//! A model of the ledger's money, keys and rules, which says what each entry of the log should have been.
 //!
 //! It is written from `docs/ledger.md`, and shares no code with the ledger. Every operation takes as much from one
 //! place as it gives to another, or changes the supply by that much. So a ledger that agrees with it has balances,
 //! holds and stake that add up to the supply.
 
+mod epochs;
 mod holds;
+mod keys;
 mod payments;
 mod state;
 mod timetable;
@@ -19,7 +21,9 @@ use epochal_protocol::{
 
 use crate::members::Members;
 use crate::{Accounts, Terms};
+use epochs::Epochs;
 use holds::Holds;
+use keys::Keys;
 use payments::Payments;
 use state::State;
 use timetable::Timetable;
@@ -30,6 +34,8 @@ pub struct Books {
     holds: Holds,
     timetable: Timetable,
     members: Members,
+    keys: Keys,
+    epochs: Epochs,
     /// All the stake that has been deposited and not withdrawn.
     staked: u128,
     changed: Vec<AccountId>,
@@ -43,6 +49,8 @@ impl Books {
             staked + opening.iter().map(|run| u128::from(run.count) * u128::from(run.balance)).sum::<u128>();
         Self {
             timetable: Timetable::new(terms.day_seconds, genesis.ledger_head.time),
+            keys: Keys::new(terms.rules.recovery),
+            epochs: Epochs::new(terms.rules, genesis.ledger_head.time),
             state: State {
                 currencies: vec![CurrencyStatus {
                     currency: terms.currency,
@@ -92,23 +100,31 @@ impl Books {
     pub fn apply(&mut self, entry: &Entry) -> Result<(), String> {
         self.changed.clear();
         let is_timely = self.timetable.follow(entry, self.holds.first_due());
+        let is_in_turn = self.epochs.follow(entry);
         let is_right = match &entry.content {
             Content::Request { request, outcome: logged } => {
                 let is_late = request.deadline().is_some_and(|deadline| entry.time >= deadline);
+                let is_signed = self.keys.check_signer(request);
                 let due = match is_late {
                     true => Err(Refusal::Late),
-                    false => self.execute(entry, request.id().sender, request.operation(), logged),
+                    false => self.keys.execute(request, entry.time, logged).unwrap_or_else(|| {
+                        self.execute(entry, request.id().sender, request.operation(), logged)
+                    }),
                 };
                 let due = due.unwrap_or_else(Outcome::Refused);
                 (due == *logged)
                     .then_some(())
                     .ok_or_else(|| format!("{request:?}: log {logged:?}, replay {due:?}"))
+                    .and(is_signed)
             }
             Content::Expired(hold) => self.expire(hold),
             Content::RollCall | Content::Close { .. } | Content::DayEnd { .. } => Ok(()),
         };
         self.members.follow(entry);
-        is_timely.and(is_right).map_err(|flaw| format!("at position {}, {flaw}", entry.position))
+        is_timely
+            .and(is_in_turn)
+            .and(is_right)
+            .map_err(|flaw| format!("at position {}, {flaw}", entry.position))
     }
 
     /// The outcome that a request should have. Where that depends on what the model does not know, such as a quota or

@@ -111,6 +111,14 @@ pub fn terms() -> Terms {
         currency: "EUR".parse().unwrap(),
         client_members: vec![MemberId(0), MemberId(1)],
         day_seconds: 100,
+        rules: FirstRules {
+            epoch: 200,
+            trusting: 1_000,
+            unbonding: 2_000,
+            recovery: 10,
+            rekey: 20,
+            min_stake: 1,
+        },
     }
 }
 

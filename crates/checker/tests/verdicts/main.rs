@@ -1,5 +1,6 @@
 //! Each test breaks an honest history in one way, and the checker must name that and nothing else.
 
+mod administration;
 mod books;
 mod honest;
 

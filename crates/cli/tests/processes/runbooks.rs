@@ -2,7 +2,6 @@
 //!
 //! Bank A founds it and is a quorum alone. Bank E joins with little stake, and suffers each mishap.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -30,15 +29,17 @@ fn every_command_that_the_documents_show_works() {
     let (folder, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (_server, s3) = s3::serve(bucket.path());
     let (manual, host) = (Manual::read(), own_address());
-    let mut banks = Banks { nodes: BTreeMap::new(), manual, folder, host, s3, closes: Cell::new(0) };
+    let mut banks = Banks { nodes: BTreeMap::new(), manual, folder, host, s3 };
     banks.found();
     banks.join();
     banks.add_an_observer();
     banks.replace_a_disk();
     banks.replace_each_key();
+    banks.recover_a_stolen_operator_key();
     banks.lose_the_quorum();
     banks.be_removed_and_return();
     banks.raise_a_quota_and_allow_a_version();
+    banks.change_the_rules();
     banks.leave();
     banks.audit();
     assert_eq!(banks.manual.untaken(), [""; 0], "the documents show these, and nothing runs them");
@@ -59,7 +60,7 @@ impl Banks {
         let (address, admin) = (self.address(A), self.listeners(A));
         let place = [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin), ETC, ETC];
         self.step("genesis founder", &[&place[..], &[("PUBLIC_KEY", &operator)]].concat());
-        let rules = ("--name", "--absences-to-remove 1 --name");
+        let rules = ("--name", "--absences-to-remove 1 --recovery-delay 2s --name");
         self.step(
             "genesis assemble",
             &[("PUBLIC_KEY", &client), ("KEY", &g0), ("KEY", &g1), ("KEY", &g2), rules],
@@ -153,6 +154,37 @@ impl Banks {
         self.run("rm unsettled-governor1-*.json");
     }
 
+    fn recover_a_stolen_operator_key(&self) {
+        let [recovery, thiefs, next] = ["recovery", "thiefs", "next"].map(|name| self.keygen(name));
+        self.step("member set-recovery-key", &[("PUBLIC_KEY", &recovery), AS_E]);
+        let recover = self.manual.take(
+            "member recover-operator-key",
+            &[("PUBLIC_KEY", &next), ("…", "--as 1 --key recovery.key")],
+        );
+        assert!(self.run(&recover).contains("scheduled"));
+        self.awaits(A, &format!("operator key may be REPLACED by {next}"));
+
+        let dispute = || self.step("member set-recovery-key", &[("PUBLIC_KEY", &thiefs), AS_E]);
+        dispute();
+        self.step("member cancel-key-change", &[AS_E]);
+        dispute();
+        self.awaits(A, "DISPUTED");
+        until("the delay has passed", || self.run(&format!("! {recover}")).contains("have not upheld"));
+        self.governors("governor uphold", &[("MEMBER", "1"), ("PUBLIC_KEY", &next)]);
+        self.run(&recover);
+        self.run("! epochal validator leave --as 1 --key operator-e.key && mv next.key operator-e.key");
+        self.run("rm unsettled-operator1-*.json");
+    }
+
+    fn change_the_rules(&self) {
+        self.governors("governor set-rules --epoch", &[]);
+        self.awaits(A, "next rules  epoch 12h");
+        self.close();
+        self.awaits(A, "\nrules       epoch 12h, trusting 14days, unbonding 21days, minimum stake 500");
+        self.run("! epochal governor set-rules --unbonding-period 20days --as 0 --key g0.key");
+        self.run("! epochal governor approve 1 --as 0 --key g0.key");
+    }
+
     fn lose_the_quorum(&mut self) {
         self.stop(A);
         let status =
@@ -227,7 +259,6 @@ struct Banks {
     folder: TempDir,
     host: Ipv4Addr,
     s3: SocketAddr,
-    closes: Cell<u64>,
 }
 
 /// What several runbooks do.
@@ -265,16 +296,20 @@ impl Banks {
         self.run(&format!("epochal keygen {name}.key"))
     }
 
+    /// One governor makes a motion, and another approves it by its number.
     fn governors(&self, beginning: &str, blanks: &Blanks) {
-        for n in 0..2 {
-            self.step(beginning, &[blanks, &[("…", &format!("--as {n} --key g{n}.key"))]].concat());
-        }
+        self.step(beginning, &[blanks, &[("…", "--as 0 --key g0.key")]].concat());
+        let listed: Value = serde_json::from_str(&self.run("epochal governor motions --json")).unwrap();
+        self.step("governor motions", &[]);
+        self.step(
+            "governor approve NUMBER",
+            &[("NUMBER", &listed["number"].to_string()), ("…", "--as 1 --key g1.key")],
+        );
     }
 
     fn close(&self) {
         let before = self.trusted("digest");
-        self.closes.update(|closes| closes + 1);
-        self.governors("governor close", &[("NUMBER", &self.closes.get().to_string())]);
+        self.governors("governor close", &[]);
         until("the epoch closes", || self.trusted("digest") != before);
     }
 

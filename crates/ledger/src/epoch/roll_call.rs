@@ -4,6 +4,11 @@
 //! a seat. Each answers with a fresh voting key. The epoch closes once all have answered, or once a quorum of
 //! the current committee has sent `Close` to stop waiting for the rest. All of this happens on the log, so
 //! every node derives the same next committee.
+//!
+//! No voting key changes within an epoch, so a validator that has lost its own can ask for a *rekeying* roll call.
+//! It changes no stake, counts no absence and does not move the schedule, so a Byzantine member gains nothing by it.
+
+use std::time::Duration;
 
 use epochal_protocol::{Content, Epoch, MemberId, Outcome, Position, Refusal, Stake, Time};
 
@@ -15,15 +20,56 @@ use crate::member::{Call, Departure, Member, Offer, Removal, Tenure};
 use crate::registry::{Phase, Registry};
 use crate::state::Damage;
 
-/// Whether the roll call should open: the epoch has run its time, or the governors have ended it early.
-pub fn is_due(registry: &Registry, now: Time) -> bool {
-    let header = &registry.header;
-    matches!(header.roll_call, Phase::Pending { called } if called || now >= header.since + header.rules.epoch())
+/// When the epoch has run its time. It counts from the last close that could change seats, so that rekeying closes
+/// cannot put off a leave or a join.
+pub fn scheduled_at(registry: &Registry) -> Time {
+    registry.header.reseated_at + registry.header.rules.epoch()
 }
 
-/// Calls every member that has a seat or asks for one, and freezes what they have asked for.
+/// Whether the roll call should open: the epoch has run its time, or someone has asked to end it early.
+pub fn is_due(registry: &Registry, now: Time) -> bool {
+    match registry.header.roll_call {
+        Phase::Pending { called } => called || now >= scheduled_at(registry),
+        Phase::Requested => true,
+        Phase::Open { .. } => false,
+    }
+}
+
+/// Whether the member may ask for a rekeying close now.
+///
+/// The ledger cannot tell whether a key was really lost, so it bounds the rate twice: for the whole network, which
+/// bounds the time spent in handovers, and for each member, so that one alone cannot reach that bound.
+pub fn allows_rekey(registry: &Registry, id: MemberId, epoch: Epoch, now: Time) -> bool {
+    let (header, Some(member)) = (&registry.header, registry.member(id)) else { return false };
+    let is_quiet = matches!(header.roll_call, Phase::Pending { .. }) && !is_due(registry, now);
+    epoch == header.epoch
+        && is_quiet
+        && member.seat.is_some()
+        && !member.evicted
+        && now >= header.rekeyed_at + Duration::from_secs(header.rules.rekey_seconds)
+        && member.asked_rekey_at.is_none_or(|last| now >= last + header.rules.epoch())
+}
+
+/// Makes a rekeying roll call due.
+pub fn request_rekey(context: &mut ExecutionContext, id: MemberId) -> Verdict {
+    let now = context.time;
+    let registry = context.edit();
+    registry[id].asked_rekey_at = Some(now);
+    registry.header.roll_call = Phase::Requested;
+    Ok(Outcome::Done)
+}
+
+/// Calls every member that has a seat or asks for one, and freezes what they have asked for. A rekeying roll call
+/// calls only the seated members, and freezes nothing.
 pub fn open(registry: &mut Registry) -> Content {
-    registry.header.roll_call = Phase::Open { next_called: false };
+    let rekeys_only = registry.header.roll_call == Phase::Requested;
+    registry.header.roll_call = Phase::Open { next_called: false, rekeys_only };
+    if rekeys_only {
+        for id in registry.select(|member| member.seat.is_some()) {
+            registry[id].call = Some(Call::default());
+        }
+        return Content::RollCall;
+    }
     for id in registry.select(Member::has_or_wants_seat) {
         let member = &mut registry[id];
         member.call = Some(Call { frozen: member.asked.take(), ..Call::default() });
@@ -84,27 +130,39 @@ pub fn is_over(registry: &Registry) -> bool {
 pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Content, Damage> {
     let (now, unbonded_at) = (context.time, context.unbonded_at());
     let registry = context.edit();
+    let Phase::Open { next_called, rekeys_only } = registry.header.roll_call else {
+        unreachable!("only an open roll call is over")
+    };
     let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
 
     let called = registry.select(|member| member.call.is_some());
     let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id])).collect();
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
     for (&id, decision) in called.iter().zip(decisions) {
-        take_seat(&mut registry[id], decision, departure);
+        take_seat(&mut registry[id], decision, departure, rekeys_only);
     }
     let next_version = next_version(registry);
     for id in called {
         let member = &mut registry[id];
         member.call = None;
-        member.move_node();
+        // An operator must be ready to swap the node key at this moment, so no other member may choose it.
+        if !rekeys_only {
+            member.move_node();
+        }
         member.settle_bond(unbonded_at);
     }
     history::relieve_leavers(registry);
+    // Stake whose seat has just ended unbonds under the old rules, so a member can leave before a change binds it.
+    registry.adopt_next_rules();
 
     let header = &mut registry.header;
-    let called = header.roll_call == Phase::Open { next_called: true };
     (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
-    header.roll_call = Phase::Pending { called };
+    header.roll_call = Phase::Pending { called: next_called };
+    if rekeys_only {
+        (header.rekeyed_at, header.rekeyings) = (now, header.rekeyings + 1);
+    } else {
+        header.reseated_at = now;
+    }
     header.closed_at = position;
     let next = registry.seats();
     for (address, record) in evidence::remember_committee(&mut registry.header, &next) {
@@ -126,7 +184,7 @@ fn candidate(member: &Member) -> Candidate {
 }
 
 /// Applies the seating decision to one member.
-fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
+fn take_seat(member: &mut Member, decision: Decision, departure: Departure, rekeys_only: bool) {
     // A change that waits is kept, unless the member has since asked for another.
     let postponed = member.frozen().zip(decision.waits_for).map(|(request, wait)| request.postponed(wait));
     member.asked = member.asked.or(postponed);
@@ -148,7 +206,7 @@ fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
     }
 
     if seat.is_some() && member.offer().is_none() {
-        member.absences = member.absences.saturating_add(1);
+        member.absences = member.absences.saturating_add(u32::from(!rekeys_only));
     } else {
         (member.absences, member.removal) = (0, None);
     }
@@ -171,7 +229,9 @@ pub fn report(registry: &Registry) -> Option<RollCall> {
     let those = |test: fn(Call) -> bool| {
         registry.select(|member| member.call.is_some_and(test)).into_iter().collect()
     };
-    matches!(registry.header.roll_call, Phase::Open { .. }).then(|| RollCall {
+    let Phase::Open { rekeys_only, .. } = registry.header.roll_call else { return None };
+    Some(RollCall {
+        rekeys_only,
         epoch: registry.header.epoch,
         called: those(|_| true),
         answered: those(|call| call.answered),

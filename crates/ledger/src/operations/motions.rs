@@ -1,17 +1,26 @@
 //! Governance. Each governor approves a motion in a request of its own, and the approval that reaches the
 //! threshold carries the motion out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochal_protocol::limits::MAX_CURRENCIES;
-use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Refusal};
+use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Time};
 
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
-use crate::registry::{Approval, Governor, Phase, Registry};
+use crate::operations::keys;
+use crate::registry::{Approval, Governor, MotionText, Phase, Registry};
+use crate::{OpenMotion, Rules};
 
-pub fn approve(context: &mut ExecutionContext, by: GovernorId, motion: Motion) -> Verdict {
+/// Counts a governor's approval, whose entry will stand at `position`.
+pub fn approve(
+    context: &mut ExecutionContext,
+    by: GovernorId,
+    motion: Motion,
+    position: Position,
+) -> Verdict {
     let (registry, now, by) = (&context.registry, context.time, by.0 as usize);
     let digest = digest(registry, &motion);
     let is_live = |approval: &Approval| approval.expires > now;
@@ -25,10 +34,46 @@ pub fn approve(context: &mut ExecutionContext, by: GovernorId, motion: Motion) -
     }
     let open = registry.governors[by].approvals.iter().filter(|approval| is_live(approval)).count();
     require(open < MAX_OPEN_APPROVALS, Refusal::TooMany)?;
+    if approvals == 1 {
+        context.edit().keep_motion(MotionText { digest, number: position, motion }, now);
+    }
     let governor = Arc::make_mut(&mut context.edit().governors[by]);
     governor.approvals.retain(is_live);
     governor.approvals.push(Approval { motion: digest, expires: now + APPROVAL_LIFETIME });
     Ok(Outcome::Approvals(approvals))
+}
+
+/// The motions that further approvals could carry now, oldest first. It leaves out those whose setting has changed
+/// since they were approved, and those that would be refused.
+pub fn open(registry: &Registry, now: Time) -> Vec<OpenMotion> {
+    let mut live = BTreeMap::<Hash, Vec<(GovernorId, Time)>>::new();
+    for (id, governor) in (0..).map(GovernorId).zip(&registry.governors) {
+        for approval in governor.approvals.iter().filter(|approval| approval.expires > now) {
+            live.entry(approval.motion).or_default().push((id, approval.expires));
+        }
+    }
+    let report = |MotionText { digest: approved, number, motion }: &MotionText| {
+        let approvals = live.get(approved)?;
+        if *approved != digest(registry, motion) || check(registry, motion).is_err() {
+            return None;
+        }
+        Some(OpenMotion {
+            number: *number,
+            motion: motion.clone(),
+            summary: motion.to_string(),
+            approved_by: approvals.iter().map(|&(id, _)| id).collect(),
+            needed: approvals_needed(registry, motion),
+            expires: approvals.iter().map(|&(_, expires)| expires).min()?,
+        })
+    };
+    let mut motions: Vec<_> = registry.motions.iter().map(Arc::as_ref).filter_map(report).collect();
+    motions.sort_by_key(|open| open.number);
+    motions
+}
+
+/// The rules that a change starts from: those of the next epoch, as earlier motions have left them.
+fn latest_rules(registry: &Registry) -> Rules {
+    registry.header.next_rules.unwrap_or(registry.header.rules)
 }
 
 /// How many approvals carry the motion. Replacing a governor takes a majority even if the threshold is lower,
@@ -50,7 +95,9 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
     let occasion = match motion {
         Motion::Admit { .. } | Motion::EarlyClose { .. } => None,
         Motion::Remove { member } => {
-            registry.member(*member).map(|member| registry.header.epoch.0 - u64::from(member.absences))
+            // Rekeying closes count no absences. If they moved the occasion, a validator could void the approvals.
+            let roll_calls = registry.header.epoch.0 - registry.header.rekeyings;
+            registry.member(*member).map(|member| roll_calls - u64::from(member.absences))
         }
         Motion::ReplaceGovernor { governor, .. } => {
             let replaced = registry.governors.get(governor.0 as usize).map(|governor| governor.key);
@@ -63,6 +110,11 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
             registry.currency(*currency).map(|known| known.revision.into())
         }
         Motion::FreezeMember { member, .. } => registry.member(*member).map(|member| member.freeze_revision),
+        Motion::SetRules(_) => Some(registry.header.rules_revision),
+        Motion::UpholdKeyChange { member, replaces, .. } => registry
+            .member(*member)
+            .and_then(|member| member.key_change(*replaces))
+            .map(|change| change.due.0),
     };
     Domain::MOTION.digest(&(motion, occasion))
 }
@@ -116,6 +168,15 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
             require(member.freeze != *freeze, Refusal::AlreadyApproved)
         }
+        Motion::SetRules(change) => {
+            let latest = latest_rules(registry);
+            require(latest.changed(*change)? != latest, Refusal::AlreadyApproved)
+        }
+        Motion::UpholdKeyChange { member, replaces, key } => {
+            let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
+            let is_pending = member.key_change(*replaces).is_some_and(|change| change.key == *key);
+            require(is_pending, Refusal::NoKeyChange)
+        }
     }
 }
 
@@ -134,7 +195,8 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
         }
         Motion::Remove { member } => registry[member].removal = Some(Removal::Decided),
         Motion::EarlyClose { .. } => match &mut registry.header.roll_call {
-            Phase::Pending { called } | Phase::Open { next_called: called } => *called = true,
+            Phase::Pending { called } | Phase::Open { next_called: called, .. } => *called = true,
+            Phase::Requested => unreachable!("a requested roll call opens before the next request"),
         },
         Motion::ReplaceGovernor { governor, key } => {
             registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
@@ -155,6 +217,12 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
             registry.set_currency(CurrencyStatus { currency, decimals, issuer, supply, revision });
         }
         Motion::FreezeMember { member, freeze } => registry.freeze_member(member, freeze),
+        Motion::SetRules(change) => {
+            let rules = latest_rules(registry).changed(change).expect("it has just been checked");
+            registry.header.next_rules = Some(rules);
+            registry.header.rules_revision += 1;
+        }
+        Motion::UpholdKeyChange { member, replaces, .. } => keys::uphold(&mut registry[member], replaces),
     }
     Outcome::Done
 }

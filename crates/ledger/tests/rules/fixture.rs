@@ -13,6 +13,8 @@ pub const DOLLARS: u64 = EUROS;
 /// Client 0's account that can hold no more.
 pub const FULL: u64 = EUROS + 1;
 pub const SECOND: u64 = 1_000_000;
+pub const RECOVERY_SECONDS: u64 = 50;
+pub const REKEY_SECONDS: u64 = 10;
 pub const RULES_SECONDS: [u64; 3] = [100, 1_000, 2_000];
 
 pub fn client(id: u32) -> Sender {
@@ -21,6 +23,10 @@ pub fn client(id: u32) -> Sender {
 
 pub fn operator(id: u32) -> Sender {
     Sender::Operator(MemberId(id))
+}
+
+pub fn recovery(id: u32) -> Sender {
+    Sender::Recovery(MemberId(id))
 }
 
 pub fn governor(id: u32) -> Sender {
@@ -117,6 +123,8 @@ pub fn genesis(stakes: &[u64]) -> Genesis {
             unbonding_seconds,
             min_stake: Stake(2),
             absences_to_remove: 2,
+            recovery_seconds: RECOVERY_SECONDS,
+            rekey_seconds: REKEY_SECONDS,
             ..Rules::default()
         },
         governors: (0..3).map(|id| key(governor(id)).public()).collect(),

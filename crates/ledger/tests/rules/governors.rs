@@ -128,3 +128,34 @@ fn a_replacement_needs_both_a_majority_and_the_threshold() {
         net.does(governor(0), Approve(replacement(0, "new")));
     }
 }
+
+#[test]
+fn a_motion_is_listed_under_its_first_approvals_position_for_as_long_as_it_can_be_carried() {
+    let mut net = Net::founded(&Genesis { governor_threshold: 3, ..genesis(&[10; 4]) });
+    let listed = |net: &Net| -> Vec<_> {
+        let motions = net.ledger.committed().governance().motions.into_iter();
+        motions.map(|open| (open.number.0, open.approved_by.len(), open.needed)).collect()
+    };
+    let ceiling = |stake| Approve(Motion::SetCeiling { member: MemberId(0), ceiling: Stake(stake) });
+    net.send(governor(2), Approve(admission(4)));
+    net.send(governor(0), ceiling(20));
+    net.send(governor(0), Approve(admission(4)));
+    assert_eq!(listed(&net), [(1, 2, 3), (2, 1, 3)]);
+    assert_eq!(net.ledger.committed().governance().motions[0].motion, admission(4));
+
+    (0..3).for_each(|id| _ = net.send(governor(id), ceiling(30)));
+    assert_eq!(listed(&net), [(1, 2, 3)], "the ceiling has changed since motion 2 was made");
+    net.wait(APPROVAL_LIFETIME.as_secs());
+    net.block(&[]);
+    assert_eq!(listed(&net), []);
+}
+
+#[test]
+fn a_motion_whose_approvals_expired_gets_a_new_number_and_is_listed_once() {
+    let mut net = Net::new(&[10; 4]);
+    (0..2).for_each(|call| _ = net.send(governor(0), early_close(call)));
+    net.wait(APPROVAL_LIFETIME.as_secs());
+    net.send(governor(1), early_close(1));
+    let open = net.ledger.committed().governance().motions;
+    assert_eq!(Vec::from_iter(open.iter().map(|open| open.number)), [net.ledger.tip().ledger_head.position]);
+}

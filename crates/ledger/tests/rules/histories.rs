@@ -55,6 +55,13 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
         86 => (node(id), VouchArchives { epoch }),
         80..85 => (node(id), HoldHistory { epoch, through: net.ledger.tip().ledger_head.position }),
         85 if below(8) == 0 => (node(0), accusation(voting_secret(id, epoch.0 - 1).public(), epoch.0)),
+        87 => (node(id), RequestRekey { epoch }),
+        144 => (operator(id), SetRecoveryKey { key: key(recovery(id)).public() }),
+        145 => (recovery(id), RecoverOperatorKey { key: key(operator(id)).public() }),
+        146 => {
+            let change = RuleChange { epoch_seconds: Some(100 + 100 * below(2)), ..RuleChange::default() };
+            (governor(id % 3), Approve(Motion::SetRules(change)))
+        }
         100..118 => {
             let (to, seconds) = (below(10), [1, 15, 300, 3_000][below(4) as usize]);
             let leg =

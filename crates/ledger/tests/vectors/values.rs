@@ -37,6 +37,13 @@ pub fn requests() -> Vec<Value> {
         ceiling: None,
     };
     let (reference, freeze) = (Reference([9; 16]), Freeze { debits: true, credits: false });
+    let every_rule = RuleChange {
+        epoch_seconds: Some(1),
+        trusting_seconds: Some(2),
+        unbonding_seconds: Some(3),
+        min_stake: Some(Stake(4)),
+        quota: Some(Quota::default()),
+    };
     let operations = [
         (client(1), Void),
         (client(1), Transfers { all_or_nothing: true, transfers }),
@@ -79,6 +86,25 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(set_currency(0, Some(ClientId(8))))),
         (governor(3), Approve(set_currency(18, None))),
         (governor(3), Approve(Motion::FreezeMember { member: MemberId(2), freeze })),
+        (operator(2), SetRecoveryKey { key: public }),
+        (operator(2), CancelKeyChange),
+        (recovery(2), RecoverOperatorKey { key: public }),
+        (recovery(2), CancelKeyChange),
+        (recovery(2), Void),
+        (node(4), RequestRekey { epoch }),
+        (
+            governor(3),
+            Approve(Motion::SetRules(RuleChange { min_stake: Some(Stake(5)), ..RuleChange::default() })),
+        ),
+        (governor(3), Approve(Motion::SetRules(every_rule))),
+        (
+            governor(3),
+            Approve(Motion::UpholdKeyChange {
+                member: MemberId(2),
+                replaces: KeyRole::Recovery,
+                key: public,
+            }),
+        ),
     ];
     let with_deadlines = [(client(1), pay(1, 2, 3)), (operator(2), Void)]
         .map(|(sender, operation)| sign_until(sender, &operation, Some(DEADLINE)));
@@ -124,7 +150,7 @@ pub fn malformed_requests() -> Value {
     json!({
         "too short": hex::encode([0; 95]),
         "a byte left over": raw(client(0), 0, &[0, 0]),
-        "no such operation": raw(client(0), 0, &[27]),
+        "no such operation": raw(client(0), 0, &[200]),
         "a byte after the deadline": raw(client(0), 0, &[0; 10]),
         "a node with a deadline": raw(node(0), 0, &codec::encode(&(Close { epoch: Epoch(1) }, DEADLINE))),
         "a hold of nothing": of(client(0), hold(0, None, 1)),
@@ -139,6 +165,8 @@ pub fn malformed_requests() -> Value {
         "a currency in lower case": raw(client(0), 0, b"\x02eur\0"),
         "a currency of two letters": raw(client(0), 0, b"\x02EU\0\0"),
         "a transfer by an operator": of(operator(0), pay(0, 1, 1)),
+        "a recovery key that leaves": of(recovery(0), Leave),
+        "a recovery by the operator key": of(operator(0), RecoverOperatorKey { key: PublicKey::ZERO }),
         "a client that leaves": of(client(0), Leave),
         "a void by a node": of(node(0), Void),
         "a node with a sequence": raw(node(0), 1, &codec::encode(&Close { epoch: Epoch(1) })),
@@ -179,6 +207,11 @@ pub fn entries() -> Vec<Value> {
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),
         (client(2), Accept { hold: HOLD, counter: Some(COUNTER) }, Outcome::Resolved(held())),
         (client(2), Reject { hold: HOLD }, Outcome::Resolved(held())),
+        (
+            recovery(2),
+            RecoverOperatorKey { key: key("other").public() },
+            Outcome::Scheduled { due: DEADLINE },
+        ),
     ]
     .map(|(sender, operation, outcome)| Content::Request { request: sign(sender, &operation), outcome });
     let own = [Content::Expired(held()), Content::DayEnd { cutoff: Time(1_799_971_200_000_000) }];

@@ -158,6 +158,7 @@ pub fn outcome_name(outcome: &Outcome) -> String {
         Outcome::Done | Outcome::Moved(_) => "done".into(),
         Outcome::Held { .. } => "held".into(),
         Outcome::Resolved(_) => "resolved".into(),
+        Outcome::Scheduled { .. } => "scheduled".into(),
         Outcome::Created(_) => "created".into(),
         Outcome::Approvals(_) => "approvals".into(),
         Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),

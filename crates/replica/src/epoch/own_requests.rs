@@ -1,5 +1,6 @@
 //! The requests that this node needs on the log for its own sake, sent again and again until they are there: its answer
-//! to the roll call, the answers that it waits for, `close`, its claims about the history, and accusations.
+//! to the roll call, the answers that it waits for, `close`, its claims about the history, accusations, and a request
+//! for a rekeying close.
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub(crate) struct OwnRequests {
     is_stale: bool,
     has_claimed_history: bool,
     has_claimed_archives: bool,
+    has_asked_for_rekeying: bool,
 }
 
 fn is_answer(request: &Request) -> bool {
@@ -94,6 +96,17 @@ impl OwnRequests {
         }
         self.uncommitted.retain(|request| directory.why_skipped(request).is_none());
         true
+    }
+
+    /// For a node that has no voting key. If it has a seat, it asks for a rekeying close as soon as the ledger allows one.
+    pub fn ask_for_rekeying(&mut self, cx: &Context, ledger: &Snapshot, out: &mut Outbox) {
+        let epoch = cx.epoch();
+        if !self.has_asked_for_rekeying
+            && self.member.is_some_and(|member| ledger.allows_rekey(member, epoch))
+        {
+            self.has_asked_for_rekeying = true;
+            self.sign(cx, &Operation::RequestRekey { epoch }, out);
+        }
     }
 
     /// Keeps the claims that are no longer true from reaching the log.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_checker::{Accounts, Books, Terms};
+use epochal_checker::{Accounts, Books, FirstRules, Terms};
 use epochal_ledger::{AccountRun, Effects, Genesis, RECORDS_PER_PAGE};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record, supply_account};
@@ -29,10 +29,19 @@ impl Money {
             owners,
         };
         let opening: Vec<_> = genesis.accounts.iter().map(run).collect();
+        let rules = genesis.rules;
         let terms = Terms {
-            currency: genesis.rules.stake_currency,
+            currency: rules.stake_currency,
             client_members: genesis.clients.iter().map(|client| client.member).collect(),
-            day_seconds: genesis.rules.day_seconds,
+            day_seconds: rules.day_seconds,
+            rules: FirstRules {
+                epoch: rules.epoch_seconds,
+                trusting: rules.trusting_seconds,
+                unbonding: rules.unbonding_seconds,
+                recovery: rules.recovery_seconds,
+                rekey: rules.rekey_seconds,
+                min_stake: rules.min_stake.0,
+            },
         };
         let open = || Books::open(terms.clone(), &opening, checkpoint);
         Self { books: open(), at_genesis: open(), written: BTreeMap::new(), uncompared: BTreeSet::new() }

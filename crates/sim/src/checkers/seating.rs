@@ -15,6 +15,8 @@ pub struct Seating {
     /// For each change that the last close put off: the stake, and how many closes in a row have put it off.
     put_off: BTreeMap<MemberId, (u64, u32)>,
     open: Option<RollCall>,
+    /// Whether a validator asked for this epoch's close, which then changes no stake and makes no leave older.
+    rekeys_only: bool,
 }
 
 struct RollCall {
@@ -36,7 +38,7 @@ impl Seating {
             Content::Request { .. } | Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::RollCall => {
                 ensure!(self.open.is_none(), Committees, "epoch {epoch} has two roll calls");
-                let frozen = self.asked.clone();
+                let frozen = if self.rekeys_only { BTreeMap::new() } else { self.asked.clone() };
                 let unchanged =
                     self.put_off.iter().filter(|(member, (stake, _))| frozen.get(member) == Some(stake));
                 let waited = unchanged.map(|(&member, &(_, closes))| (member, closes)).collect();
@@ -48,6 +50,9 @@ impl Seating {
                     self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
                 if let Some(flaw) = call.flaw(sitting, next, accused) {
                     return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
+                }
+                if std::mem::take(&mut self.rekeys_only) {
+                    return Ok(());
                 }
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
                 self.put_off =
@@ -66,6 +71,7 @@ impl Seating {
             (Sender::Operator(member), Operation::Leave, _) => {
                 self.asked.insert(member, 0);
             }
+            (_, Operation::RequestRekey { .. }, _) => self.rekeys_only = true,
             (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
                 call.answers.insert(member, key);
             }

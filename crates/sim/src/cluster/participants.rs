@@ -90,8 +90,13 @@ impl Participants {
     }
 
     pub fn genesis(&self, plan: &Plan) -> Genesis {
-        let rules =
-            Rules { epoch_seconds: plan.epoch_seconds, day_seconds: plan.day_seconds, ..Rules::default() };
+        let rules = Rules {
+            epoch_seconds: plan.epoch_seconds,
+            day_seconds: plan.day_seconds,
+            recovery_seconds: plan.recovery_seconds,
+            rekey_seconds: plan.rekey_seconds,
+            ..Rules::default()
+        };
         let founder = |(number, key): (usize, &VotingSecret)| Founder {
             name: format!("bank {number}"),
             operator_key: self.banks[number].operator.public(),

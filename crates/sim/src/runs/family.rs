@@ -22,6 +22,9 @@ pub enum Family {
     HundredAndFifty,
     /// As the small family, with short business days, and traders who use every operation on money.
     Settlement,
+    /// As the small family, with validators that ask for rekeying closes, governors who change the rules, and a member
+    /// whose two keys fight over it.
+    Administration,
 }
 
 impl Family {
@@ -32,17 +35,21 @@ impl Family {
             Self::Forty => large_plan(seed, 40),
             Self::HundredAndFifty => large_plan(seed, 150),
             Self::Settlement => Plan { day_seconds: 2, ..Plan::draw(seed) },
+            Self::Administration => Plan { recovery_seconds: 1, rekey_seconds: 1, ..Plan::draw(seed) },
         }
     }
 
     /// Runs one seed to its end: a phase of faults, then progress from a bare quorum, then everyone's return.
     pub fn run(self, seed: u64, trace: Trace) -> Verdict<Coverage> {
         let mut world = World::traced(self.plan(seed), trace)?;
-        if self == Self::Settlement {
-            world.open_market()?;
+        match self {
+            Self::Settlement => world.open_market()?,
+            Self::Administration => world.begin_administration()?,
+            _ => {}
         }
         FaultPhase::new(&world).run(&mut world)?;
         world.count_trades();
+        world.count_administration();
         Ok(world.coverage)
     }
 }

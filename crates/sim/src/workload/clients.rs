@@ -291,6 +291,7 @@ impl World {
                     let call = self.draw_call(client);
                     self.begin_op(client, call, None);
                     self.trade();
+                    self.administer();
                 }
                 let pause = self.clients.rng.up_to(2 * self.plan.load.unwrap_or(RETRY_TIMEOUT));
                 self.event_queue.add(self.now + pause, SimEvent::Client(ClientEvent::Load));
@@ -439,7 +440,9 @@ impl World {
                 "a client that had seen {min_position} was denied the receipt of {id:?}"
             );
         }
-        let behind = matches!(error, CallError::NotFound | CallError::UnknownSender);
+        let has_new_key = matches!(call, Call::Submit(request) if self.changes_keys(request.id().sender));
+        let behind = matches!(error, CallError::NotFound | CallError::UnknownSender)
+            || (error == CallError::WrongKey && has_new_key);
         ensure!(behind || error.retry_after().is_some(), Progress, "{call:?} was refused: {error}");
         self.try_again(number, error.retry_after().unwrap_or(ms(50)).min(ms(100)));
         Ok(())

@@ -76,9 +76,9 @@ impl World {
     }
 
     /// Waits for a request to be done, and returns the number of what it created, or else 0.
-    fn arrange(&mut self, sender: Sender, key: &SecretKey, operation: Operation) -> Verdict<u64> {
+    pub(super) fn arrange(&mut self, sender: Sender, key: &SecretKey, operation: Operation) -> Verdict<u64> {
         let id = self.submit(sender, key, &operation);
-        self.run_until("the market is set up", Duration::from_secs(30), |world| world.saved(id).is_some())?;
+        self.run_until("the workload is set up", Duration::from_secs(30), |world| world.saved(id).is_some())?;
         match self.saved(id).and_then(|entry| entry.request()) {
             Some((_, Outcome::Created(number))) => Ok(*number),
             Some((_, Outcome::Done)) => Ok(0),

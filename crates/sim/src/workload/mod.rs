@@ -1,5 +1,6 @@
 //! Those who use the network, and those who change its committee.
 
+pub(crate) mod administration;
 pub(crate) mod churn;
 pub(crate) mod clients;
 pub(crate) mod market;

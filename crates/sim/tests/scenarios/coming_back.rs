@@ -57,6 +57,26 @@ fn a_validator_that_lost_its_key_observes_and_is_back_in_the_next_epoch() -> Ver
 }
 
 #[test]
+fn a_validator_that_lost_its_key_asks_for_a_close_but_only_once_in_an_epochs_length() -> Verdict {
+    let mut world = running(Plan { rekey_seconds: 1, ..Plan::calm(&[25; 4]) })?;
+    world.leave(3);
+    wait(&mut world, "the leave is on the log", World::changes_are_logged)?;
+    world.lose_keys(0);
+    world.start(0)?;
+    wait_for_role(&mut world, 0, Role::Voting)?;
+    assert_eq!((world.history.epoch().0, stakes(&world)), (2, vec![25; 4]));
+
+    world.lose_keys(0);
+    world.start(0)?;
+    world.run_for(seconds(3))?;
+    assert_eq!(world.history.epoch().0, 2);
+    hand_over(&mut world)?;
+    wait_for_role(&mut world, 0, Role::Voting)?;
+    assert_eq!(stakes(&world), [25, 25, 25, 0]);
+    Ok(())
+}
+
+#[test]
 fn a_restarted_validator_answers_nobody_until_a_quorum_has_reported() -> Verdict {
     let mut world = four_equals()?;
     world.crash(0, Crash::Kill);

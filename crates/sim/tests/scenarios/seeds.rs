@@ -84,3 +84,28 @@ fn seeds_with_traders_pass_and_reach_every_operation_and_refusal() {
     let missing: Vec<_> = expected.filter(|what| coverage.count(what) == 0).collect();
     assert!(missing.is_empty(), "never reached: {missing:?}");
 }
+
+#[test]
+fn a_few_seeds_with_changes_of_keys_and_rules_pass() {
+    assert_eq!(campaign(Family::Administration, 0..3).passed, 3);
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn seeds_with_changes_of_keys_and_rules_pass_and_reach_every_outcome() {
+    let coverage = campaign(Family::Administration, 0..100).coverage;
+    let of_keys = ["operator key", "recovery key"].into_iter().flat_map(|key| {
+        ["scheduled", "done", "NotDue", "Disputed"].map(|outcome| format!("{key}: {outcome}"))
+    });
+    let others = [
+        "cancellation: done",
+        "upholding: done",
+        "upholding: NoKeyChange",
+        "rules: done",
+        "rules: InvalidRules",
+        "rekeying: done",
+    ];
+    let missing: Vec<_> =
+        of_keys.chain(others.map(String::from)).filter(|what| coverage.count(what) == 0).collect();
+    assert!(missing.is_empty(), "never reached: {missing:?}");
+}

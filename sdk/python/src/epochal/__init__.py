@@ -27,6 +27,7 @@ from .entry import (
     Refused,
     Resolved,
     RollCall,
+    Scheduled,
 )
 from .errors import Declined, EpochalError, Invalid, KeyReused, Malformed, OutcomeUnknown, SequenceTaken
 from .movement import Kind, Movement, movements
@@ -117,6 +118,7 @@ __all__ = [
     "Return",
     "Role",
     "RollCall",
+    "Scheduled",
     "Seat",
     "SecretKey",
     "Sender",

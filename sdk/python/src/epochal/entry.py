@@ -48,6 +48,10 @@ class Refusal(enum.StrEnum):
     ACCOUNT_CLOSED = enum.auto()
     NOT_EMPTY = enum.auto()
     UNKNOWN_PAYMENT = enum.auto()
+    NOT_DUE = enum.auto()
+    DISPUTED = enum.auto()
+    NO_KEY_CHANGE = enum.auto()
+    INVALID_RULES = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -136,7 +140,16 @@ class Resolved:
     hold: PlacedHold
 
 
-Outcome = Done | Created | Approvals | Refused | BatchRefused | PartlyRefused | Moved | Held | Resolved
+@dataclass(frozen=True)
+class Scheduled:
+    """The change of key was recorded. The same request completes it from this time on."""
+
+    due: U64
+
+
+Outcome = (
+    Done | Created | Approvals | Refused | BatchRefused | PartlyRefused | Moved | Held | Resolved | Scheduled
+)
 """What came of a request. It is certified and final, and false if anything was refused."""
 
 

@@ -1,5 +1,6 @@
 """What a request can ask for. `docs/ledger.md` says what each does."""
 
+import enum
 import re
 import secrets
 from collections.abc import Iterable
@@ -246,6 +247,33 @@ class FreezeMember:
 
 
 @dataclass(frozen=True)
+class SetRules:
+    """Changes the network's rules from the next epoch. One that is None stays as it is."""
+
+    epoch_seconds: U64 | None = None
+    trusting_seconds: U64 | None = None
+    unbonding_seconds: U64 | None = None
+    min_stake: U64 | None = None
+    quota: Quota | None = None
+
+
+class KeyRole(enum.StrEnum):
+    """One of a member's two offline keys."""
+
+    OPERATOR = enum.auto()
+    RECOVERY = enum.auto()
+
+
+@dataclass(frozen=True)
+class UpholdKeyChange:
+    """Lets a member's pending change of key go ahead, though its other key disputes it."""
+
+    member: U32
+    replaces: KeyRole
+    key: Key
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -257,6 +285,8 @@ class Approve:
         | AllowVersion
         | SetCurrency
         | FreezeMember
+        | SetRules
+        | UpholdKeyChange
     )
 
 
@@ -358,6 +388,30 @@ class VouchArchives:
     epoch: U64
 
 
+@dataclass(frozen=True)
+class SetRecoveryKey:
+    """Names the member's recovery key. To replace one, send this before the recovery delay and after it."""
+
+    key: Key
+
+
+@dataclass(frozen=True)
+class RecoverOperatorKey:
+    """Replaces the operator key. The recovery key sends it before the recovery delay and after it."""
+
+    key: Key
+
+
+@dataclass(frozen=True)
+class CancelKeyChange:
+    """Withdraws the sender's pending request to replace the member's other key."""
+
+
+@dataclass(frozen=True)
+class RequestRekey:
+    epoch: U64
+
+
 _Settlement = Issue | Redeem | Hold | Accept | Reject | Return | CloseAccount
 _Administration = (
     RegisterClient
@@ -373,9 +427,10 @@ _Administration = (
     | RemoveObserver
 )
 ClientOperation = Transfers | OpenAccount | _Settlement
-OperatorOperation = _Administration | FreezeAccount
+OperatorOperation = _Administration | FreezeAccount | SetRecoveryKey | CancelKeyChange
+RecoveryOperation = RecoverOperatorKey | CancelKeyChange
 _Handover = Answer | Close | HoldHistory | Accuse
-NodeOperation = _Handover | VouchArchives
+NodeOperation = _Handover | VouchArchives | RequestRekey
 # The order gives the variants their numbers.
 Operation = (
     Void
@@ -387,4 +442,7 @@ Operation = (
     | _Settlement
     | FreezeAccount
     | VouchArchives
+    | SetRecoveryKey
+    | RecoveryOperation
+    | RequestRekey
 )

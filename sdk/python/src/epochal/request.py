@@ -18,6 +18,7 @@ from .operations import (
     NodeOperation,
     Operation,
     OperatorOperation,
+    RecoveryOperation,
     Transfer,
     Transfers,
     Void,
@@ -31,6 +32,7 @@ class Role(enum.StrEnum):
     OPERATOR = "operator"
     GOVERNOR = "governor"
     NODE = "node"
+    RECOVERY = "recovery"
 
 
 _MAY_ASK = {
@@ -38,6 +40,7 @@ _MAY_ASK = {
     Role.OPERATOR: Void | OperatorOperation,
     Role.GOVERNOR: Void | Approve,
     Role.NODE: NodeOperation,
+    Role.RECOVERY: Void | RecoveryOperation,
 }
 
 

@@ -67,6 +67,29 @@ public sealed interface Motion {
     @Variant(8)
     record FreezeMember(int member, Freeze freeze) implements Motion {}
 
+    /** Changes the network's rules from the next epoch. One that is empty stays as it is. */
+    @Variant(9)
+    record SetRules(
+            Optional<Long> epochSeconds,
+            Optional<Long> trustingSeconds,
+            Optional<Long> unbondingSeconds,
+            Optional<BigInteger> minStake,
+            Optional<Quota> quota)
+            implements Motion {}
+
+    /** Lets a member's pending change of key go ahead, though its other key disputes it. */
+    @Variant(10)
+    record UpholdKeyChange(
+            int member, KeyRole replaces, @Fixed(32) Bytes key) implements Motion {}
+
+    /** A member's two offline keys, in the order of their numbers. */
+    enum KeyRole {
+        /** The key that signs its administrative requests. */
+        OPERATOR,
+        /** The key that can replace that one. */
+        RECOVERY
+    }
+
     /** How much one member may add to the state. */
     record Quota(long clients, long accounts, long windows, long holds) {}
 }

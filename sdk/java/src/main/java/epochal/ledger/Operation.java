@@ -32,7 +32,7 @@ public sealed interface Operation {
 
     /** Uses up a sequence and does nothing else. */
     @Variant(0)
-    @SentBy({Role.CLIENT, Role.OPERATOR, Role.GOVERNOR})
+    @SentBy({Role.CLIENT, Role.OPERATOR, Role.GOVERNOR, Role.RECOVERY})
     record Void() implements Operation {}
 
     /** Makes 1 to 1,024 transfers at one position. Unless it is all or nothing, each stands or falls alone. */
@@ -191,4 +191,24 @@ public sealed interface Operation {
     @Variant(27)
     @SentBy(Role.NODE)
     record VouchArchives(long epoch) implements Operation {}
+
+    /** An operator names its recovery key. To replace one, it sends this before the recovery delay and after it. */
+    @Variant(28)
+    @SentBy(Role.OPERATOR)
+    record SetRecoveryKey(@Fixed(32) Bytes key) implements Operation {}
+
+    /** A recovery key replaces the operator key. It sends this before the recovery delay and after it. */
+    @Variant(29)
+    @SentBy(Role.RECOVERY)
+    record RecoverOperatorKey(@Fixed(32) Bytes key) implements Operation {}
+
+    /** Withdraws the sender's pending request to replace the member's other key. */
+    @Variant(30)
+    @SentBy({Role.OPERATOR, Role.RECOVERY})
+    record CancelKeyChange() implements Operation {}
+
+    /** A node that has lost its voting key asks for a close that only renews the voting keys. */
+    @Variant(31)
+    @SentBy(Role.NODE)
+    record RequestRekey(long epoch) implements Operation {}
 }

@@ -48,6 +48,10 @@ public sealed interface Outcome {
     @Variant(8)
     record Resolved(PlacedHold hold) implements Outcome {}
 
+    /** The change of key was recorded. The same request completes it from this time on. */
+    @Variant(9)
+    record Scheduled(Instant due) implements Outcome {}
+
     /** Why the transfer at this index of a batch, from 0, was not made. */
     record RefusedAt(int index, Refusal refusal) {}
 }

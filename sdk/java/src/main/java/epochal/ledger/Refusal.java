@@ -37,5 +37,9 @@ public enum Refusal {
     CREDITS_FROZEN,
     ACCOUNT_CLOSED,
     NOT_EMPTY,
-    UNKNOWN_PAYMENT
+    UNKNOWN_PAYMENT,
+    NOT_DUE,
+    DISPUTED,
+    NO_KEY_CHANGE,
+    INVALID_RULES
 }

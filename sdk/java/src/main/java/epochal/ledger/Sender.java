@@ -13,7 +13,9 @@ public record Sender(Role role, int number) {
         /** One of those who approve motions. */
         GOVERNOR,
         /** A validator. */
-        NODE
+        NODE,
+        /** A member bank, by its recovery key. */
+        RECOVERY
     }
 
     /** Returns the client with that number. */

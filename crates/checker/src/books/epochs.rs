@@ -1,0 +1,113 @@
+//! The rules that the governors can change, and when roll calls must and may open.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{Content, Entry, MemberId, Motion, Operation, Outcome, RuleChange, Sender, Time};
+
+use crate::FirstRules;
+
+pub struct Epochs {
+    rules: FirstRules,
+    /// The rules from the next close.
+    next: FirstRules,
+    phase: Phase,
+    reseated_at: Time,
+    rekeyed_at: Time,
+    asked_rekey_at: BTreeMap<MemberId, Time>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Ordering,
+    RekeyRequested,
+    RollCall { rekeys_only: bool },
+}
+
+fn demand(condition: bool, otherwise: &str) -> Result<(), String> {
+    condition.then_some(()).ok_or_else(|| otherwise.into())
+}
+
+impl Epochs {
+    pub fn new(rules: FirstRules, genesis: Time) -> Self {
+        let asked_rekey_at = BTreeMap::new();
+        Self {
+            rules,
+            next: rules,
+            phase: Phase::Ordering,
+            reseated_at: genesis,
+            rekeyed_at: genesis,
+            asked_rekey_at,
+        }
+    }
+
+    /// Takes the next entry, and says what is wrong with it.
+    pub fn follow(&mut self, entry: &Entry) -> Result<(), String> {
+        match &entry.content {
+            Content::RollCall => {
+                self.phase = Phase::RollCall { rekeys_only: self.phase == Phase::RekeyRequested }
+            }
+            Content::Close { .. } => {
+                match self.phase {
+                    Phase::RollCall { rekeys_only: true } => self.rekeyed_at = entry.time,
+                    _ => self.reseated_at = entry.time,
+                }
+                (self.phase, self.rules) = (Phase::Ordering, self.next);
+            }
+            Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::Request { request, outcome } => {
+                let is_overdue = match self.phase {
+                    Phase::Ordering => entry.time >= self.reseated_at + Duration::from_secs(self.rules.epoch),
+                    Phase::RekeyRequested => true,
+                    Phase::RollCall { .. } => false,
+                };
+                demand(!is_overdue, "the roll call should have opened")?;
+                let sender = request.id().sender;
+                if !matches!(sender, Sender::Client(_))
+                    && matches!(outcome, Outcome::Done | Outcome::Moved(_))
+                {
+                    return self.grant(sender, request.operation(), entry.time);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn grant(&mut self, sender: Sender, operation: Operation, now: Time) -> Result<(), String> {
+        let has_passed = |since: Time, seconds| now >= since + Duration::from_secs(seconds);
+        match (sender, operation) {
+            (Sender::Node(member), Operation::RequestRekey { .. }) => {
+                let was_ordering =
+                    std::mem::replace(&mut self.phase, Phase::RekeyRequested) == Phase::Ordering;
+                let own_last = self.asked_rekey_at.insert(member, now);
+                let is_allowed = was_ordering
+                    && has_passed(self.rekeyed_at, self.rules.rekey)
+                    && own_last.is_none_or(|last| has_passed(last, self.rules.epoch));
+                demand(is_allowed, "a rekeying close came too soon")
+            }
+            (_, Operation::SetStake { stake, .. }) => {
+                demand(stake.0 >= self.rules.min_stake, "a stake below the minimum was granted")
+            }
+            (_, Operation::Approve(Motion::SetRules(change))) => self.change_rules(change),
+            _ => Ok(()),
+        }
+    }
+
+    fn change_rules(&mut self, change: RuleChange) -> Result<(), String> {
+        let old = self.next;
+        let new = FirstRules {
+            epoch: change.epoch_seconds.unwrap_or(old.epoch),
+            trusting: change.trusting_seconds.unwrap_or(old.trusting),
+            unbonding: change.unbonding_seconds.unwrap_or(old.unbonding),
+            min_stake: change.min_stake.map_or(old.min_stake, |stake| stake.0),
+            ..old
+        };
+        self.next = new;
+        demand(
+            new.unbonding >= old.unbonding && new.trusting >= old.trusting,
+            "the governors shortened a period",
+        )?;
+        let is_in_order = 0 < new.epoch && new.epoch < new.trusting && new.trusting < new.unbonding;
+        demand(is_in_order && new.min_stake > 0, "the governors set rules that are out of bounds")
+    }
+}

@@ -1,0 +1,119 @@
+//! Each member's operator key and recovery key, and their requests to replace each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{
+    KeyRole, MemberId, Motion, Operation, Outcome, PublicKey, Refusal, Request, Sender, Time,
+};
+
+use super::payments::unless;
+
+pub struct Keys {
+    delay: Duration,
+    /// The keys that the log has set. The history does not give the founders' first operator keys.
+    current: BTreeMap<(MemberId, KeyRole), PublicKey>,
+    /// By the key that is to be replaced.
+    pending: BTreeMap<(MemberId, KeyRole), Pending>,
+}
+
+struct Pending {
+    key: PublicKey,
+    due: Time,
+    upheld: bool,
+}
+
+impl Keys {
+    pub fn new(delay_seconds: u64) -> Self {
+        Self { delay: Duration::from_secs(delay_seconds), current: BTreeMap::new(), pending: BTreeMap::new() }
+    }
+
+    /// Objects to a member's request that is signed with any key but its current one.
+    pub fn check_signer(&self, request: &Request) -> Result<(), String> {
+        let is_current = match request.id().sender {
+            Sender::Operator(member) => {
+                self.current.get(&(member, KeyRole::Operator)).is_none_or(|key| *key == request.key())
+            }
+            Sender::Recovery(member) => {
+                self.current.get(&(member, KeyRole::Recovery)) == Some(&request.key())
+            }
+            _ => true,
+        };
+        is_current
+            .then_some(())
+            .ok_or_else(|| format!("{request:?} is signed with a key that is not the member's"))
+    }
+
+    /// The outcome that a request should have, or `None` if that does not depend on these keys.
+    pub fn execute(
+        &mut self,
+        request: &Request,
+        now: Time,
+        logged: &Outcome,
+    ) -> Option<Result<Outcome, Refusal>> {
+        let (member, signer) = match request.id().sender {
+            Sender::Operator(member) => (member, KeyRole::Operator),
+            Sender::Recovery(member) => (member, KeyRole::Recovery),
+            Sender::Governor(_) => return self.follow_motion(request.operation(), logged),
+            _ => return None,
+        };
+        match request.operation() {
+            Operation::RotateOperatorKey { key } => {
+                self.current.insert((member, KeyRole::Operator), key);
+                Some(Ok(Outcome::Done))
+            }
+            Operation::SetRecoveryKey { key } | Operation::RecoverOperatorKey { key } => Some(
+                unless(key == request.key(), Refusal::KeyInUse)
+                    .and_then(|()| self.replace(member, signer.other(), key, now)),
+            ),
+            Operation::CancelKeyChange => Some(
+                self.pending
+                    .remove(&(member, signer.other()))
+                    .map(|_| Outcome::Done)
+                    .ok_or(Refusal::NoKeyChange),
+            ),
+            _ => None,
+        }
+    }
+
+    fn replace(
+        &mut self,
+        member: MemberId,
+        role: KeyRole,
+        key: PublicKey,
+        now: Time,
+    ) -> Result<Outcome, Refusal> {
+        if self.current.contains_key(&(member, KeyRole::Recovery)) {
+            let Some(pending) = self.pending.get(&(member, role)).filter(|pending| pending.key == key) else {
+                let due = now + self.delay;
+                self.pending.insert((member, role), Pending { key, due, upheld: false });
+                return Ok(Outcome::Scheduled { due });
+            };
+            unless(now < pending.due, Refusal::NotDue)?;
+            unless(self.pending.contains_key(&(member, role.other())) && !pending.upheld, Refusal::Disputed)?;
+        }
+        self.pending.retain(|(owner, _), _| *owner != member);
+        self.current.insert((member, role), key);
+        Ok(Outcome::Done)
+    }
+
+    /// Approvals are not counted here, so only a motion that should have been refused has an outcome of its own.
+    fn follow_motion(&mut self, operation: Operation, logged: &Outcome) -> Option<Result<Outcome, Refusal>> {
+        match (operation, logged) {
+            (Operation::Approve(Motion::Admit { operator_key, .. }), Outcome::Created(member)) => {
+                self.current.insert((MemberId(*member as u32), KeyRole::Operator), operator_key);
+            }
+            (Operation::Approve(Motion::UpholdKeyChange { member, replaces, key }), Outcome::Done) => {
+                match self.pending.get_mut(&(member, replaces)) {
+                    Some(pending) if pending.key == key => pending.upheld = true,
+                    _ => return Some(Err(Refusal::NoKeyChange)),
+                }
+                if let Some(rival) = self.pending.get_mut(&(member, replaces.other())) {
+                    rival.upheld = false;
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,248 @@
+//! `epochal governor`: making motions, listing the open ones, and approving them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use epochal_ledger::OpenMotion;
+use epochal_protocol::{
+    GovernorId, KeyRole, MemberId, Motion, Operation, Position, PublicKey, Quota, RuleChange, Sender, Stake,
+};
+use humantime::parse_duration;
+
+use crate::output::{Output, date};
+use crate::profile::NetworkArgs;
+use crate::sending::SigningArgs;
+use crate::session::Session;
+
+/// One governor makes a motion, which is also its approval. The others approve it by its number, or run the same
+/// command. The approval that reaches the threshold carries the motion out.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the motions that need more approvals, on one node's word
+    Motions {
+        #[command(flatten)]
+        network: NetworkArgs,
+    },
+    /// Approve an open motion. Its text is taken from the log, with a proof, so no node can put another in its place
+    Approve {
+        /// The position of its first approval, as `epochal governor motions` shows
+        number: Position,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Admit a bank as a member
+    Admit {
+        #[arg(long)]
+        name: String,
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        operator_key: PublicKey,
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        node_key: PublicKey,
+        /// Where peers will reach its validator, as host:port
+        #[arg(long)]
+        address: String,
+        /// The most stake that it may ask for [default: the smallest stake in genesis]
+        #[arg(long, value_name = "STAKE")]
+        ceiling: Option<Stake>,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Set the most stake that a member may ask for. This also readmits a member that was removed
+    SetCeiling {
+        member: MemberId,
+        #[arg(value_name = "STAKE")]
+        ceiling: Stake,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Set how much a member may add to the state. `epochal status --json` shows its present quota
+    SetQuota {
+        member: MemberId,
+        /// How many clients it may register
+        #[arg(long, value_name = "COUNT")]
+        clients: u64,
+        /// How many accounts its clients may open
+        #[arg(long, value_name = "COUNT")]
+        accounts: u64,
+        /// How many of its clients may at once be 64 or more sequences ahead
+        #[arg(long, value_name = "COUNT")]
+        windows: u64,
+        /// How many holds its clients may have open at once
+        #[arg(long, value_name = "COUNT", default_value_t = Quota::default().holds)]
+        holds: u64,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Change the network's rules, from the next epoch
+    SetRules {
+        #[command(flatten)]
+        change: RuleChangeArgs,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Decide a dispute between a member's operator key and its recovery key, for the one that named this new key
+    Uphold {
+        member: MemberId,
+        /// Which of its keys is to be replaced
+        #[arg(value_parser = parse_role, value_name = "operator|recovery")]
+        replaces: KeyRole,
+        /// The new key. Check it with the bank, over a channel that a thief does not have
+        public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Let the network move to this protocol version, at the first close at which a quorum can run it
+    AllowVersion {
+        #[arg(value_name = "VERSION")]
+        protocol_version: u32,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Take the seat of a member that has missed several roll calls in a row, and bar it from another
+    Remove {
+        member: MemberId,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Close the epoch early
+    Close {
+        /// Any number that no earlier motion to close has had [default: the epoch's]
+        call: Option<u64>,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Give a governor a new key, and void its open approvals. This needs a majority as well as the threshold
+    Replace {
+        governor: GovernorId,
+        public_key: PublicKey,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let (motion, signing) = match self {
+            Self::Motions { network } => {
+                let motions = network.session(async |session| session.open_motions().await).await?;
+                return list(&motions, output);
+            }
+            Self::Approve { number, signing } => {
+                (signing.network.session(async |session| session.motion(number).await).await?, signing)
+            }
+            Self::SetRules { change, signing } => (Motion::SetRules(change.into()), signing),
+            Self::Uphold { member, replaces, public_key: key, signing } => {
+                (Motion::UpholdKeyChange { member, replaces, key }, signing)
+            }
+            Self::Admit { name, operator_key, node_key, address, ceiling, signing } => {
+                (Motion::Admit { name, operator_key, node_key, address, ceiling }, signing)
+            }
+            Self::SetCeiling { member, ceiling, signing } => {
+                (Motion::SetCeiling { member, ceiling }, signing)
+            }
+            Self::SetQuota { member, clients, accounts, windows, holds, signing } => {
+                (Motion::SetQuota { member, quota: Quota { clients, accounts, windows, holds } }, signing)
+            }
+            Self::AllowVersion { protocol_version: version, signing } => {
+                (Motion::AllowVersion { version }, signing)
+            }
+            Self::Remove { member, signing } => (Motion::Remove { member }, signing),
+            Self::Close { call: Some(call), signing } => (Motion::EarlyClose { call }, signing),
+            Self::Close { call: None, signing } => {
+                let epoch = async |session: &Session| {
+                    session.client.refresh(session.timeout).await?;
+                    Ok(session.client.network().light_client().committee().epoch())
+                };
+                (Motion::EarlyClose { call: signing.network.session(epoch).await?.0 }, signing)
+            }
+            Self::Replace { governor, public_key: key, signing } => {
+                (Motion::ReplaceGovernor { governor, key }, signing)
+            }
+        };
+        signing.send(|id| Sender::Governor(GovernorId(id)), Operation::Approve(motion), output).await
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct RuleChangeArgs {
+    /// At most half the trusting period
+    #[arg(long, value_parser = parse_duration)]
+    epoch_length: Option<Duration>,
+    /// It may only grow, and must stay below the unbonding period
+    #[arg(long, value_parser = parse_duration)]
+    trusting_period: Option<Duration>,
+    /// It may only grow, to a year at most
+    #[arg(long, value_parser = parse_duration)]
+    unbonding_period: Option<Duration>,
+    /// The least that a member may ask for. Smaller seats stay
+    #[arg(long)]
+    min_stake: Option<Stake>,
+    /// The quota of every member that `set-quota` has not given one of its own
+    #[arg(long, value_name = "CLIENTS:ACCOUNTS:WINDOWS:HOLDS", value_parser = parse_quota)]
+    quota: Option<Quota>,
+}
+
+impl From<RuleChangeArgs> for RuleChange {
+    fn from(args: RuleChangeArgs) -> Self {
+        Self {
+            epoch_seconds: args.epoch_length.map(|span| span.as_secs()),
+            trusting_seconds: args.trusting_period.map(|span| span.as_secs()),
+            unbonding_seconds: args.unbonding_period.map(|span| span.as_secs()),
+            min_stake: args.min_stake,
+            quota: args.quota,
+        }
+    }
+}
+
+fn parse_quota(text: &str) -> Result<Quota> {
+    match text.split(':').map(str::parse).collect::<Result<Vec<u64>, _>>()?[..] {
+        [clients, accounts, windows, holds] => Ok(Quota { clients, accounts, windows, holds }),
+        _ => bail!("write CLIENTS:ACCOUNTS:WINDOWS:HOLDS"),
+    }
+}
+
+fn parse_role(text: &str) -> Result<KeyRole> {
+    let roles = [KeyRole::Operator, KeyRole::Recovery];
+    roles.into_iter().find(|role| role.to_string() == text).context("write `operator` or `recovery`")
+}
+
+fn list(motions: &[OpenMotion], output: Output) -> Result<()> {
+    if motions.is_empty() {
+        output.remark("No motion is open.");
+    }
+    for open in motions {
+        let OpenMotion { number, motion, approved_by, needed, expires, .. } = open;
+        let governors: Vec<_> = approved_by.iter().map(|governor| governor.0).collect();
+        let text = format!(
+            "motion {number}: {motion}\n  {} of {needed} approvals, by governors {governors:?}, until {}",
+            governors.len(),
+            date(*expires)
+        );
+        output.show(open, text)?;
+    }
+    Ok(())
+}
+
+impl Session {
+    async fn open_motions(&self) -> Result<Vec<OpenMotion>> {
+        let governance = self.node_status().await?.governance;
+        Ok(governance.context("the node that answered has no ledger yet; ask another")?.motions)
+    }
+
+    /// The motion with this number, from its proved entry. That it is still open is only a node's word, which
+    /// guards against a mistyped number and is not relied on.
+    async fn motion(&self, number: Position) -> Result<Motion> {
+        let is_open = self.open_motions().await?.iter().any(|open| open.number == number);
+        if !is_open {
+            bail!(
+                "no motion with the number {number} is open; `epochal governor motions` lists those that are"
+            );
+        }
+        let entries = self.client.log(number, 1, self.timeout).await?;
+        match entries.first().and_then(|entry| entry.request()).map(|(request, _)| request.operation()) {
+            Some(Operation::Approve(motion)) => Ok(motion),
+            _ => bail!("a node lists motion {number}, but the log has no approval at that position"),
+        }
+    }
+}

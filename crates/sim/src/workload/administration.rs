@@ -1,0 +1,149 @@
+//! Governors who change the rules, and a member whose operator key and recovery key keep trying to replace each other.
+//!
+//! The member has no seat, so nothing that happens to it hinders the churn. Only one request is in flight at a time,
+//! since one that was signed with a key which is then replaced would never get an entry.
+
+use epochal_ledger::Rules;
+use epochal_protocol::{
+    Content, GovernorId, KeyRole, MemberId, Motion, Operation, Outcome, Quota, RequestId, RuleChange,
+    SecretKey, Sender, Stake,
+};
+
+use crate::{Rng, Verdict, World};
+
+const GOVERNOR: Sender = Sender::Governor(GovernorId(0));
+/// No stake that the fault phase asks for is smaller.
+const HIGHEST_MIN_STAKE: u64 = 5;
+
+pub(crate) struct Administration {
+    rng: Rng,
+    member: MemberId,
+    operator: Holder,
+    recovery: Holder,
+    in_flight: Option<RequestId>,
+}
+
+/// The holder of one of the member's keys.
+struct Holder {
+    key: SecretKey,
+    /// The key with which it wants to replace the other.
+    candidate: SecretKey,
+}
+
+impl Holder {
+    fn new(key: SecretKey, rng: &mut Rng) -> Self {
+        Self { key, candidate: SecretKey::generate(&mut rng.fork()) }
+    }
+}
+
+impl World {
+    /// Admits the member and names its recovery key. From then on the requests go on beside the scripted clients.
+    pub fn begin_administration(&mut self) -> Verdict {
+        let mut rng = Rng::new(self.plan.seed, "administration");
+        let [operator, recovery, node] = [(); 3].map(|()| SecretKey::generate(&mut rng.fork()));
+        let admit = Motion::Admit {
+            name: "contested".into(),
+            operator_key: operator.public(),
+            node_key: node.public(),
+            address: "contested:7000".into(),
+            ceiling: None,
+        };
+        let governor = self.participants.governor.clone();
+        let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
+        self.arrange(
+            Sender::Operator(member),
+            &operator,
+            Operation::SetRecoveryKey { key: recovery.public() },
+        )?;
+        let (operator, recovery) = (Holder::new(operator, &mut rng), Holder::new(recovery, &mut rng));
+        self.administration = Some(Administration { rng, member, operator, recovery, in_flight: None });
+        Ok(())
+    }
+
+    /// Begins the next request, if the last has been saved.
+    pub(crate) fn administer(&mut self) {
+        let Some(mut administration) = self.administration.take() else { return };
+        let last = administration.in_flight.map(|id| self.saved(id).and_then(|entry| entry.request()));
+        if let Some(Some((request, Outcome::Done))) = last {
+            administration.on_done(&request.operation());
+        }
+        if !matches!(last, Some(None)) {
+            let (sender, operation) = administration.draw();
+            let key = match sender {
+                Sender::Operator(_) => administration.operator.key.clone(),
+                Sender::Recovery(_) => administration.recovery.key.clone(),
+                _ => self.participants.governor.clone(),
+            };
+            administration.in_flight = Some(self.submit(sender, &key, &operation));
+        }
+        self.administration = Some(administration);
+    }
+
+    /// Whether this sender's key is ever replaced, so that a node which is behind may not know it.
+    pub(crate) fn changes_keys(&self, sender: Sender) -> bool {
+        let contested = self.administration.as_ref().map(|administration| administration.member);
+        matches!(sender, Sender::Operator(member) | Sender::Recovery(member) if Some(member) == contested)
+    }
+
+    /// Notes in the coverage what came of each such request.
+    pub(crate) fn count_administration(&mut self) {
+        let Some(Administration { member, .. }) = self.administration else { return };
+        for entry in self.history.entries() {
+            let Content::Request { request, outcome } = &entry.content else { continue };
+            let what = match request.operation() {
+                Operation::SetRecoveryKey { .. } => "recovery key",
+                Operation::RecoverOperatorKey { .. } => "operator key",
+                Operation::CancelKeyChange => "cancellation",
+                Operation::RequestRekey { .. } => "rekeying",
+                Operation::Approve(Motion::SetRules(_)) => "rules",
+                Operation::Approve(Motion::UpholdKeyChange { member: of, .. }) if of == member => "upholding",
+                _ => continue,
+            };
+            match outcome {
+                Outcome::Refused(why) => self.coverage.note(&format!("{what}: {why:?}")),
+                Outcome::Scheduled { .. } => self.coverage.note(&format!("{what}: scheduled")),
+                _ => self.coverage.note(&format!("{what}: done")),
+            }
+        }
+    }
+}
+
+impl Administration {
+    fn on_done(&mut self, operation: &Operation) {
+        let (winner, loser) = match operation {
+            Operation::SetRecoveryKey { .. } => (&mut self.operator, &mut self.recovery),
+            Operation::RecoverOperatorKey { .. } => (&mut self.recovery, &mut self.operator),
+            _ => return,
+        };
+        let fresh = SecretKey::generate(&mut self.rng.fork());
+        *loser = Holder::new(std::mem::replace(&mut winner.candidate, fresh), &mut self.rng);
+    }
+
+    fn draw(&mut self) -> (Sender, Operation) {
+        let (member, rng) = (self.member, &mut self.rng);
+        let (sender, holder, replaces) = match rng.percent(50) {
+            true => (Sender::Operator(member), &self.operator, KeyRole::Recovery),
+            false => (Sender::Recovery(member), &self.recovery, KeyRole::Operator),
+        };
+        let key = holder.candidate.public();
+        match (rng.within(0..=99), replaces) {
+            (0..3, _) => (sender, Operation::CancelKeyChange),
+            (3..10, _) => (GOVERNOR, Operation::Approve(Motion::UpholdKeyChange { member, replaces, key })),
+            (10..20, _) => (GOVERNOR, Operation::Approve(Motion::SetRules(draw_change(rng)))),
+            (_, KeyRole::Recovery) => (sender, Operation::SetRecoveryKey { key }),
+            (_, KeyRole::Operator) => (sender, Operation::RecoverOperatorKey { key }),
+        }
+    }
+}
+
+/// A change of rules that is sometimes out of bounds.
+fn draw_change(rng: &mut Rng) -> RuleChange {
+    let first = Rules::default();
+    RuleChange {
+        epoch_seconds: rng.percent(30).then(|| rng.one_of([0, 1, 2, 86_400, first.trusting_seconds])),
+        trusting_seconds: rng.percent(20).then(|| first.trusting_seconds - 2 + rng.within(0..=20)),
+        unbonding_seconds: rng.percent(20).then(|| first.unbonding_seconds - 2 + rng.within(0..=20)),
+        min_stake: rng.percent(30).then(|| Stake(rng.within(0..=HIGHEST_MIN_STAKE))),
+        quota: rng.percent(30).then(|| Quota { clients: rng.within(100..=200), ..first.quota }),
+    }
+}
