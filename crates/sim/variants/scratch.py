@@ -9,18 +9,28 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
-# Nothing else is built from the copy, so no alteration can reach `epochal`.
+# The copy has a target folder of its own, so no alteration can reach the `epochal` that is shipped.
 COPY = ROOT / "target" / "planted"
 
-# Each suite of tests, with its crate and its target there.
-SUITES = {"scenarios": ("sim", "scenarios"), "rules": ("consensus", "rules"), "ledger": ("ledger", "rules")}
+# Each suite of tests, with its crate and its target there. The target "lib" is the crate's unit tests.
+SUITES = {
+    "scenarios": ("sim", "scenarios"),
+    "rules": ("consensus", "rules"),
+    "ledger": ("ledger", "rules"),
+    "storage": ("storage", "store"),
+    "node": ("node", "node"),
+    "sdk": ("client", "sdk"),
+    "command": ("cli", "processes"),
+    **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "replica", "node")},
+}
 TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-signatures"]
 
 
 def sources():
     """Every file that the build needs, by its path in the workspace."""
     paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock", *ROOT.glob("proto/**/*"), *ROOT.glob("crates/**/*")]
-    paths += ROOT.glob("bench/micro/**/*")
+    for pattern in ("bench/micro/**/*", "bench/round-trips.csv", "deploy/config.toml"):
+        paths += ROOT.glob(pattern)
     files = {str(path.relative_to(ROOT)): path.read_bytes() for path in paths if path.is_file()}
     lints = b"[workspace.lints.rust]\n"
     files["Cargo.toml"] = files["Cargo.toml"].replace(lints, lints + b'unused = "allow"\n')
@@ -42,18 +52,35 @@ def write_copy(files):
             copy.write_bytes(content)
 
 
-def build(suite):
-    """The program that holds a suite, and the names of its tests."""
-    crate, target = SUITES[suite]
-    flags = ["--test", target, "--no-run", "--message-format", "json"]
-    # The ledger's tests hold it against roots that were computed with real keys.
-    flags += ["--profile", "simulation"] if crate == "ledger" else TOY_BUILD
-    command = ["cargo", "test", "--quiet", "--package", f"epochal-{crate}", "--target-dir", "target", *flags]
+def compile_tests(flags):
+    """The test programs that these flags of Cargo select, by crate and target."""
+    command = ["cargo", "test", "--quiet", "--no-run", "--message-format", "json", "--target-dir", "target", *flags]
     built = subprocess.run(command, cwd=COPY, stdout=subprocess.PIPE, text=True)
     reports = [json.loads(line) for line in built.stdout.splitlines()]
     if built.returncode:
         notes = [report["message"] for report in reports if "message" in report]
         sys.exit("".join(note["rendered"] for note in notes if note["level"] == "error"))
-    program = next(report["executable"] for report in reports if report.get("target", {}).get("name") == target)
-    listed = subprocess.run([program, "--list"], capture_output=True, text=True, check=True).stdout
-    return program, re.findall(r"^(\S+): test$", listed, re.MULTILINE)
+    programs = {}
+    for report in reports:
+        if report.get("executable") and report["profile"]["test"]:
+            target = "lib" if "lib" in report["target"]["kind"] else report["target"]["name"]
+            programs[Path(report["manifest_path"]).parent.name, target] = report["executable"]
+    return programs
+
+
+def build(suites):
+    """The program that holds each of these suites. Only the simulator's has toy signatures."""
+    programs = {}
+    if "scenarios" in suites:
+        programs |= compile_tests(["--package", "epochal-sim", "--test", "scenarios", *TOY_BUILD])
+    if targets := {SUITES[suite][1] for suite in suites if suite != "scenarios"}:
+        selection = ["--lib" if target == "lib" else f"--test={target}" for target in sorted(targets)]
+        # Selecting every package gives each dependency one set of features, so that it is compiled once.
+        programs |= compile_tests(["--workspace", *selection])
+    return {suite: programs[SUITES[suite]] for suite in suites}
+
+
+def tests_in(program, *flags):
+    """The names of a program's tests."""
+    listed = subprocess.run([program, "--list", *flags], capture_output=True, text=True, check=True).stdout
+    return re.findall(r"^(\S+): test$", listed, re.MULTILINE)

@@ -33,6 +33,8 @@ pub struct SafetyChecker {
     tainted: BTreeMap<BlockId, &'static str>,
     /// The false signatures that it put in justifies.
     forgeries: BTreeSet<BlsSignature>,
+    /// Whether signatures go unchecked, so that a script can show what follows from an improper one.
+    is_off: bool,
 }
 
 /// What has been signed under one signing record. It is lost, copied and restored along with that record.
@@ -51,6 +53,10 @@ pub struct SigningHistory {
 }
 
 impl SafetyChecker {
+    pub fn switch_off(&mut self) {
+        self.is_off = true;
+    }
+
     pub fn saw_header(&mut self, header: &Header) {
         let id = header.id();
         self.headers.insert(id, header.clone());
@@ -116,6 +122,9 @@ impl SafetyChecker {
         signing_history: &mut SigningHistory,
         history: &History,
     ) -> Verdict {
+        if self.is_off {
+            return Ok(());
+        }
         match signed {
             Signed::Vote(Vote { vote_data, .. }) => {
                 if vote_data.commits.is_some_and(|commit| commit.block == vote_data.block) {

@@ -65,6 +65,12 @@ impl World {
         participants.banks.into_iter().map(|bank| bank.node).zip(participants.founding_keys).collect()
     }
 
+    /// Stops checking signatures against the safety rules, for a script that signs blocks itself. The promises are
+    /// still checked, so a broken rule shows as the fork or the loss that it leads to.
+    pub fn judge_outcomes_only(&mut self) {
+        self.safety_checker.switch_off();
+    }
+
     /// Gives a running process the attacker that its machine should have.
     pub(crate) fn arm(&mut self, id: MachineId) {
         let machine = &mut self.machines[id];

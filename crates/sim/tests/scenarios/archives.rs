@@ -158,6 +158,26 @@ fn a_volume_that_only_one_archive_has_is_kept_by_the_members_through_any_turnove
     wait(&mut world, "that volume's entries are proved", |world| world.is_finished(read))
 }
 
+/// One archive goes on beyond the missing volume, and all three are sound below it.
+#[test]
+fn the_archived_position_stops_at_a_volume_that_only_one_archive_has() -> Verdict {
+    const END_OF_THE_VOLUME: Position = Position(4 * 32);
+    let [whole, leaky @ ..] = three_archives();
+    let leaky = leaky.map(|disk| Arc::new(Leaky(disk)) as Arc<dyn Archive>);
+    let mut world = with([Arc::new(whole) as Arc<dyn Archive>].into_iter().chain(leaky))?;
+    let archived = |world: &World| world.status(0).expect("running").history.archived;
+    hand_over(&mut world)?;
+    wait(&mut world, "the first close is archived", |world| archived(world) > Position(0))?;
+
+    wait(&mut world, "the volume is full", |world| world.history.position() > END_OF_THE_VOLUME)?;
+    for _ in 0..3 {
+        hand_over(&mut world)?;
+        world.run_for(DAY)?;
+    }
+    assert!(archived(&world) < END_OF_THE_VOLUME, "{}", archived(&world));
+    Ok(())
+}
+
 #[test]
 fn no_leaver_is_released_on_the_strength_of_archives_that_have_lost_the_old_history() -> Verdict {
     let archives = three_archives();

@@ -19,6 +19,7 @@ mod load;
 mod lost_history;
 mod ordering;
 mod participation;
+mod puppet;
 mod reads;
 mod regressions;
 mod script;

@@ -1,0 +1,213 @@
+//! A Byzantine leader that a script plays block by block, over a network that the script controls.
+//!
+//! The other three validators are a quorum. They see only the blocks and QCs that the script gives them, so nothing
+//! has been certified when it begins, and every TC lets a view start on the epoch's checkpoint.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use epochal_consensus::ViewCertificate;
+use epochal_protocol::{
+    Block, BlockRef, Committee, Header, Payload, Proposal, Qc, Rank, Request, SeatIndex, SignatureAggregator,
+    Time, Timeout, View, Vote, VotingSecret,
+};
+use epochal_replica::Message;
+use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const ATTACKER: MachineId = 0;
+const HONEST: Range<MachineId> = 1..4;
+
+/// What the attacker has overheard.
+#[derive(Default)]
+struct Overheard {
+    votes: Vec<(MachineId, Vote)>,
+    requests: Vec<Request>,
+}
+
+struct Puppet {
+    world: World,
+    committee: Committee,
+    key: VotingSecret,
+    overheard: Rc<RefCell<Overheard>>,
+    root: Qc,
+    view: View,
+    block_time: Time,
+}
+
+impl Puppet {
+    fn new() -> Verdict<Self> {
+        let mut world = World::new(Plan { load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+        world.judge_outcomes_only();
+        let overheard = Rc::new(RefCell::new(Overheard::default()));
+        let tap = overheard.clone();
+        world.lose_messages(Box::new(move |from, _, message| {
+            match message {
+                Message::Vote(vote) => tap.borrow_mut().votes.push((from, vote.clone())),
+                Message::Forward { requests, .. } => {
+                    tap.borrow_mut().requests.extend_from_slice(requests.requests())
+                }
+                Message::Block(_) | Message::Shard(_) => {}
+                _ => return false,
+            }
+            true
+        }));
+        let genesis = world.history.latest_checkpoint().checkpoint.clone();
+        let committee = genesis.next_committee().expect("it sits");
+        let (root, key) = (Qc::root(&committee).into_inner(), world.founders_keys().swap_remove(ATTACKER).1);
+        let block_time = genesis.ledger_head.time;
+        let mut puppet = Self { world, committee, key, overheard, root, view: View(0), block_time };
+        puppet.world.run_for(ms(500))?;
+        Ok(puppet)
+    }
+
+    /// Lets views fail until a new one of the attacker's has just begun.
+    fn await_turn(&mut self) -> Verdict {
+        let leads = |world: &World| HONEST.clone().all(|id| leader(world, id) == ATTACKER);
+        self.world.run_until("another validator leads", seconds(120), |world| !leads(world))?;
+        self.world.run_until("the attacker leads", seconds(120), leads)?;
+        self.view = self.world.status(HONEST.start).expect("running").view;
+        Ok(())
+    }
+
+    /// A client's transfer, which the attacker overhears on its way to a leader.
+    fn transfer(&mut self) -> Verdict<Request> {
+        let id = self.world.pay(Some(HONEST.start));
+        let find = || self.overheard.borrow().requests.iter().find(|request| request.id() == id).cloned();
+        self.world.run_until("the transfer is forwarded", seconds(120), |_| find().is_some())?;
+        Ok(find().expect("just seen"))
+    }
+
+    /// A block of the present view that asks to be confirmed.
+    fn block(&mut self, parent: BlockRef, justify: &Qc, requests: &[Request]) -> Block {
+        let payload = Payload::new(requests);
+        self.block_time = self.block_time.next();
+        let header = Header {
+            epoch: self.committee.epoch(),
+            view: self.view,
+            height: parent.height.next(),
+            parent: parent.id,
+            time: self.block_time,
+            last: false,
+            confirm: true,
+            justify: justify.clone(),
+            payload_hash: payload.hash(),
+            payload_len: payload.bytes().len() as u32,
+            coding: None,
+        };
+        Block { proposal: Proposal::sign(self.committee.network(), header, &self.key), payload }
+    }
+
+    /// A block whose parent and justify are the epoch's checkpoint.
+    fn first_block(&mut self, requests: &[Request]) -> Block {
+        let root = self.root.clone();
+        self.block(root.vote_data.block, &root, requests)
+    }
+
+    /// Sends every honest validator a message, and returns the QC that their votes make, if they make one.
+    fn send(&mut self, message: Message) -> Verdict<Option<Qc>> {
+        self.overheard.borrow_mut().votes.clear();
+        HONEST.for_each(|to| self.world.slip(ATTACKER, to, message.clone()));
+        self.world.run_for(ms(10))?;
+        let mut tallies = BTreeMap::new();
+        let votes = std::mem::take(&mut self.overheard.borrow_mut().votes);
+        Ok(votes.into_iter().find_map(|(from, Vote { vote_data, share })| {
+            let tally = tallies.entry(vote_data.block).or_insert_with(|| SignatureAggregator::new(vote_data));
+            let qc = tally.add(&self.committee, SeatIndex(from as u16), &share, &mut BTreeSet::new());
+            qc.map(|qc| qc.into_inner())
+        }))
+    }
+
+    fn certify(&mut self, block: Block) -> Verdict<Option<Qc>> {
+        self.send(Message::Block(block))
+    }
+
+    /// Has a block certified and then confirmed, and returns the commit certificate, which only the attacker holds.
+    fn commit(&mut self, block: Block) -> Verdict<Option<Qc>> {
+        self.certify(block)?.map_or(Ok(None), |qc| self.send(certificate(qc)))
+    }
+
+    /// Has a block with one transfer certified, hides its QC, and waits for the attacker's next view. Returns that QC,
+    /// and a rival block with another transfer.
+    fn hidden_qc_and_rival(&mut self) -> Verdict<(Qc, Block)> {
+        let (first, second) = (self.transfer()?, self.transfer()?);
+        self.await_turn()?;
+        let hidden = self.first_block(&[first]);
+        let hidden = self.certify(hidden)?.expect("the block is in order");
+        self.await_turn()?;
+        Ok((hidden, self.first_block(&[second])))
+    }
+
+    /// Sends a message with a false signature. Whoever checked it would ban the attacker, and ignore its next block.
+    fn goes_unverified(mut self, forge: impl FnOnce(&mut Self) -> Message) -> Verdict {
+        self.await_turn()?;
+        let forgery = forge(&mut self);
+        self.send(forgery)?;
+        let block = self.first_block(&[]);
+        assert!(self.certify(block)?.is_some(), "the false signature was noticed, so it was checked");
+        Ok(())
+    }
+}
+
+fn certificate(qc: Qc) -> Message {
+    Message::Certificate(ViewCertificate::Qc(Arc::new(qc)))
+}
+
+/// Each branch has a proper first block of the view. They are at different heights, so they are no equivocation.
+#[test]
+fn a_leader_cannot_have_two_branches_of_one_view_committed() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let (hidden, rival) = puppet.hidden_qc_and_rival()?;
+    let paid = rival.payload.requests()[0].id();
+    let one = puppet.commit(rival)?.expect("the first branch is in order");
+    let above_hidden = puppet.block(hidden.vote_data.block, &hidden, &[]);
+    let other = puppet.commit(above_hidden)?;
+
+    let Puppet { mut world, .. } = puppet;
+    for (to, commit) in HONEST.zip([one].into_iter().chain(other)) {
+        world.slip(ATTACKER, to, certificate(commit));
+    }
+    world.run_for(ms(10))?;
+    world.heal_network();
+    settle(&mut world, Some(2))?;
+    wait(&mut world, "the committed transfer is saved", |world| world.saved(paid).is_some())?;
+    assert_eq!(world.saved(paid), world.history.entries().first());
+    Ok(())
+}
+
+/// The model finds no fork without this rule. But a block's window is reckoned from its justify, and that bounds the
+/// weight of an uncommitted chain only if the justify is on the chain.
+#[test]
+fn a_block_gets_no_vote_on_the_strength_of_another_branchs_qc() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let (hidden, rival) = puppet.hidden_qc_and_rival()?;
+    let own = puppet.certify(rival)?.expect("the block is in order");
+    let stray = puppet.block(own.vote_data.block, &hidden, &[]);
+    let child = puppet.block(stray.header().reference(), &own, &[]);
+    assert_eq!(puppet.certify(stray)?, None);
+    assert!(puppet.certify(child)?.is_some(), "the voters hold the stray block, and still vote in this view");
+    Ok(())
+}
+
+/// If it were, a peer could repeat it at no cost, since a true signature would get nobody banned.
+#[test]
+fn a_block_that_is_of_no_use_is_not_verified() -> Verdict {
+    Puppet::new()?.goes_unverified(|puppet| {
+        let mut block = puppet.first_block(&[]);
+        block.proposal.header.view.0 += 10;
+        Message::Block(block)
+    })
+}
+
+#[test]
+fn a_timeout_that_is_of_no_use_is_not_verified() -> Verdict {
+    Puppet::new()?.goes_unverified(|Puppet { committee, root, view, .. }| {
+        let (boast, false_key) = (Rank { view: *view, ..root.rank() }, VotingSecret::from_seed(&[0; 64]));
+        let timeout = Timeout::sign(committee, SeatIndex(ATTACKER as u16), &false_key, *view, boast);
+        Message::Timeout { timeout, high_qc: root.clone() }
+    })
+}
