@@ -189,3 +189,51 @@ impl Mempool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::NetworkId;
+
+    use super::*;
+    use crate::mempool::proposal_queue::tests::transfers;
+    use crate::testing::{Fixture, millis};
+
+    fn call(id: u64, credential: u32) -> Unchecked {
+        let connection = ConnectionId { credential, number: 0 };
+        Unchecked { call_id: CallId(id), connection, judged_at: Position(0) }
+    }
+
+    #[test]
+    fn a_flood_has_few_jobs_at_once_and_another_credential_is_in_the_first() {
+        let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+        let request = transfers(0, 0..1, 1).remove(0);
+        (0..5 * limits::CHECK_BATCH).for_each(|_| mempool.submit(call(0, 0), request.clone()));
+        mempool.submit(call(1, 1), request);
+        mempool.check_signatures(cx.now, millis(10), &mut out);
+        assert_eq!(out.take_actions().len(), MAX_JOBS);
+        assert!(mempool.take_checked(1).iter().any(|call| call.call_id == CallId(1)));
+    }
+
+    #[test]
+    fn a_resend_costs_no_second_check_and_is_answered_with_the_first_call() {
+        let (Fixture { cx, mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+        let requests = transfers(0, 0..1, 1);
+        let verified = Request::verify_each(requests.clone(), NetworkId::ZERO, &mut out.rng).remove(0);
+        mempool.hold(call(0, 0), verified.unwrap());
+        mempool.submit(call(1, 1), requests[0].clone());
+        mempool.check_signatures(cx.now, millis(10), &mut out);
+        assert!(out.take_actions().is_empty());
+        assert_eq!(mempool.remove(requests[0].id()), [CallId(0), CallId(1)]);
+        assert!(mempool.is_empty());
+    }
+
+    #[test]
+    fn credit_is_announced_again_when_a_stall_begins_and_not_while_nothing_changes() {
+        let (Fixture { mut out, .. }, mut mempool) = (Fixture::new(), Mempool::default());
+        let announcements = [false, false, true].map(|is_stalled| {
+            mempool.announce_credit(4, is_stalled, &mut out);
+            out.take_actions().len()
+        });
+        assert_eq!(announcements, [1, 0, 1]);
+    }
+}

@@ -70,3 +70,44 @@ impl Forwarder {
         self.next_forward = Time(0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, millis, next_checkpoint};
+
+    #[test]
+    fn suspected_leaders_are_passed_over_unless_all_are() {
+        let Fixture { cx, .. } = Fixture::new();
+        assert_eq!(Leader::next(&cx, View(5), None, |leader| leader.view > View(6)).view, View(7));
+        assert_eq!(Leader::next(&cx, View(5), None, |_| false).view, View(5));
+    }
+
+    #[test]
+    fn once_the_close_is_committed_requests_go_to_the_next_epochs_first_leader() {
+        let Fixture { cx, .. } = Fixture::new();
+        let closed = next_checkpoint(&cx.checkpoint.checkpoint, 0).checkpoint;
+        let leader = Leader::next(&cx, View(5), Some(&closed), |_| true);
+        assert_eq!((leader.epoch, leader.view), (cx.epoch().next(), View(1)));
+    }
+
+    #[test]
+    fn a_leader_is_new_in_each_view_even_if_it_is_the_same_node() {
+        let leader = Leader::next(&Fixture::new().cx, View(1), None, |_| true);
+        let mut forwarder = Forwarder::default();
+        let is_new = [1, 1, 2].map(|view| forwarder.follow(Leader { view: View(view), ..leader }));
+        assert_eq!(is_new, [true, false, true]);
+    }
+
+    #[test]
+    fn requests_wait_for_the_next_vote_only_in_a_large_committee() {
+        for (seats, waits) in [(FEW_SEATS, false), (FEW_SEATS + 1, true)] {
+            let (Fixture { cx, .. }, mut forwarder) =
+                (Fixture::with_stakes(&vec![1; seats]), Forwarder::default());
+            forwarder.on_forwarded(&cx, millis(10));
+            assert_eq!(forwarder.next_forward() > cx.now, waits);
+            forwarder.on_vote_sent();
+            assert!(forwarder.next_forward() <= cx.now);
+        }
+    }
+}

@@ -139,3 +139,57 @@ impl Participation {
         Some(self.members.entry(member).or_default())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, millis, node};
+
+    const PEER: MemberId = MemberId(1);
+
+    /// A QC of this view, which seats 0 to 2 have signed.
+    fn show_qc(participation: &mut Participation, fixture: &mut Fixture, view: u64) {
+        let block = fixture.block(view, fixture.tree.root(), &fixture.root_qc());
+        participation.on_qc(&fixture.cx.committee, &fixture.qc(&block), &fixture.cx.me, fixture.cx.now);
+    }
+
+    #[test]
+    fn a_vote_counts_for_a_while_and_a_timeout_only_as_waiting() {
+        let (Fixture { cx, .. }, mut participation) = (Fixture::new(), Participation::default());
+        participation.on_vote(&cx.committee, &node(1), View(1), View(1), cx.now);
+        participation.on_timeout(&cx.committee, &node(1), cx.now + millis(5));
+        let after = |wait| participation.activity(PEER, cx.now + wait);
+        assert_eq!(after(RECENT - millis(1)), Activity::Voting);
+        assert_eq!(after(RECENT), Activity::Waiting);
+        assert_eq!(after(RECENT + millis(5)), Activity::Silent);
+    }
+
+    #[test]
+    fn a_vote_of_a_distant_view_or_from_a_stranger_does_not_count() {
+        let (Fixture { cx, .. }, mut participation) = (Fixture::new(), Participation::default());
+        participation.on_vote(&cx.committee, &node(1), View(1), View(2 + VIEWS_APART), cx.now);
+        participation.on_vote(&cx.committee, &node(9), View(1), View(1), cx.now);
+        assert!(participation.members.is_empty());
+    }
+
+    #[test]
+    fn after_a_reconnection_only_a_qc_of_a_later_view_counts() {
+        let (mut fixture, mut participation) = (Fixture::new(), Participation::default());
+        show_qc(&mut participation, &mut fixture, 1);
+        fixture.advance(millis(1));
+        participation.on_connected(&fixture.cx.committee, &node(1), View(1), fixture.cx.now);
+        show_qc(&mut participation, &mut fixture, 1);
+        assert_eq!(participation.activity(PEER, fixture.cx.now), Activity::Silent);
+        show_qc(&mut participation, &mut fixture, 2);
+        assert_eq!(participation.activity(PEER, fixture.cx.now), Activity::Voting);
+    }
+
+    #[test]
+    fn a_vote_goes_to_everyone_once_a_period_and_only_if_qcs_leave_us_out() {
+        let (mut fixture, mut participation) = (Fixture::new(), Participation::default());
+        show_qc(&mut participation, &mut fixture, 1);
+        let due = fixture.cx.now + ANNOUNCE_PERIOD;
+        let announced = [fixture.cx.now, due, due].map(|now| participation.take_announcement(now));
+        assert_eq!(announced, [false, true, false]);
+    }
+}

@@ -96,3 +96,46 @@ impl Balances {
         self.proving -= count;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Action;
+    use crate::testing::Fixture;
+
+    fn query(credential: u32, position: u64) -> BalanceQuery {
+        let connection = ConnectionId { credential, number: 0 };
+        BalanceQuery {
+            account: AccountId(0),
+            position: Position(position),
+            call_id: CallId(position),
+            connection,
+        }
+    }
+
+    #[test]
+    fn while_transfers_queue_reads_get_a_share_of_their_rate_and_a_light_reader_is_in_it() {
+        let (mut fixture, mut balances) = (Fixture::new(), Balances::default());
+        (0..1000).for_each(|_| balances.push(query(0, 0)));
+        balances.push(query(1, 0));
+        let mut take =
+            |fixture: &mut Fixture, rate| balances.take_batch(fixture.cx.now, rate, &mut fixture.out);
+        let batch = take(&mut fixture, Some(20_000));
+        assert!(batch.len() == 100 && batch.iter().any(|query| query.connection.credential == 1));
+        assert!(take(&mut fixture, Some(20_000)).is_empty());
+        fixture.advance(PERIOD);
+        assert_eq!(take(&mut fixture, Some(20_000)).len(), 100);
+        assert_eq!(take(&mut fixture, None).len(), 801);
+    }
+
+    #[test]
+    fn a_query_is_not_proved_by_a_ledger_that_has_gone_back_or_is_unreadable() {
+        for (is_readable, proved) in [(true, 1), (false, 0)] {
+            let (Fixture { cx, mut out, .. }, mut balances) = (Fixture::new(), Balances::default());
+            balances.prove(&cx, vec![query(0, 5), query(0, 6)], Position(5), is_readable, &mut out);
+            let refused =
+                out.take_actions().into_iter().filter(|action| matches!(action, Action::Reply { .. }));
+            assert_eq!((balances.proving, refused.count()), (proved, 2 - proved));
+        }
+    }
+}

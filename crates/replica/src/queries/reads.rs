@@ -249,3 +249,59 @@ fn why_not(readiness: Readiness) -> CallError {
         Readiness::Readable => CallError::NotYet,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, millis};
+
+    fn open(fixture: &Fixture, credential: u32, call: Call) -> OpenCall {
+        OpenCall::new(CallId(credential.into()), ConnectionId { credential, number: 0 }, call, fixture.cx.now)
+    }
+
+    #[test]
+    fn a_burst_of_calls_is_spread_over_steps_and_another_credential_is_in_the_first() {
+        let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
+        (0..3 * limits::CALLS_PER_STEP).for_each(|_| reads.on_call(open(&fixture, 0, Call::Status)));
+        reads.on_call(open(&fixture, 1, Call::Status));
+        let first = reads.take_new(&mut fixture.out);
+        assert!(first.len() == limits::CALLS_PER_STEP && first.iter().any(|call| call.id == CallId(1)));
+        assert_eq!(fixture.out.deadline(), fixture.cx.now);
+    }
+
+    #[test]
+    fn a_postponed_call_is_tried_again_when_the_ledger_moves_and_is_told_to_retry_in_the_end() {
+        let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
+        let readiness = Readiness::Readable;
+        reads.postpone(&fixture.cx, open(&fixture, 0, Call::Status), readiness);
+        assert!(reads.take_postponed(readiness, &mut fixture.out).is_empty());
+        reads.mark_dirty();
+        fixture.advance(MAX_POSTPONEMENT - millis(1));
+        let call = reads.take_postponed(readiness, &mut fixture.out).pop_front().unwrap();
+        assert!(matches!(reads.postpone(&fixture.cx, call, readiness), Routed::Waiting));
+
+        fixture.advance(millis(1));
+        let call = reads.take_postponed(readiness, &mut fixture.out).pop_front().unwrap();
+        assert!(matches!(
+            reads.postpone(&fixture.cx, call, readiness),
+            Routed::Reply(Err(CallError::NotYet))
+        ));
+    }
+
+    #[test]
+    fn the_latest_checkpoint_needs_no_disk_and_the_disk_has_few_reads_at_once() {
+        let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
+        fixture.enter_next_epoch();
+        let mut ask = |from| {
+            let call = open(&fixture, 0, Call::Checkpoints { from: Epoch(from) });
+            reads.route(&fixture.cx, call, None, Readiness::Asking)
+        };
+        assert!(matches!(ask(1), Routed::Reply(Ok(Response::Checkpoints(page))) if page.len() == 1));
+        (0..2 * limits::DISK_READS).for_each(|_| assert!(matches!(ask(0), Routed::Waiting)));
+        reads.feed_disk(&mut fixture.out);
+        assert_eq!(fixture.out.take_actions().len(), limits::DISK_READS);
+        assert_eq!(reads.on_read(None).err(), Some(CallError::HistoryMissing));
+        reads.feed_disk(&mut fixture.out);
+        assert_eq!(fixture.out.take_actions().len(), 1);
+    }
+}

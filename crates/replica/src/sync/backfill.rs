@@ -157,3 +157,54 @@ impl Backfill {
         Ok(has_kept)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{Certifiable, QuorumSignature};
+
+    use super::*;
+    use crate::testing::{Fixture, next_checkpoint};
+
+    /// The checkpoints of epochs 0 to 2.
+    fn chain(fixture: &Fixture) -> [Arc<CertifiedCheckpoint>; 3] {
+        let first = next_checkpoint(&fixture.cx.checkpoint.checkpoint, 0);
+        let second = next_checkpoint(&first.checkpoint, 0);
+        [fixture.cx.checkpoint.clone(), Arc::new(first), Arc::new(second)]
+    }
+
+    #[test]
+    fn only_the_true_ancestors_of_our_checkpoint_complete_the_history() {
+        let mut fixture = Fixture::new();
+        let [genesis, first, latest] = chain(&fixture);
+        let rival = Arc::new(next_checkpoint(&genesis.checkpoint, 1));
+        let unsigned = Arc::new(first.checkpoint.certified_by(QuorumSignature::NONE));
+        let mut backfill = Backfill::new(None, None, latest);
+        let mut offer = |child| {
+            let kept = backfill.on_checkpoints(&[genesis.clone(), child], fixture.cx.now, &mut fixture.out);
+            (kept.ok(), backfill.is_complete())
+        };
+        assert_eq!(offer(rival), (Some(false), false));
+        assert_eq!(offer(unsigned), (None, false));
+        assert_eq!(offer(first), (Some(true), true));
+    }
+
+    #[test]
+    fn checkpoints_on_disk_count_only_if_they_lead_up_to_the_latest() {
+        let [genesis, first, latest] = chain(&Fixture::new());
+        let with_kept = |newest| Backfill::new(None, Some((newest, genesis.clone())), latest.clone());
+        assert!(with_kept(first).is_complete());
+        assert!(!with_kept(genesis.clone()).is_complete());
+    }
+
+    #[test]
+    fn the_history_is_vouched_for_only_with_no_gap_and_with_the_exempt_part_checked() {
+        let mut backfill = Backfill::new(None, None, Fixture::new().cx.checkpoint);
+        for (checked, is_vouchable) in [(None, false), (Some(63), false), (Some(64), true)] {
+            let (checked, exempt) = (checked.map(Position), Position(64));
+            backfill.on_archives(ArchiveReport { checked, exempt, ..ArchiveReport::default() });
+            assert_eq!(backfill.vouchable().history, is_vouchable);
+        }
+        backfill.on_gap(Some(Position(65)..Position(70)));
+        assert!(!backfill.vouchable().history);
+    }
+}

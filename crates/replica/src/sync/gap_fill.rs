@@ -149,3 +149,37 @@ impl GapFill {
         (self.gap, self.is_storing) = (gap, false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Message;
+    use crate::testing::{Fixture, millis};
+
+    /// The first position, the last and the log's length in each request, when our log has this length.
+    fn requests(fill: &mut GapFill, fixture: &mut Fixture, length: u64) -> Vec<[u64; 3]> {
+        let head = LedgerHead { position: Position(length), ..fixture.cx.initial_head() };
+        fill.poll(&fixture.cx, head, &mut fixture.peers, millis(400), &mut fixture.out);
+        let request = |(_, message)| match message {
+            Message::FetchEntries { from, through, under } => [from.0, through.0, under.0],
+            other => panic!("{other:?} asks for no entries"),
+        };
+        fixture.sent().into_iter().map(request).collect()
+    }
+
+    #[test]
+    fn it_begins_with_one_range_and_starts_again_only_if_the_gap_moves() {
+        let gap = |from, until| Some(Position(from)..Position(until));
+        let (mut fill, mut fixture) = (GapFill::new(gap(1, 10_001)), Fixture::new());
+        fixture.connect_all();
+        assert_eq!(requests(&mut fill, &mut fixture, 10_000), [[1, RANGE_ENTRIES, 10_000]]);
+        fill.on_gap(gap(1, 10_001));
+        assert!(requests(&mut fill, &mut fixture, 20_000).is_empty());
+
+        // Peers may not have reached our newest head, so the old one serves for as long as it covers the gap.
+        fill.on_gap(gap(9_001, 10_001));
+        assert_eq!(requests(&mut fill, &mut fixture, 20_000), [[9_001, 10_000, 10_000]]);
+        fill.on_gap(gap(10_001, 10_002));
+        assert_eq!(requests(&mut fill, &mut fixture, 20_000), [[10_001, 10_001, 20_000]]);
+    }
+}

@@ -30,3 +30,19 @@ impl Headroom {
         self.0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_ping_moves_the_share_a_little_and_many_stop_at_its_bounds() {
+        let mut headroom = Headroom::FULL;
+        headroom.delayed(Duration::from_secs(60));
+        assert_eq!(headroom.share(), 1.0 - GAIN);
+        for (delay, bound) in [(2 * TARGET_DELAY, MIN_SHARE), (Duration::ZERO, 1.0)] {
+            (0..100).for_each(|_| headroom.delayed(delay));
+            assert_eq!(headroom.share(), bound);
+        }
+    }
+}
