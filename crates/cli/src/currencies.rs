@@ -56,11 +56,9 @@ async fn list(session: &Session, output: Output) -> Result<()> {
     Ok(())
 }
 
+/// What issuing and redeeming both take.
 #[derive(clap::Args)]
-pub struct IssueArgs {
-    /// The account to credit. The client must be the issuer of its currency
-    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
-    to: AccountId,
+struct SupplyChange {
     /// With a decimal point, in major units, like 2.50. Without, in minor units, like 250
     #[arg(long)]
     amount: Amount,
@@ -71,12 +69,33 @@ pub struct IssueArgs {
     signing: SigningArgs,
 }
 
+impl SupplyChange {
+    /// Sends the operation that is made from the reference, and from the amount in minor units of the account's currency.
+    async fn send(
+        self,
+        account: AccountId,
+        operation: impl FnOnce(u64, Reference) -> Operation,
+        output: Output,
+    ) -> Result<()> {
+        let amount = self.signing.network.minor_units(account, self.amount).await?;
+        let reference = self.signing.reference(self.reference, 0);
+        self.signing.send_as_client(operation(amount, reference), output).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct IssueArgs {
+    /// The account to credit. The client must be the issuer of its currency
+    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
+    to: AccountId,
+    #[command(flatten)]
+    change: SupplyChange,
+}
+
 impl IssueArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { to, amount, reference, signing } = self;
-        let (amount, reference) =
-            (signing.network.minor_units(to, amount).await?, signing.reference(reference, 0));
-        signing.send_as_client(Operation::Issue { to, amount, reference }, output).await
+        let Self { to, change } = self;
+        change.send(to, |amount, reference| Operation::Issue { to, amount, reference }, output).await
     }
 }
 
@@ -85,21 +104,13 @@ pub struct RedeemArgs {
     /// The account to debit, which the client must own
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     from: AccountId,
-    /// With a decimal point, in major units, like 2.50. Without, in minor units, like 250
-    #[arg(long)]
-    amount: Amount,
-    /// Your own name for it: a UUID, or 32 hexadecimal digits [default: random]
-    #[arg(long, value_parser = parse_reference)]
-    reference: Option<Reference>,
     #[command(flatten)]
-    signing: SigningArgs,
+    change: SupplyChange,
 }
 
 impl RedeemArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let Self { from, amount, reference, signing } = self;
-        let (amount, reference) =
-            (signing.network.minor_units(from, amount).await?, signing.reference(reference, 0));
-        signing.send_as_client(Operation::Redeem { from, amount, reference }, output).await
+        let Self { from, change } = self;
+        change.send(from, |amount, reference| Operation::Redeem { from, amount, reference }, output).await
     }
 }
