@@ -1,9 +1,9 @@
 //! The flags that `run` and `host` share.
 
 use std::path::PathBuf;
-use std::str::FromStr;
 
-use clap::{Args, ValueEnum};
+use clap::Args;
+use epochal_workload::{Burst, Offer, Rudeness};
 use serde::Serialize;
 
 use crate::round_trips::RoundTrips;
@@ -14,24 +14,12 @@ pub struct Scenario {
     /// Founding validators
     #[arg(long, default_value_t = 4)]
     pub validators: u32,
-    /// Transfers offered each second
-    #[arg(long, default_value_t = 1000)]
-    pub rate: u32,
-    /// How long the measured load lasts
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
-    pub seconds: u32,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub offer: Offer,
     /// Accounts, at 32 bytes of state each
     #[arg(long, default_value_t = 1_000_000)]
     pub accounts: u64,
-    /// Clients, each with its own key and connection
-    #[arg(long, default_value_t = 2000)]
-    pub clients: u32,
-    /// How the built-in load picks accounts
-    #[arg(long, value_enum, default_value_t = Skew::Zipf)]
-    pub skew: Skew,
-    /// Offers another rate for a while; may be repeated
-    #[arg(long = "burst", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
-    pub bursts: Vec<Burst>,
     /// Adds this many resends, and as many reads, each second for a while; may be repeated
     #[arg(long = "storm", value_name = "AT_S:SECONDS:RATE", conflicts_with = "workload")]
     pub storms: Vec<Burst>,
@@ -48,9 +36,6 @@ pub struct Scenario {
     /// day then lasts five seconds
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
     pub two_phase: Option<u32>,
-    /// Seconds of built-in load before the clock starts
-    #[arg(long, default_value_t = 2, conflicts_with = "workload")]
-    pub warm_up: u32,
     /// Makes the keys and the built-in load [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -67,14 +52,11 @@ pub struct Scenario {
     #[arg(long, value_name = "FILE")]
     pub events: Option<PathBuf>,
     /// Replaces the built-in load, and the flags that shape it, with network.json, trace.csv and events.csv
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["bursts", "warm_up"])]
     pub workload: Option<PathBuf>,
     /// Closes an epoch this often [default: only on an event]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub epoch_length: Option<u64>,
-    /// The longest that clients go on waiting once the load and the events have ended
-    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
-    pub drain: u32,
     /// Faults come from outside too, so the lab cannot tell when a quorum is up, except at the end
     #[arg(long)]
     pub outside_faults: bool,
@@ -131,48 +113,4 @@ pub struct Machine {
     /// The load generator's threads [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub load_threads: Option<u16>,
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Skew {
-    Zipf,
-    Uniform,
-}
-
-/// What rude clients send.
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Rudeness {
-    /// Valid transfers from one client
-    OneKey,
-    /// Valid transfers from 2,000 clients
-    ManyKeys,
-    /// Valid requests of the largest size
-    Batches,
-    /// The same requests again and again
-    Resends,
-    /// Reads of balances
-    Reads,
-    /// Transfers of their own with false signatures
-    Forgeries,
-    /// Transfers with false signatures in the name of the first polite client
-    Impersonation,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Burst {
-    pub at_s: u32,
-    pub seconds: u32,
-    pub rate: u32,
-}
-
-impl FromStr for Burst {
-    type Err = &'static str;
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split(':').map(str::parse).collect::<Result<Vec<u32>, _>>().as_deref() {
-            Ok(&[at_s, seconds, rate]) => Ok(Self { at_s, seconds, rate }),
-            _ => Err("write three whole numbers, such as 10:30:100000"),
-        }
-    }
 }

@@ -80,7 +80,7 @@ impl Plan {
 
     /// When clients and events stop waiting.
     pub fn deadline_us(&self) -> i64 {
-        self.workload.end_us() + i64::from(self.scenario.drain) * SECOND
+        self.workload.end_us() + i64::from(self.scenario.offer.drain) * SECOND
     }
 
     /// The same on every host that was given the same run.

@@ -15,6 +15,7 @@ use epochal_protocol::{
     AccountId, ClientId, NetworkId, Operation, PublicKey, Reference, Request, RequestId, Sender, Sequence,
     Signature, Transfer,
 };
+use epochal_workload::Rudeness;
 use futures_util::future::join_all;
 use futures_util::stream::poll_fn;
 use rayon::prelude::*;
@@ -22,7 +23,6 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::{Clock, SECOND};
-use crate::options::Rudeness;
 use crate::plan::{Holder, Plan, RUDE_CLIENTS};
 use crate::records::RudeRecord;
 use crate::workload::Call;

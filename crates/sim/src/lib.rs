@@ -36,6 +36,7 @@ pub use cluster::network::{Filter, LinkFaults};
 pub use cluster::resources::{Costs, Hardware, HostSpec, Resource, RoundTrips};
 pub use coverage::Coverage;
 pub use epochal_byzantine::Lie as Attack;
+pub use epochal_workload::{Rudeness, Skew};
 pub use faults::injection::{Crash, CrashPoint, Victims};
 pub use faults::phase::FaultPhase;
 pub use faults::tampering::Lie;
@@ -50,7 +51,7 @@ pub use runs::waits::{Trial, Waits};
 pub use trace::Trace;
 pub use violation::{Promise, Verdict, Violation};
 pub use workload::clients::ClientOpId;
-pub use workload::traffic::{Population, Rudeness, Skew, Timing, TrafficStats};
+pub use workload::traffic::{Population, Timing, TrafficStats};
 pub use world::World;
 
 /// A machine's place among those of its [`World`].

@@ -3,12 +3,13 @@
 use anyhow::{Result, bail};
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{AccountId, ClientId, SeededRng};
+use epochal_workload::{Burst, Skew};
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 
 use super::{Call, Population, Step};
 use crate::clock::SECOND;
-use crate::options::{Burst, Scenario, Skew};
+use crate::options::Scenario;
 
 const BALANCE: u64 = 1_000_000;
 const MEAN_STAKE: f64 = 1000.0;
@@ -17,7 +18,7 @@ const TRANSFERS_PER_READ: u32 = 10;
 const TRANSFERS_PER_LARGE_ONE: u32 = 500;
 
 pub fn population(scenario: &Scenario) -> Result<Population> {
-    let Scenario { validators, clients, accounts, .. } = *scenario;
+    let (validators, clients, accounts) = (scenario.validators, scenario.offer.clients, scenario.accounts);
     let stakes = stakes(validators.min(MAX_SEATS as u32));
     let population = Population { validators, stakes, clients, accounts, balance: BALANCE };
     if let Some((field, flaw)) = population.flaw() {
@@ -44,11 +45,11 @@ fn stakes(validators: u32) -> Vec<u64> {
 
 pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Step> {
     let rng = &mut SeededRng::seed_from_u64(seed);
-    let accounts = Accounts::new(scenario.skew, population, rng);
+    let accounts = Accounts::new(scenario.offer.skew, population, rng);
     let mut steps = Vec::new();
     // Arrivals have no memory, so each second can start afresh at its own rate.
-    for second in -i64::from(scenario.warm_up)..scenario.seconds.into() {
-        let transfers = f64::from(rate_in(second, &scenario.bursts).unwrap_or(scenario.rate));
+    for second in -i64::from(scenario.offer.warm_up)..scenario.offer.seconds.into() {
+        let transfers = f64::from(scenario.offer.rate_in(second));
         let rate = transfers + transfers / f64::from(TRANSFERS_PER_READ);
         let mut at = rng.sample::<f64, _>(Exp1) / rate;
         while at < 1.0 {
@@ -66,11 +67,6 @@ pub fn trace(scenario: &Scenario, population: &Population, seed: u64) -> Vec<Ste
     }
     add_storms(&mut steps, &scenario.storms, rng);
     steps
-}
-
-fn rate_in(second: i64, bursts: &[Burst]) -> Option<u32> {
-    let covers = |burst: &&Burst| (0..burst.seconds.into()).contains(&(second - i64::from(burst.at_s)));
-    bursts.iter().rfind(covers).map(|burst| burst.rate)
 }
 
 /// Each resend and read is by the client of some earlier transfer, so the large clients make most of them.

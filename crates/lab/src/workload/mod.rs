@@ -49,7 +49,7 @@ impl Workload {
                 let seconds = trace.last().map_or(0, |step| (step.at_us + SECOND - 1) / SECOND);
                 (trace, seconds.max(1))
             }
-            None => (built_in::trace(scenario, &population, seed), scenario.seconds.into()),
+            None => (built_in::trace(scenario, &population, seed), scenario.offer.seconds.into()),
         };
         Ok(Self { population, trace, events, length_us: seconds * SECOND })
     }

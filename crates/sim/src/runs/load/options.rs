@@ -6,9 +6,10 @@ use std::time::Duration;
 use clap::Parser;
 use epochal_replica::Tuning;
 use epochal_storage::Options;
+use epochal_workload::{Offer, Rudeness};
 
 use super::events::{Script, ScriptedEvent};
-use crate::{Costs, Hardware, HostSpec, LinkFaults, Plan, Population, RoundTrips, Rudeness, Skew, ms};
+use crate::{Costs, Hardware, HostSpec, LinkFaults, Plan, Population, RoundTrips, ms};
 
 /// A load scenario. Flags that the lab has too mean the same there. Those that describe hosts take a list, which is
 /// dealt over the hosts in turn.
@@ -23,39 +24,20 @@ pub struct Load {
     /// Observers, dealt over the founders in turn, and numbered after them
     #[arg(long, default_value_t = 0)]
     observers: usize,
-    /// Transfers offered each second
-    #[arg(long, default_value_t = 1000)]
-    pub(super) rate: u32,
-    /// How long the measured load lasts
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
-    pub(super) seconds: u32,
-    /// Seconds of load before the clock starts
-    #[arg(long, default_value_t = 2)]
-    pub(super) warm_up: u32,
-    /// The longest that clients go on waiting once the load has ended
-    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
-    pub(super) drain: u32,
-    /// Offers another rate for a while; may be repeated
-    #[arg(long = "burst", value_name = "AT_S:SECONDS:RATE")]
-    pub(super) bursts: Vec<Burst>,
+    #[command(flatten)]
+    pub(super) offer: Offer,
     /// Adds rude clients for the measured time; may be repeated
     #[arg(long, value_enum, value_name = "CASE")]
     pub(super) rude: Vec<Rudeness>,
     /// Their calls each second, for each case
     #[arg(long, default_value_t = 50_000)]
     pub(super) rude_rate: u32,
-    /// Polite clients, each with its own key and connection
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
-    clients: u32,
     /// Accounts, at least one for each client. Every simulated node holds them in memory
     #[arg(long, default_value_t = 100_000)]
     accounts: u64,
     /// Charges for execution as if the state were 2 GB, not 32 MB
     #[arg(long)]
     large_state: bool,
-    /// How the load picks accounts
-    #[arg(long, value_enum, default_value_t = Skew::Zipf)]
-    skew: Skew,
     /// Makes the keys, the load and every delay
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -112,25 +94,6 @@ pub struct Load {
     sync_us: Vec<u64>,
 }
 
-/// Another rate for a while.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Burst {
-    pub at_s: u32,
-    pub seconds: u32,
-    pub rate: u32,
-}
-
-impl FromStr for Burst {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split(':').map(str::parse).collect::<Result<Vec<u32>, _>>().as_deref() {
-            Ok(&[at_s, seconds, rate]) => Ok(Self { at_s, seconds, rate }),
-            _ => Err("write three whole numbers, such as 10:30:100000"),
-        }
-    }
-}
-
 fn from_file<T: FromStr<Err = String>>(path: &str) -> Result<T, String> {
     std::fs::read_to_string(path).map_err(|error| error.to_string())?.parse()
 }
@@ -156,7 +119,7 @@ impl Load {
             true => lab_stakes(validators),
             false => self.stakes.iter().copied().cycle().take(validators).collect(),
         };
-        let accounts = self.accounts.max(self.clients.into());
+        let accounts = self.accounts.max(self.offer.clients.into());
         Plan {
             seed: self.seed,
             observers: self.observers,
@@ -167,7 +130,11 @@ impl Load {
             load: None,
             audit: 0,
             hardware: Some(self.hardware()),
-            population: Some(Population { clients: self.clients as usize, accounts, skew: self.skew }),
+            population: Some(Population {
+                clients: self.offer.clients as usize,
+                accounts,
+                skew: self.offer.skew,
+            }),
             ..Plan::calm(&stakes)
         }
     }

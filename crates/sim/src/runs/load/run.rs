@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochal_replica::Role;
 
 use super::events::ScriptedEvent;
-use super::options::{Burst, Load};
+use super::options::Load;
 use super::report::{Latencies, Report};
 use super::utilisation::Samples;
 use crate::{Verdict, World, ms, seconds};
@@ -19,7 +19,7 @@ impl Load {
     /// Why the scenario cannot be run, if it cannot.
     pub fn flaw(&self) -> Option<String> {
         let script = self.script();
-        if script.last().is_some_and(|event| event.at >= seconds(self.seconds.into())) {
+        if script.last().is_some_and(|event| event.at >= seconds(self.offer.seconds.into())) {
             return Some("an event comes after the load has ended; raise --seconds".into());
         }
         let plan = self.plan();
@@ -40,17 +40,17 @@ impl Load {
             ensure!(world.elapsed() < START_LIMIT, Progress, "the founders have not all begun to vote");
             world.run_for(POLL)?;
         }
-        world.offer(self.rate);
-        world.run_for(seconds(self.warm_up.into()))?;
+        world.offer(self.offer.rate);
+        world.run_for(seconds(self.offer.warm_up.into()))?;
 
         let (start, blocks_before) = (world.elapsed(), world.safety_checker.blocks());
         let timeouts_before = world.coverage.count("TimedOut");
         let (mut samples, mut script) = (Samples::default(), self.script().into_iter().peekable());
         samples.take(world);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, self.rude_rate));
-        for second in 0..self.seconds {
+        for second in 0..self.offer.seconds {
             // Arrivals have no memory, so each second can start afresh at its own rate.
-            world.offer(self.rate_in(second));
+            world.offer(self.offer.rate_in(second.into()));
             let end = seconds(u64::from(second) + 1);
             while let Some(event) = script.next_if(|event| event.at < end) {
                 world.run_for(start + event.at - world.elapsed())?;
@@ -64,7 +64,7 @@ impl Load {
 
         world.offer(0);
         self.rude.iter().for_each(|&rudeness| world.offer_rudely(rudeness, 0));
-        let deadline = world.elapsed() + seconds(self.drain.into());
+        let deadline = world.elapsed() + seconds(self.offer.drain.into());
         while world.traffic_stats().saved < world.traffic_stats().transfers.len()
             && world.elapsed() < deadline
         {
@@ -72,7 +72,7 @@ impl Load {
         }
 
         let (latencies, length) =
-            (Latencies::new(&world.traffic_stats().transfers, start), self.seconds.into());
+            (Latencies::new(&world.traffic_stats().transfers, start), self.offer.seconds.into());
         Ok(Report {
             whole: latencies.span(0..length),
             timeline: (0..length).map(|second| latencies.span(second..second + 1)).collect(),
@@ -86,10 +86,5 @@ impl Load {
             utilisation: samples.summarise(world),
             coverage: world.coverage.clone(),
         })
-    }
-
-    fn rate_in(&self, second: u32) -> u32 {
-        let covers = |burst: &&Burst| second.checked_sub(burst.at_s).is_some_and(|into| into < burst.seconds);
-        self.bursts.iter().rfind(covers).map_or(self.rate, |burst| burst.rate)
     }
 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use epochal_client::policy::{Action, Progress, Validator};
 use epochal_protocol::Time;
 use epochal_replica::{Call, CallId, Reply};
+use epochal_workload::Rudeness;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_distr::Exp1;
 
 use super::polite::{Endpoint, PoliteClient, Submission};
-use super::rude::Rudeness;
 use super::state::{OpenCall, Purpose, Source, Stream, Timing, Traffic, TrafficEvent, TrafficStats};
 use crate::cluster::participants::START_TIME;
 use crate::world::SimEvent;

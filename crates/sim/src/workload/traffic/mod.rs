@@ -11,8 +11,7 @@ mod population;
 mod rude;
 mod state;
 
+pub use self::population::Population;
 pub(crate) use self::population::{Accounts, BALANCE, RUDE_CLIENTS};
-pub use self::population::{Population, Skew};
-pub use self::rude::Rudeness;
 pub use self::state::{Timing, TrafficStats};
 pub(crate) use self::state::{Traffic, TrafficEvent};

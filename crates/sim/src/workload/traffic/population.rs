@@ -1,7 +1,7 @@
 //! The clients that offer load, and the accounts that they own.
 
-use clap::ValueEnum;
 use epochal_protocol::{AccountId, ClientId, Reference, SeededRng, Transfer};
+use epochal_workload::Skew;
 use rand::RngExt;
 use rand_distr::{Distribution, Zipf};
 
@@ -21,15 +21,6 @@ pub struct Population {
     pub accounts: u64,
     /// How transfers pick accounts.
     pub skew: Skew,
-}
-
-/// How transfers pick accounts. Clients are of uneven size under either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Skew {
-    /// Popularity follows Zipf's law with exponent 0.99, and a popular account makes its owner a large client.
-    Zipf,
-    /// Accounts are equally popular, and the sizes of clients follow Zipf's law with exponent 0.5.
-    Uniform,
 }
 
 /// A population at its place in the ledger, after the clients and accounts that every run has.

@@ -1,31 +1,12 @@
 //! Clients that use no SDK. They send at their own rate, to every validator in turn, and ignore every refusal.
 
-use clap::ValueEnum;
 use epochal_protocol::Position;
 use epochal_protocol::limits::MAX_TRANSFERS;
 use epochal_replica::Call;
+use epochal_workload::Rudeness;
 
 use super::population::RUDE_CLIENTS;
 use crate::World;
-
-/// What rude clients send. The names are those of the lab's `--rude`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Rudeness {
-    /// Valid transfers from one client.
-    OneKey,
-    /// Valid transfers from a hundred clients.
-    ManyKeys,
-    /// Valid requests of the largest size, from one client.
-    Batches,
-    /// Copies of the latest request of a polite client.
-    Resends,
-    /// Reads of balances.
-    Reads,
-    /// Transfers of its own with false signatures.
-    Forgeries,
-    /// Transfers with false signatures, in the name and at the next sequence of a polite client.
-    Impersonation,
-}
 
 impl World {
     /// The next rude call, and the client whose connection it uses.

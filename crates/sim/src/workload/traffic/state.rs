@@ -100,7 +100,7 @@ pub(super) struct Stream {
 pub(super) enum Source {
     Transfers,
     Reads,
-    Rude(super::rude::Rudeness),
+    Rude(epochal_workload::Rudeness),
 }
 
 pub(super) struct OpenCall {
