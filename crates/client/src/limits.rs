@@ -15,7 +15,7 @@ pub const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// One response on a stream of batches. A node closes one at about 64 KiB, and an item of two bytes takes over a hundred
 /// once it is decoded, so a Byzantine validator must not be allowed much more.
 pub const MAX_BATCH_RESPONSE_BYTES: usize = 1 << 20;
-/// For how long what a validator said explains why a call is still waiting.
+/// For how long what a validator said also explains the delay of calls that begin later.
 pub const REASON_LIFE: Duration = ms(6_000);
 /// Connections that are kept for unary calls, beside the first endpoint's and those that streams use.
 pub const SPARE_CONNECTIONS: usize = 2;

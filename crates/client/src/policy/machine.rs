@@ -133,6 +133,13 @@ impl<V: Validator> Policy<V> {
         self.balancer.lanes.iter().any(|lane| lane.carries(tag))
     }
 
+    /// The validator whose answer the call waits for, unless it waits to be sent.
+    pub fn awaited_from(&self, tag: Tag) -> Option<&V> {
+        let call = self.calls.get(&tag)?;
+        let lane = self.balancer.lanes.iter().find(|lane| lane.id == call.lane && lane.carries(tag))?;
+        (!self.retries.contains(&tag)).then_some(&lane.validator)
+    }
+
     /// The calls that are in flight at one validator.
     pub fn in_flight_at(&self, validator: &V) -> Vec<Tag> {
         self.balancer

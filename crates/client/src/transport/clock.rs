@@ -21,8 +21,8 @@ pub fn instant_of(time: Time) -> Instant {
 }
 
 /// When a call with this deadline ends.
-pub fn expiry(deadline: Duration) -> Instant {
-    Instant::now() + deadline.min(crate::limits::MAX_DEADLINE)
+pub fn expiry(began: Time, deadline: Duration) -> Instant {
+    instant_of(began) + deadline.min(crate::limits::MAX_DEADLINE)
 }
 
 /// A number that differs with each call, for jitter.

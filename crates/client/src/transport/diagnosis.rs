@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use epochal_api::problem::Code;
+use epochal_protocol::Time;
 
 use super::attempt::AttemptError;
 use super::endpoint::Endpoint;
 use crate::policy::Refusal;
-use crate::{Error, Stage};
+use crate::{Error, Stage, limits};
 
 /// One failed attempt. Many calls can share it.
 #[derive(Debug)]
@@ -23,15 +24,35 @@ impl Failure {
     }
 }
 
+/// The latest failure of some kind, and its time. It explains the delay of a call that has no reason of its own.
+#[derive(Debug, Default)]
+pub struct Delay(Option<(Time, Arc<Failure>)>);
+
+impl Delay {
+    /// Takes the place of any earlier reason.
+    pub fn record(&mut self, now: Time, failure: Arc<Failure>) {
+        self.0 = Some((now, failure));
+    }
+
+    /// The reason, if it was given since a call `began`, or shortly before.
+    pub fn of_call(&self, began: Time) -> Option<&Failure> {
+        let (said, failure) = self.0.as_ref()?;
+        (began < *said + limits::REASON_LIFE).then_some(failure)
+    }
+}
+
 /// The failures of one call that are worth reporting.
 #[derive(Debug, Default)]
 pub struct Diagnosis {
     latest: Option<Arc<Failure>>,
     declined: Option<Arc<Failure>>,
+    /// Whether some attempt ended without its validator saying that it does not hold the call.
+    may_be_held: bool,
 }
 
 impl Diagnosis {
     pub fn record(&mut self, failure: Arc<Failure>) {
+        self.may_be_held |= !failure.is_not_admitted();
         if matches!(failure.error.refusal(), Some(Refusal::Declined | Refusal::Unsupported)) {
             self.declined = Some(failure.clone());
         }
@@ -41,7 +62,7 @@ impl Diagnosis {
         }
     }
 
-    pub fn has_code(&self) -> bool {
+    fn has_code(&self) -> bool {
         self.latest.as_ref().is_some_and(|latest| latest.error.code().is_some())
     }
 
@@ -55,18 +76,22 @@ impl Diagnosis {
         }
     }
 
-    /// The error of a call whose deadline has passed.
-    pub fn expired(&self, was_sent: bool, is_in_flight: bool) -> Error {
-        let stage = match &self.latest {
-            _ if !was_sent => Stage::NotSent,
-            Some(latest) if latest.is_not_admitted() && !is_in_flight => Stage::NotAdmitted,
-            _ => Stage::Pending,
+    /// The error of a call whose deadline has passed. `delay` is what was said of the calls that it waited among.
+    pub fn expired(&self, was_sent: bool, is_in_flight: bool, delay: Option<&Failure>) -> Error {
+        let stage = if !was_sent {
+            Stage::NotSent
+        } else if is_in_flight || self.may_be_held || self.latest.is_none() {
+            Stage::Pending
+        } else {
+            Stage::NotAdmitted
         };
-        let reason = match &self.latest {
-            Some(latest) => format!("{} {}", latest.endpoint.url, latest.error),
+        let own = self.latest.as_deref();
+        let failure = if self.has_code() { own } else { delay.or(own) };
+        let reason = match failure {
+            Some(failure) => format!("{} {}", failure.endpoint.url, failure.error),
             None if was_sent => "no validator answered".into(),
             None => "it was waiting for the calls ahead of it".into(),
         };
-        Error::Unknown { code: self.latest.as_ref().and_then(|latest| latest.error.code()), stage, reason }
+        Error::Unknown { code: failure.and_then(|failure| failure.error.code()), stage, reason }
     }
 }

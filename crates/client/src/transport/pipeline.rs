@@ -15,15 +15,15 @@ use tokio::time::timeout_at;
 
 use super::attempt::AttemptError;
 use super::clock;
-use super::diagnosis::{Diagnosis, Failure};
+use super::diagnosis::{Delay, Diagnosis, Failure};
 use super::endpoint::Endpoint;
 use super::method::{Key, Method, Replies, Reply};
 use super::pool::Pool;
 use super::stream::{LaneStream, Report};
+use crate::Error;
 use crate::policy::limits::MAX_CALLS;
 use crate::policy::{Action, Policy, Tag, Validator};
 use crate::trust::verifier::Verifier;
-use crate::{Error, limits};
 
 /// Where a call goes first.
 #[derive(Clone, Copy, PartialEq)]
@@ -48,8 +48,9 @@ struct State<M: Method> {
     by_key: HashMap<Key, Tag>,
     lanes: Vec<Lane<M>>,
     lanes_opened: u64,
-    /// The latest reason that a validator gave for a delay. It explains a call that has none of its own.
-    delay: Option<(Time, Arc<Failure>)>,
+    /// The latest reason that any validator gave, and the latest stream to fail. They explain calls that have queued here.
+    refusal: Delay,
+    breakage: Delay,
     timer: Option<Timer>,
 }
 
@@ -60,7 +61,7 @@ struct Call<M: Method> {
     outcome: Outcome<M>,
     callers: usize,
     was_sent: bool,
-    /// Whether it had to wait in the queue.
+    /// Whether it has had to wait in the queue, at first or to be sent again.
     was_held_back: bool,
     diagnosis: Diagnosis,
 }
@@ -70,6 +71,8 @@ struct Lane<M> {
     id: u64,
     endpoint: Arc<Endpoint>,
     stream: LaneStream<M>,
+    /// What the validator last said of all the calls on this stream, whether it holds them or has yet to read them.
+    delay: Delay,
 }
 
 /// The task that polls the policy at its deadlines. It runs only while there are calls.
@@ -110,7 +113,8 @@ impl<M: Method> Pipeline<M> {
             by_key: HashMap::new(),
             lanes: Vec::new(),
             lanes_opened: 0,
-            delay: None,
+            refusal: Delay::default(),
+            breakage: Delay::default(),
             timer: None,
         };
         Arc::new(Self {
@@ -135,7 +139,8 @@ impl<M: Method> Pipeline<M> {
         route: Route,
         deadline: Duration,
     ) -> Result<M::Answer, Error> {
-        let expiry = clock::expiry(deadline);
+        let began = clock::now();
+        let expiry = clock::expiry(began, deadline);
         let mut place = self.places.try_acquire().ok();
         let was_held_back = place.is_none();
         let joined = if was_held_back { self.join(&mut self.state.lock(), &call) } else { None };
@@ -144,14 +149,14 @@ impl<M: Method> Pipeline<M> {
             None => {
                 if place.is_none() {
                     let acquired = Box::pin(timeout_at(expiry, self.places.acquire())).await;
-                    place = acquired.map_err(|_| self.state.lock().expire_unqueued())?.ok();
+                    place = acquired.map_err(|_| self.state.lock().expire_unqueued(began))?.ok();
                 }
                 self.begin(call, route, was_held_back)?
             }
         };
         let outcome = match timeout_at(expiry, interest.outcome.wait()).await {
             Ok(outcome) => outcome.clone(),
-            Err(_) => self.state.lock().expire(interest.tag, &interest.outcome),
+            Err(_) => self.state.lock().expire(interest.tag, began, &interest.outcome),
         };
         drop((interest, place));
         outcome
@@ -256,11 +261,11 @@ impl<M: Method> Pipeline<M> {
                 }
             };
             let stream = LaneStream::open(api, connection, self.verifier.clone(), report);
-            state.lanes.push(Lane { id, endpoint: endpoint.clone(), stream });
+            state.lanes.push(Lane { id, endpoint: endpoint.clone(), stream, delay: Delay::default() });
         }
         let lane = state.lanes.iter().find(|lane| lane.endpoint.is(&endpoint)).expect("it is open");
         let call = state.calls.get_mut(&tag).expect("the policy sends only calls that have not ended");
-        call.was_sent = true;
+        call.was_held_back |= std::mem::replace(&mut call.was_sent, true);
         lane.stream.send(tag, call.call.clone());
     }
 
@@ -315,13 +320,17 @@ impl<M: Method> State<M> {
                     if let Some(call) = call {
                         call.diagnosis.record(failure.clone());
                     }
-                    self.delay = Some((now, failure));
+                    self.refusal.record(now, failure);
                 }
             }
         }
         if let Some(problem) = credit.delay {
-            let failure = Failure { endpoint: endpoint.clone(), error: AttemptError::Refused(problem) };
-            self.delay = Some((now, Arc::new(failure)));
+            let failure =
+                Arc::new(Failure { endpoint: endpoint.clone(), error: AttemptError::Refused(problem) });
+            if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.endpoint.is(endpoint)) {
+                lane.delay.record(now, failure.clone());
+            }
+            self.refusal.record(now, failure);
         }
         self.policy.on_credit(now, endpoint, credit.units);
         Ok(())
@@ -344,9 +353,7 @@ impl<M: Method> State<M> {
                 call.diagnosis.record(failure.clone());
             }
         }
-        if self.recent_delay().is_none_or(|delay| delay.error.code().is_none()) {
-            self.delay = Some((now, failure));
-        }
+        self.breakage.record(now, failure);
     }
 
     fn finish(&mut self, tag: Tag, outcome: Result<M::Answer, Error>) {
@@ -365,34 +372,30 @@ impl<M: Method> State<M> {
     }
 
     /// What a caller is told at its deadline, unless the call has just ended.
-    fn expire(&mut self, tag: Tag, outcome: &Outcome<M>) -> Result<M::Answer, Error> {
-        let delay = self.recent_delay();
-        let Some(call) = self.calls.get_mut(&tag) else {
+    ///
+    /// A call that went straight out, and still depends on that stream, is explained only by what was said of the stream.
+    /// Otherwise the refusal of some other call would hide that this one was dropped.
+    fn expire(&self, tag: Tag, began: Time, outcome: &Outcome<M>) -> Result<M::Answer, Error> {
+        let Some(call) = self.calls.get(&tag) else {
             return outcome.get().expect("only its outcome ends a call that has a caller").clone();
         };
-        // What was said of other calls explains this one only if it waited behind them, or is said of all that are held.
-        let is_of_all =
-            |delay: &Failure| matches!(&delay.error, AttemptError::Refused(problem) if problem.pending);
-        if let Some(delay) = delay
-            && !call.diagnosis.has_code()
-            && (call.was_held_back || is_of_all(&delay))
-        {
-            call.diagnosis.record(delay);
-        }
-        Err(call.diagnosis.expired(call.was_sent, self.policy.is_in_flight(tag)))
+        let delay = match self.policy.awaited_from(tag) {
+            Some(endpoint) if !call.was_held_back => {
+                let lane = self.lanes.iter().find(|lane| lane.endpoint.is(endpoint));
+                lane.and_then(|lane| lane.delay.of_call(began))
+            }
+            _ => self.delay_of_queue(began),
+        };
+        Err(call.diagnosis.expired(call.was_sent, self.policy.is_in_flight(tag), delay))
     }
 
     /// The error of a call that found no place in the queue before its deadline.
-    fn expire_unqueued(&self) -> Error {
-        let mut diagnosis = Diagnosis::default();
-        if let Some(delay) = self.recent_delay() {
-            diagnosis.record(delay);
-        }
-        diagnosis.expired(false, false)
+    fn expire_unqueued(&self, began: Time) -> Error {
+        Diagnosis::default().expired(false, false, self.delay_of_queue(began))
     }
 
-    fn recent_delay(&self) -> Option<Arc<Failure>> {
-        let (said, failure) = self.delay.as_ref()?;
-        (clock::now() < *said + limits::REASON_LIFE).then(|| failure.clone())
+    /// A validator's reason says more than a dead one's silence.
+    fn delay_of_queue(&self, began: Time) -> Option<&Failure> {
+        self.refusal.of_call(began).or_else(|| self.breakage.of_call(began))
     }
 }

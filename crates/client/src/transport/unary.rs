@@ -26,7 +26,7 @@ pub async fn call<T, F>(
 where
     F: Future<Output = Result<T, AttemptError>>,
 {
-    let (expiry, endpoints) = (clock::expiry(deadline), pool.endpoints());
+    let (expiry, endpoints) = (clock::expiry(clock::now(), deadline), pool.endpoints());
     if endpoints.is_empty() {
         return Err(Error::Usage("no endpoints were given".into()));
     }
@@ -79,5 +79,5 @@ where
         }
         diagnosis.record(Arc::new(Failure { endpoint, error }));
     }
-    Err(diagnosis.expired(sends > 0, policy.is_in_flight(tag)))
+    Err(diagnosis.expired(sends > 0, policy.is_in_flight(tag), None))
 }

@@ -3,6 +3,7 @@
 mod failover;
 mod history;
 mod overload;
+mod reasons;
 mod validator;
 mod verifying;
 

@@ -77,6 +77,8 @@ pub enum Conduct {
     Pads(usize),
     /// Grants credit for this many submissions at once, and is busy for any beyond that.
     Holds(usize),
+    /// Reads no submission, and says in its heartbeats that it is busy, as a node does whose credit has shrunk.
+    LeavesUnread,
 }
 
 #[derive(Clone)]
@@ -183,7 +185,7 @@ impl Service {
         self.0.submissions.fetch_add(1, Relaxed);
         let conduct = *self.0.conduct.lock();
         match conduct {
-            Conduct::Drops | Conduct::Frozen => return std::future::pending().await,
+            Conduct::Drops | Conduct::Frozen | Conduct::LeavesUnread => return std::future::pending().await,
             Conduct::Says(code) => return self.refuse(code, tag),
             Conduct::Stuck => {
                 tokio::time::sleep(Duration::from_secs(5)).await;
@@ -213,7 +215,8 @@ impl Service {
 
     fn credit(&self) -> Option<Credit> {
         let most = self.0.credit.load(Relaxed);
-        let delay = if self.0.held.load(Relaxed) >= most { problem(Code::Busy) } else { None };
+        let is_full = self.0.held.load(Relaxed) >= most || *self.0.conduct.lock() == Conduct::LeavesUnread;
+        let delay = if is_full { problem(Code::Busy) } else { None };
         Some(Credit { units: most as u32, delay })
     }
 

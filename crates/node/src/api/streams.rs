@@ -4,6 +4,7 @@
 //! has credit, and while its caller reads the responses. A refusal would cost the node work and the sender nothing;
 //! an unread socket is the other way round.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -29,12 +30,33 @@ pub struct Answers<M: Message> {
     /// The calls of the latest message that there has been no credit for.
     unread: std::vec::IntoIter<M::Call>,
     replies: mpsc::UnboundedReceiver<Labelled>,
-    /// Calls that are with the replica, and since when none of them has been answered.
-    pending: usize,
-    waiting_since: Instant,
+    pending: Pending,
     /// `None` before the first response, which goes at once.
     last_response: Option<Instant>,
     timer: Pin<Box<Sleep>>,
+}
+
+/// The calls of one stream that are with the replica, counted by when they were read.
+#[derive(Default)]
+struct Pending(BTreeMap<Instant, usize>);
+
+impl Pending {
+    fn insert(&mut self, read_at: Instant) {
+        *self.0.entry(read_at).or_default() += 1;
+    }
+
+    fn remove(&mut self, read_at: Instant) {
+        let count = self.0.get_mut(&read_at).expect("a call is answered once");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&read_at);
+        }
+    }
+
+    /// When the call that has waited longest was read.
+    fn oldest(&self) -> Option<Instant> {
+        self.0.keys().next().copied()
+    }
 }
 
 // Nothing in it is pinned in place.
@@ -49,21 +71,19 @@ impl<M: Message> Answers<M> {
             intake: Some((calls, reply_to)),
             unread: Vec::new().into_iter(),
             replies,
-            pending: 0,
-            waiting_since: now,
+            pending: Pending::default(),
             last_response: None,
             timer: Box::pin(sleep_until(now)),
         }
     }
 
     /// Moves the replies that are ready into the response. Returns false if there will never be another.
-    fn take_replies(&mut self, context: &mut Context, now: Instant, response: &mut M::Builder) -> bool {
+    fn take_replies(&mut self, context: &mut Context, response: &mut M::Builder) -> bool {
         let Poll::Ready(first) = self.replies.poll_recv(context) else { return true };
         let Some(first) = first else { return false };
-        self.waiting_since = now;
         let mut next = Some(first);
-        while let Some(Labelled { label, reply, .. }) = next {
-            self.pending -= 1;
+        while let Some(Labelled { label, read_at, reply, .. }) = next {
+            self.pending.remove(read_at);
             M::add(response, label, Ok(reply));
             next = if M::is_full(response) { None } else { self.replies.try_recv().ok() };
         }
@@ -100,13 +120,9 @@ impl<M: Message> Answers<M> {
             };
             match call.parse() {
                 (label, Ok(call)) => {
-                    let has_heartbeat = M::HAS_HEARTBEAT;
-                    self.caller
-                        .submit(call, ReplyTo::Stream { replies: replies.clone(), label, has_heartbeat });
-                    if self.pending == 0 {
-                        self.waiting_since = now;
-                    }
-                    self.pending += 1;
+                    let (replies, has_heartbeat) = (replies.clone(), M::HAS_HEARTBEAT);
+                    self.caller.submit(call, now, ReplyTo::Stream { replies, label, has_heartbeat });
+                    self.pending.insert(now);
                 }
                 (label, Err(flaw)) => {
                     account.penalise(time, CallError::Malformed("").penalty_micros());
@@ -125,8 +141,8 @@ impl<M: Message> Answers<M> {
     fn next_heartbeat(&self, now: Instant, is_blocked: bool) -> Instant {
         let Some(last) = self.last_response else { return now };
         let idle = last + limits::IDLE_HEARTBEAT;
-        if self.pending > 0 {
-            idle.min(last.max(self.waiting_since) + limits::BUSY_HEARTBEAT)
+        if let Some(oldest) = self.pending.oldest() {
+            idle.min(last.max(oldest) + limits::BUSY_HEARTBEAT)
         } else if is_blocked {
             last + limits::BUSY_HEARTBEAT
         } else {
@@ -138,7 +154,8 @@ impl<M: Message> Answers<M> {
         let account = self.caller.account(M::Call::CLASS);
         let units = account.credit(credit::now());
         let metrics = &self.caller.dispatcher.metrics;
-        let delay = if self.pending > 0 && now >= self.waiting_since + limits::IDLE_HEARTBEAT {
+        // It goes by the oldest call, since a queue that moves can still outlast a caller's deadline.
+        let delay = if self.pending.oldest().is_some_and(|oldest| now >= oldest + limits::IDLE_HEARTBEAT) {
             Some(metrics.why_pending())
         } else {
             // Some of what the caller has sent is still on its way, so this node never sees all of the credit in use.
@@ -153,7 +170,7 @@ impl<M: Message> Stream for Answers<M> {
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let (this, now, mut response) = (self.get_mut(), Instant::now(), M::Builder::default());
-        if !this.take_replies(context, now, &mut response) {
+        if !this.take_replies(context, &mut response) {
             return Poll::Ready(None);
         }
         // Replies cannot keep calls from being read for long, since they run out unless more calls are.

@@ -12,6 +12,7 @@ use epochal_protocol::{MemberId, Position};
 use epochal_replica::{Call, CallError, Reply, Response, Status};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::account_index::Index;
 use crate::limits;
@@ -107,10 +108,10 @@ impl Caller {
     }
 
     /// Queues a call, whose reply will go to `reply_to`. The connection must have credit for it.
-    pub fn submit(&self, call: Call, reply_to: ReplyTo) {
+    pub fn submit(&self, call: Call, now: Instant, reply_to: ReplyTo) {
         let (class, units) = Class::of(&call);
         let waiter =
-            Waiter::new(&call, self.accounts.connection, self.account(class).charge(units), reply_to);
+            Waiter::new(&call, now, self.accounts.connection, self.account(class).charge(units), reply_to);
         // It fails only when the node is stopping, and then the connection closes.
         _ = self.dispatcher.calls.send((call, waiter));
     }
@@ -127,7 +128,7 @@ impl Caller {
             waited += pause;
         }
         let (reply_to, reply) = oneshot::channel();
-        self.submit(call, ReplyTo::Call(reply_to));
+        self.submit(call, Instant::now(), ReplyTo::Call(reply_to));
         reply.await.unwrap_or_else(|_| self.dispatcher.metrics.refusal(CallError::Busy))
     }
 

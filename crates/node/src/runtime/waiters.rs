@@ -51,21 +51,29 @@ pub struct Label {
 pub struct Labelled {
     /// Which call it answers.
     pub label: Label,
+    /// When that call was read.
+    pub read_at: Instant,
     /// The replica's reply.
     pub reply: Reply,
     _charge: Option<CreditCharge>,
 }
 
 impl Waiter {
-    /// A waiter whose latency counts from now.
-    pub fn new(call: &Call, connection: ConnectionId, charge: CreditCharge, reply_to: ReplyTo) -> Self {
+    /// A waiter whose latency counts from `since`.
+    pub fn new(
+        call: &Call,
+        since: Instant,
+        connection: ConnectionId,
+        charge: CreditCharge,
+        reply_to: ReplyTo,
+    ) -> Self {
         let has_submitted = matches!(call, Call::Submit(..));
-        Self { connection, since: Instant::now(), has_submitted, charge, reply_to: Some(reply_to) }
+        Self { connection, since, has_submitted, charge, reply_to: Some(reply_to) }
     }
 }
 
 impl ReplyTo {
-    fn send(self, mut reply: Reply, mut charge: Option<CreditCharge>) {
+    fn send(self, read_at: Instant, mut reply: Reply, mut charge: Option<CreditCharge>) {
         match self {
             Self::Call(caller) => {
                 // The credit must be free by the time that the caller wakes.
@@ -77,7 +85,7 @@ impl ReplyTo {
                     fit_to_credit(&mut reply, charge);
                     charge.park();
                 }
-                _ = replies.send(Labelled { label, reply, _charge: charge })
+                _ = replies.send(Labelled { label, read_at, reply, _charge: charge })
             }
         }
     }
@@ -159,7 +167,7 @@ impl Waiters {
             }
             if let Some(reply_to) = reply_to {
                 self.metrics.replied(time, &reply, has_submitted.then(|| now - since));
-                reply_to.send(reply, Some(charge));
+                reply_to.send(since, reply, Some(charge));
             }
         }
     }
@@ -174,7 +182,7 @@ impl Waiters {
                     return due;
                 }
                 let reply_to = waiter.reply_to.take().expect("a call times out once");
-                reply_to.send(self.metrics.refusal(self.metrics.why_pending()), None);
+                reply_to.send(waiter.since, self.metrics.refusal(self.metrics.why_pending()), None);
             }
             self.timeouts.pop_front();
         }
@@ -206,7 +214,7 @@ mod tests {
         };
         let reply = Reply { epoch, position, answer: Ok(Response::Receipt(receipt)) };
         let ((replies, unread), label) = (mpsc::unbounded_channel(), Label { tag: 0, account: AccountId(0) });
-        ReplyTo::Stream { replies, label, has_heartbeat: true }.send(reply, Some(charge));
+        ReplyTo::Stream { replies, label, has_heartbeat: true }.send(Instant::now(), reply, Some(charge));
         unread
     }
 

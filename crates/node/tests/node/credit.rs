@@ -15,7 +15,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 use tonic::Streaming;
 
-use crate::solo::Solo;
+use crate::solo::{CENSORED, Solo};
 
 /// Sends the calls as fast as the node reads them, and leaves the stream open.
 async fn send(solo: &Solo, calls: Vec<SubmitRequest>) -> Streaming<ReceiptBatch> {
@@ -107,6 +107,25 @@ async fn a_flood_at_a_stuck_node_is_left_unread_and_not_refused_and_loses_nothin
         receipts += response.groups.iter().map(|group| group.tags.len()).sum::<usize>();
     }
     assert_eq!(receipts, CALLS);
+}
+
+#[tokio::test]
+async fn a_stream_hears_that_a_call_is_pending_though_its_other_calls_are_answered() {
+    let solo = Solo::ready();
+    let calls = Vec::from_iter([CENSORED].into_iter().chain(0..30).map(|tag| transfer(&solo, tag)));
+    let batches = stream::iter(calls).then(async |call| {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        SubmitBatch { calls: vec![call] }
+    });
+    let mut api = LedgerClient::connect(format!("http://{}", solo.config.api_listen)).await.unwrap();
+    let mut responses = api.submit_batches(batches).await.unwrap().into_inner();
+    loop {
+        let response = next(&mut responses).await;
+        if response.groups.iter().any(|group| group.tags.contains(&29)) {
+            let delay = response.credit.unwrap().delay;
+            return assert!(delay.as_ref().is_some_and(|delay| delay.pending), "{delay:?}");
+        }
+    }
 }
 
 #[tokio::test]

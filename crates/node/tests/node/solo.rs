@@ -10,11 +10,13 @@ use std::time::{Duration, Instant, SystemTime};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
 use epochal_node::{Config, Home, Machine};
 use epochal_protocol::*;
-use epochal_replica::{Action, Event, Replica};
+use epochal_replica::{Action, Call, Event, Replica};
 use serde_json::Value;
 use tempfile::TempDir;
 
 pub const BALANCE: u64 = 1_000_000;
+/// A submission with this sequence never reaches the replica, as if every leader were censoring it.
+pub const CENSORED: u64 = 1 << 40;
 
 pub struct Solo {
     pub home: Home,
@@ -208,7 +210,10 @@ struct Haltable {
 
 impl Machine for Haltable {
     fn handle(&mut self, now: Time, event: Event) {
-        self.replica.handle(now, event);
+        match &event {
+            Event::Call { call: Call::Submit(request), .. } if request.id().sequence.0 == CENSORED => {}
+            _ => self.replica.handle(now, event),
+        }
     }
 
     fn advance(&mut self, now: Time) -> Vec<Action> {
