@@ -20,6 +20,7 @@ use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
+use crate::runtime::moderation;
 use crate::runtime::threads::Threads;
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health};
@@ -76,13 +77,10 @@ pub fn run_with<M: Machine>(
 
     let (inbox, metrics, network) =
         (Inbox::default(), Arc::new(Metrics::new(epoch, position)), trusted.checkpoint.network);
-    let client_runtime = runtime(
-        "clients",
-        std::env::var("X_THREADS").map_or(config.cores().div_ceil(4), |v| v.parse().unwrap()),
-    )
-    .on_thread_park(moderate)
-    .build()
-    .map_err(Error::System)?;
+    let client_runtime = runtime("clients", config.cores().div_ceil(4))
+        .on_thread_park(moderation::rest)
+        .build()
+        .map_err(Error::System)?;
     // Bulk links run beside the clients, so that state sync never delays a vote.
     let runtimes = [peer_runtime.handle().clone(), client_runtime.handle().clone()];
     let deliver = deliver_to(inbox.clone());
@@ -188,18 +186,4 @@ fn start_logging(format: LogFormat) {
         LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
         LogFormat::Json => logs.json().flatten_event(true).try_init(),
     };
-}
-
-fn moderate() {
-    use std::time::{Duration, Instant};
-    static PERIOD: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-        Duration::from_micros(std::env::var("X_NODE").map_or(0, |v| v.parse().unwrap()))
-    });
-    thread_local!(static NEXT: std::cell::Cell<Instant> = std::cell::Cell::new(Instant::now()));
-    let now = Instant::now();
-    let next = NEXT.get().max(now - 64 * *PERIOD) + *PERIOD;
-    NEXT.set(next);
-    if next > now {
-        std::thread::sleep(next - now);
-    }
 }

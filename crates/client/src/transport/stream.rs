@@ -4,6 +4,7 @@
 //! no call is ever held back to fill one.
 
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use epochal_api::MAX_BATCH_CALLS;
 use tokio::sync::mpsc;
@@ -62,31 +63,23 @@ impl<M> Drop for LaneStream<M> {
 
 async fn exchange<M: Method>(
     api: Api,
-    calls: mpsc::UnboundedReceiver<(Tag, M)>,
+    mut calls: mpsc::UnboundedReceiver<(Tag, M)>,
     connection: &Connection,
     verifier: &Verifier,
     report: &impl Fn(Report<M::Evidence>),
 ) -> Result<(), AttemptError> {
-    static GAP: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| {
-        std::time::Duration::from_micros(std::env::var("X_SDK").map_or(0, |v| v.parse().unwrap()))
+    let messages = futures_util::stream::poll_fn(move |context| {
+        let Some(first) = ready!(calls.poll_recv(context)) else { return Poll::Ready(None) };
+        let (mut message, mut bytes) = (M::Outgoing::default(), 0);
+        let waiting = std::iter::once(first).chain(std::iter::from_fn(|| calls.try_recv().ok()));
+        for (tag, call) in waiting.take(MAX_BATCH_CALLS) {
+            bytes += call.append(tag, &mut message);
+            if bytes >= limits::BATCH_BYTES {
+                break;
+            }
+        }
+        Poll::Ready(Some(message))
     });
-    let messages =
-        futures_util::stream::unfold((calls, tokio::time::Instant::now()), |(mut calls, next)| async move {
-            let first = calls.recv().await?;
-            if tokio::time::Instant::now() < next {
-                tokio::time::sleep_until(next).await;
-            }
-            let (mut message, mut bytes) = (M::Outgoing::default(), 0);
-            let waiting = std::iter::once(first).chain(std::iter::from_fn(|| calls.try_recv().ok()));
-            for (tag, call) in waiting.take(MAX_BATCH_CALLS) {
-                bytes += call.append(tag, &mut message);
-                if bytes >= limits::BATCH_BYTES {
-                    break;
-                }
-            }
-            let next = if calls.is_empty() { tokio::time::Instant::now() + *GAP } else { next };
-            Some((message, (calls, next)))
-        });
     let mut incoming = M::open(api, messages).await?.into_inner();
     while let Some(message) = incoming.message().await? {
         report(Report::Arrived);

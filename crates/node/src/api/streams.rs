@@ -18,9 +18,9 @@ use tonic::{Status, Streaming};
 use super::batches::{Message, Streamed};
 use super::{methods, responses};
 use crate::limits;
-use crate::runtime::credit;
 use crate::runtime::dispatcher::Caller;
 use crate::runtime::waiters::{Labelled, ReplyTo};
+use crate::runtime::{credit, moderation};
 
 /// The responses of one stream, in the order in which they become ready.
 pub struct Answers<M: Message> {
@@ -104,6 +104,7 @@ impl<M: Message> Answers<M> {
             }
             let Some(call) = self.unread.next() else {
                 let Poll::Ready(message) = messages.poll_next_unpin(context) else { break };
+                moderation::count_message();
                 match message.transpose()?.map(M::into_calls) {
                     Some(calls) if calls.len() > MAX_BATCH_CALLS => {
                         return Err(Status::out_of_range(format!(

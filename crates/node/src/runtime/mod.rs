@@ -4,6 +4,7 @@
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
 //! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies back.
 //! - [`listen`], [`pending`] and [`http`] accept connections, hold them until they authenticate, and serve HTTP.
+//! - [`moderation`] keeps the threads that serve clients from waking for every packet.
 
 pub mod clock;
 pub mod credit;
@@ -12,6 +13,7 @@ pub mod driver;
 pub mod http;
 pub mod inbox;
 pub mod listen;
+pub mod moderation;
 pub mod pending;
 pub mod queue;
 pub mod threads;

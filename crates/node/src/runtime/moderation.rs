@@ -1,0 +1,53 @@
+//! Lets messages gather while they come fast, as interrupt moderation does in a network card (Mogul and Ramakrishnan,
+//! "Eliminating Receive Livelock in an Interrupt-Driven Kernel", 1997).
+//!
+//! Thousands of clients each send one call at a time, so no message holds a batch. A thread that wakes for each spends more
+//! on waking, and on waking the replica's thread, than on the call. So a thread that has run out of work rests for a time
+//! in proportion to the messages that it has just read, and then reads all that have come.
+//!
+//! Above one message in each [`REST_PER_MESSAGE`], each rest gathers enough for a longer one, up to [`LONGEST_REST`].
+//! Below that rate the rests die out, so a lightly loaded node adds no latency. The most that a rude client can do is
+//! to keep every rest at its longest.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+const REST_PER_MESSAGE: Duration = Duration::from_micros(400);
+/// Longer rests were measured to save nothing more.
+const LONGEST_REST: Duration = Duration::from_millis(4);
+
+thread_local! {
+    /// The messages that this thread has read since it last ran out of work.
+    static MESSAGES: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Counts a message that this thread has read from a client's stream.
+pub fn count_message() {
+    MESSAGES.set(MESSAGES.get().saturating_add(1));
+}
+
+/// Blocks for the rest that this thread has earned. The runtime calls it when the thread has no task left to run.
+pub fn rest() {
+    std::thread::sleep(rest_after(MESSAGES.take()));
+}
+
+/// The first two messages earn nothing, since one client may send a submission and a read together.
+fn rest_after(messages: u32) -> Duration {
+    (REST_PER_MESSAGE * messages.saturating_sub(2)).min(LONGEST_REST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rest that a thread settles on after a burst, if messages go on coming at this rate.
+    fn steady_rest(per_second: u32) -> Duration {
+        let next = |rest: Duration, _| rest_after((rest * per_second).as_secs() as u32);
+        (0..100).fold(rest_after(1000), next)
+    }
+
+    #[test]
+    fn rests_last_only_while_messages_come_fast() {
+        assert_eq!([200, 2000, 4000, 100_000].map(steady_rest).map(|rest| rest.as_millis()), [0, 0, 4, 4]);
+    }
+}
