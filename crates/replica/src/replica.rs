@@ -955,6 +955,7 @@ impl Replica {
                 "this node's votes keep coming too late to count, so it sits out its turn as leader"
             );
         }
+        ordering::send_new_view(&self.cx, &self.safety, &mut self.out);
         self.epoch.collector.prune(&self.safety);
         self.end_term();
         self.out.reached(Milestone::EnteredView(view));

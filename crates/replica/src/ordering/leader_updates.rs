@@ -31,6 +31,14 @@ pub(crate) fn send_in_place_of_vote(
     }
 }
 
+/// Sends the leader of a view that we have just entered the certificate that let us in. If we alone had been shown it, we
+/// would otherwise time out in the view before it had begun for the others. This is the new-view message of HotStuff.
+pub(crate) fn send_new_view(cx: &Context, safety: &Safety, out: &mut Outbox) {
+    if safety.seat().is_some() && !cx.leads(safety.view()) {
+        out.send(cx.leader(safety.view()), Message::Certificate(safety.view_certificate().clone()));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use epochal_protocol::PublicKey;
@@ -69,5 +77,23 @@ mod tests {
         assert_eq!(recipients(&mut fixture, &qc, stranger), []);
         fixture.fail_view();
         assert_eq!(recipients(&mut fixture, &qc, stranger), [], "its view is over");
+    }
+
+    #[test]
+    fn the_certificate_that_opens_a_view_goes_to_its_leader_unless_that_is_us() {
+        let mut fixture = Fixture::new();
+        for _ in 0..8 {
+            fixture.fail_view();
+            let view = fixture.safety.view();
+            send_new_view(&fixture.cx, &fixture.safety, &mut fixture.out);
+            match &fixture.sent()[..] {
+                [] => assert!(fixture.cx.leads(view)),
+                [(to, Message::Certificate(certificate))] => {
+                    assert_eq!((to, certificate.view()), (&[fixture.cx.leader(view)].into(), view));
+                    assert!(!fixture.cx.leads(view));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
     }
 }

@@ -25,3 +25,4 @@ mod regressions;
 mod script;
 mod search;
 mod seeds;
+mod withholding;
