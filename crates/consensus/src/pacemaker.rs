@@ -22,6 +22,10 @@ const MAX_BACK_OFF: u32 = 5;
 const WHOLE: u32 = 10_000;
 /// The largest factor by which a slow QC interval can stretch the timeout.
 const MAX_STRETCH: u32 = 4;
+/// How many waits a leader that has proposed is given for its first QC. The last leader may have kept its blocks from
+/// validators whose votes are now needed, and catching up takes them several round trips. A Byzantine leader gains
+/// nothing, since the limit on its turn stays as it is.
+const FIRST_QC_WAITS: u32 = 3;
 /// The cap on one sample of the QC interval. A longer gap is an outage, and would distort the mean.
 const MAX_ROUND: Duration = Duration::from_secs(1);
 
@@ -47,6 +51,7 @@ pub struct Pacemaker {
     view: View,
     entered: Time,
     progressed: Time,
+    stage: Stage,
     /// A running mean of the time from one QC to the next.
     round: Duration,
     /// How many views have failed lately, in units of [`WHOLE`].
@@ -56,6 +61,14 @@ pub struct Pacemaker {
     timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
 }
 
+/// How far the present view has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Entered,
+    Proposed,
+    Certified,
+}
+
 impl Pacemaker {
     /// A pacemaker that enters `view` at `now`, with no back-off.
     pub fn new(view: View, now: Time) -> Self {
@@ -63,6 +76,7 @@ impl Pacemaker {
             view,
             entered: now,
             progressed: now,
+            stage: Stage::Entered,
             round: Duration::ZERO,
             backoff: 0,
             failing: None,
@@ -90,14 +104,19 @@ impl Pacemaker {
             let more = backoff(gave_up - self.entered, 1) + backoff(now - gave_up, BAD_LUCK);
             self.backoff = (self.backoff + more).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
         }
-        (self.view, self.entered, self.progressed) = (view, now, now);
+        (self.view, self.entered, self.progressed, self.stage) = (view, now, now, Stage::Entered);
         self.timeouts = self.timeouts.split_off(&view);
+    }
+
+    /// Notes that the leader has proposed a block.
+    pub fn proposed(&mut self) {
+        self.stage = self.stage.max(Stage::Proposed);
     }
 
     /// Notes that the high QC rose, which restarts the stall timer and samples the QC interval.
     pub fn progress(&mut self, now: Time) {
         self.round = (7 * self.round + (now - self.progressed).min(MAX_ROUND)) / 8;
-        self.progressed = now;
+        (self.progressed, self.stage) = (now, Stage::Certified);
     }
 
     /// Reduces the back-off by half a view, after entries were committed or an idle term ended normally.
@@ -138,7 +157,8 @@ impl Pacemaker {
             (view_timeouts.term + 2 * wait).min(self.back_off(view_timeouts.turn)).min(view_timeouts.ceiling);
         // Opening a term and ending it take three QCs.
         let turn = turn.max(view_timeouts.term + 3 * view_timeouts.least);
-        (self.progressed + wait).min(self.entered + turn)
+        let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };
+        (self.progressed + waits * wait).min(self.entered + turn)
     }
 
     /// Whether this timeout would be counted, and so is worth verifying. It must report no higher a QC than we hold,

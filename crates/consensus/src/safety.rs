@@ -410,6 +410,11 @@ impl Safety {
         self.timeout().is_some()
     }
 
+    /// Whether this validator has timed out in `view` or a later one.
+    pub fn has_timed_out_since(&self, view: View) -> bool {
+        self.last_signed.timeout.is_some_and(|timeout| timeout.view >= view)
+    }
+
     fn timeout(&self) -> Option<Timeout> {
         self.last_signed.timeout.filter(|timeout| timeout.view == self.view())
     }

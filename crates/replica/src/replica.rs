@@ -797,7 +797,14 @@ impl Replica {
         let EpochState { fetcher, pending, tree, .. } = &mut self.epoch;
         match pending.lowest_missing(&self.safety, tree) {
             Some(missing) if self.mode.is_live() => {
-                if fetcher.poll(&self.cx, pending, missing, self.timing.qc_latency(), &mut self.out) {
+                if fetcher.poll(
+                    &self.cx,
+                    &self.safety,
+                    pending,
+                    missing,
+                    self.timing.qc_latency(),
+                    &mut self.out,
+                ) {
                     fetcher.ask(&self.cx, &self.safety, tree, pending, &mut self.peers, &mut self.out);
                 }
             }
@@ -1010,6 +1017,11 @@ impl Replica {
             return Err(Invalid::Signers);
         }
         self.learn_from(high_qc)?;
+        if self.epoch.view_timer.is_left_out(&timeout, high_qc, self.safety.high_qc())
+            && self.peers.take_hint(&from, self.cx.now)
+        {
+            self.out.send(from, Message::certificate(self.safety.high_qc()));
+        }
         if let Some(tc) = self.epoch.view_timer.on_timeout(&self.cx, timeout, self.safety.high_qc())? {
             self.observe_tc(tc);
         }

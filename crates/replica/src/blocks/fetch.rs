@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_consensus::{BlockTree, Safety};
-use epochal_protocol::{BlockRef, PublicKey, Time};
+use epochal_protocol::{BlockRef, Height, PublicKey, Time};
 
 use super::pending::PendingBlocks;
 use crate::context::Context;
@@ -27,6 +27,20 @@ struct Fetch {
     attempts: u32,
     /// The peer that was asked last, and when, until it answers.
     asked: Option<(PublicKey, Time)>,
+    /// The height of the high QC at the last attempt. Zero until there has been one.
+    certified: Height,
+}
+
+/// Whether a missing block will not come by itself, given the `earlier` fetch that has just ended.
+fn is_withheld(safety: &Safety, earlier: Option<&Fetch>, missing: BlockRef, is_seen: bool) -> bool {
+    // The last block came because we asked for it, so its ancestors will not come by themselves either.
+    let is_ancestor = earlier.is_some_and(|fetch| fetch.attempts > 0 && missing.height < fetch.block.height);
+    // A certified block of which we have not even seen a header has had its time, if we have meanwhile fetched another, or
+    // have given up on its leader.
+    let high_qc = &safety.high_qc().vote_data;
+    let is_overdue = earlier.is_some_and(|fetch| missing.height <= fetch.certified)
+        || (missing.height <= high_qc.block.height && safety.has_timed_out_since(high_qc.view));
+    is_ancestor || (is_overdue && !is_seen)
 }
 
 impl BlockFetcher {
@@ -40,10 +54,12 @@ impl BlockFetcher {
     }
 
     /// Whether to [ask](Self::ask) for it now. Shards that are merely slow will come within about the latency of a QC,
-    /// and asking sooner would feed the congestion that delays them.
+    /// and asking sooner would feed the congestion that delays them. But there is no waiting for a block that its leader
+    /// has evidently kept from us, since the next leader may need our vote before its own time runs out.
     pub fn poll(
         &mut self,
         cx: &Context,
+        safety: &Safety,
         pending: &PendingBlocks,
         missing: BlockRef,
         qc_latency: Duration,
@@ -54,11 +70,10 @@ impl BlockFetcher {
         let first_seen = arrival_times.map_or(cx.now, |(first_seen, _)| first_seen);
         let mut fetch = match self.fetch.take() {
             Some(fetch) if fetch.block == missing => fetch,
-            // The last block came because we asked for it, so its ancestors will not come by themselves either.
-            Some(fetch) if fetch.attempts > 0 && missing.height < fetch.block.height => {
-                Fetch { block: missing, next_attempt: first_seen, attempts: 0, asked: None }
+            earlier if is_withheld(safety, earlier.as_ref(), missing, arrival_times.is_some()) => {
+                Fetch::new(missing, first_seen)
             }
-            _ => Fetch { block: missing, next_attempt: first_seen + interval, attempts: 0, asked: None },
+            _ => Fetch::new(missing, first_seen + interval),
         };
         if let Some((_, last_shard)) = arrival_times {
             fetch.next_attempt =
@@ -84,6 +99,7 @@ impl BlockFetcher {
         if let Some((silent, since)) = fetch.asked.take() {
             peers.on_not_served(Service::Blocks, &silent, cx.now - since);
         }
+        fetch.certified = safety.high_qc().vote_data.block.height;
         let newest = fetch.block;
         let count =
             if pending.contains(newest) { 1 } else { newest.height.0.saturating_sub(tree.head().height.0) };
@@ -106,6 +122,10 @@ impl BlockFetcher {
 }
 
 impl Fetch {
+    fn new(block: BlockRef, next_attempt: Time) -> Self {
+        Self { block, next_attempt, attempts: 0, asked: None, certified: Height(0) }
+    }
+
     /// Those who voted for the high QC hold all that leads to it. Above it, only the leader is sure to.
     fn choose_peer(
         &self,

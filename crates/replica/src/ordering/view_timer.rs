@@ -132,6 +132,7 @@ impl ViewTimer {
     pub fn on_header(&mut self, view: View, now: Time) {
         if view == self.view() {
             self.quiet_since = now;
+            self.pacemaker.proposed();
         }
     }
 
@@ -179,6 +180,14 @@ impl ViewTimer {
         let resend_at = cx.now + self.timeouts(cx, timing).stall;
         out.wake_at(resend_at);
         self.resend_at.replace(resend_at).is_none()
+    }
+
+    /// Whether a validator is repeating its timeout in the present view, and has missed QCs that we hold. The leader is then
+    /// keeping its blocks from that validator, which must follow them all the same if it is to vote in the next view.
+    pub fn is_left_out(&self, timeout: &Timeout, its_high_qc: &Qc, our_high_qc: &Qc) -> bool {
+        timeout.view == self.view()
+            && self.pacemaker.has_timed_out(timeout.seat)
+            && its_high_qc.rank() < our_high_qc.rank()
     }
 
     /// Counts a validator's timeout, and returns the TC if there now is one.

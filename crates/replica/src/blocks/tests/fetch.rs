@@ -14,7 +14,8 @@ impl Scene {
     /// Whether the fetcher asks for the block, this many milliseconds later.
     fn is_due_after(&mut self, delay: u64, fetcher: &mut BlockFetcher, block: &Block) -> bool {
         self.fixture.advance(millis(delay));
-        fetcher.poll(&self.fixture.cx, &self.pending, at(block), millis(INTERVAL - 30), &mut self.fixture.out)
+        let Fixture { cx, safety, out, .. } = &mut self.fixture;
+        fetcher.poll(cx, safety, &self.pending, at(block), millis(INTERVAL - 30), out)
     }
 
     /// Makes one attempt, and returns whom it asked, and for how many blocks.
@@ -53,6 +54,31 @@ fn the_parent_of_a_fetched_block_is_asked_for_at_once() {
     assert!(!scene.is_due_after(0, &mut fetcher, &chain[1]), "its child came unasked, and so may it");
     assert!(scene.is_due_after(INTERVAL, &mut fetcher, &chain[1]));
     assert!(scene.is_due_after(0, &mut fetcher, &chain[0]));
+}
+
+#[test]
+fn an_unseen_block_that_was_certified_before_the_last_fetch_is_asked_for_at_once() {
+    let (mut scene, mut fetcher) = (Scene::new(), BlockFetcher::default());
+    let chain = scene.chain(3);
+    scene.certify(&chain[1]);
+    scene.fixture.cx.me = node(9);
+    scene.attempt(&mut fetcher, &chain[0]);
+    scene.certify(&chain[2]);
+    assert!(scene.is_due_after(0, &mut fetcher, &chain[1]));
+    assert!(!scene.is_due_after(0, &mut fetcher, &chain[2]), "its QC may only have overtaken it");
+}
+
+#[test]
+fn so_is_one_on_whose_leader_we_have_timed_out_unless_it_has_begun_to_arrive() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(2);
+    scene.certify(&chain[1]);
+    assert!(!scene.is_due_after(0, &mut BlockFetcher::default(), &chain[1]));
+    let _timeout = scene.fixture.safety.time_out().unwrap();
+    scene.fixture.fail_view();
+    assert!(scene.is_due_after(0, &mut BlockFetcher::default(), &chain[1]));
+    assert!(scene.offer_header(&chain[1]));
+    assert!(!scene.is_due_after(0, &mut BlockFetcher::default(), &chain[1]));
 }
 
 #[test]
