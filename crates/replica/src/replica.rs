@@ -1394,8 +1394,8 @@ impl Replica {
         if self.needs_replay() {
             self.begin_replay();
         }
-        // A fetch has its own back-off. Views that Byzantine leaders have failed must not lengthen its waits as well.
-        let timeout = self.epoch.view_timer.timeouts(&self.cx, &self.timing).stall;
+        // A fetch has its own back-off. Byzantine leaders must not lengthen its waits by slow rounds or failed views.
+        let timeout = Duration::from_millis(self.cx.tuning.timeout_ms) + self.cx.round_trip;
         let Mode::Replaying(executor, Some(replay)) = &mut self.mode else { return Ok(()) };
         if replay.prefers_state_sync(&self.cx, executor.position(), executor.state_bytes()) {
             self.begin_state_sync();

@@ -45,6 +45,18 @@ fn no_trickle_of_progress_keeps_a_leader_in_office() {
 }
 
 #[test]
+fn only_the_first_qc_of_a_leader_that_has_proposed_may_take_three_waits() {
+    let view_timeouts = Timeouts { stall: TIMEOUTS.term / 4, ..TIMEOUTS };
+    let mut pacemaker = Pacemaker::new(View(1), Time(0));
+    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + view_timeouts.stall);
+    pacemaker.proposed();
+    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + 3 * view_timeouts.stall);
+    pacemaker.progress(Time(0));
+    pacemaker.proposed();
+    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + view_timeouts.stall);
+}
+
+#[test]
 fn even_the_longest_turn_grows_while_views_keep_failing() {
     let (mut pacemaker, view_timeouts) =
         (Pacemaker::new(View(1), Time(0)), Timeouts { stall: TIMEOUTS.turn * 2, ..TIMEOUTS });

@@ -139,7 +139,7 @@ impl Fetch {
             return Some(leader);
         }
         if self.attempts.is_multiple_of(3) {
-            return peers.pick_quick_server(cx, Service::Blocks, &mut out.rng);
+            return peers.pick_fallback_server(cx, Service::Blocks, &mut out.rng);
         }
         let voters = high_qc.quorum.signers().map(|seat| cx.committee[seat].node_key);
         let voters: Vec<_> = voters.filter(|key| peers.is_connected(key)).collect();

@@ -21,6 +21,9 @@ const DELAYS_IN_A_ROUND: u32 = 5;
 /// The longest round that our own delays excuse, until views fail. A turn lasts three such rounds and a term, so a
 /// Byzantine leader cannot use a hiccup that all have shared to cost a client five seconds.
 const MAX_EXCUSED: Duration = Duration::from_secs(1);
+/// A view's commits undo no more back-off than one failed view adds. A Byzantine leader has its accomplices' votes, so it
+/// can commit as often as it likes while honest leaders fail for want of time. But it leads less than a third of the views.
+const DECAYS_PER_VIEW: u32 = 2;
 
 /// The clock of the present view.
 #[derive(Debug)]
@@ -35,6 +38,8 @@ pub(crate) struct ViewTimer {
     /// When the leader's last block was seen, or when we last pinged it for want of one. QCs say less, since collectors
     /// go on making them for a round after the leader has stopped.
     quiet_since: Time,
+    /// How many commits have reduced the back-off in this view.
+    commits: u32,
 }
 
 /// Why a timeout must be sent.
@@ -56,6 +61,7 @@ impl ViewTimer {
             overtime: Duration::ZERO,
             resend_at: None,
             quiet_since: now,
+            commits: 0,
         }
     }
 
@@ -118,7 +124,7 @@ impl ViewTimer {
     pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {
         assert!(view > self.view(), "views only rise");
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_qc_latency());
-        (self.resend_at, self.quiet_since) = (None, cx.now);
+        (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
         self.ceiling.end_view(&cx.committee, cx.committee.leader(self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);
     }
@@ -141,7 +147,10 @@ impl ViewTimer {
         if view == self.view() {
             self.ceiling.on_outcome(now - self.entered());
         }
-        self.pacemaker.decay();
+        if self.commits < DECAYS_PER_VIEW {
+            self.commits += 1;
+            self.pacemaker.decay();
+        }
     }
 
     /// Whether to send a timeout now.

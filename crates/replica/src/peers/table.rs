@@ -7,6 +7,7 @@ use std::time::Duration;
 use epochal_ledger::Contact;
 use epochal_protocol::{Committee, Epoch, PublicKey, SeededRng, Stake, Time};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::weights::{Flow, Weights};
 use crate::context::Context;
@@ -277,8 +278,7 @@ impl Peers {
     /// that have served well, or have not been asked, all count as equal, or one of them would serve the whole history.
     pub fn quickest(&self, service: Service, peers: &[PublicKey], rng: &mut SeededRng) -> Option<PublicKey> {
         let expected_wait = |peer: &PublicKey| {
-            let waited_for =
-                self.known.get(peer).map_or(Duration::ZERO, |known| known.waited_for[service as usize]);
+            let waited_for = self.waited_for(peer, service);
             waited_for.max(self.distance(peer)).max(ONE_SITE)
         };
         (0..DRAWS).filter_map(|_| pick(peers, rng)).min_by_key(expected_wait)
@@ -345,6 +345,27 @@ impl Peers {
         rng: &mut SeededRng,
     ) -> Option<PublicKey> {
         self.quickest(service, &self.servers(cx, rng), rng)
+    }
+
+    /// Whom to ask once others have kept us waiting: one of the same peers, drawn by stake, that has not. Byzantine peers
+    /// can all seem nearer than any honest one, and asking the quickest would then cost a wait for each of them.
+    pub fn pick_fallback_server(
+        &self,
+        cx: &Context,
+        service: Service,
+        rng: &mut SeededRng,
+    ) -> Option<PublicKey> {
+        let lightest = cx.committee.seats().iter().map(|seat| seat.stake).min()?;
+        let stake =
+            |peer: &PublicKey| cx.committee.seat_of(peer).map_or(lightest, |seat| cx.committee[seat].stake);
+        let servers = self.servers(cx, rng);
+        let drawn =
+            (0..DRAWS).filter_map(|_| servers.choose_weighted(rng, |peer| u128::from(stake(peer).0)).ok());
+        drawn.copied().min_by_key(|peer| self.waited_for(peer, service).max(PROMPT + cx.round_trip))
+    }
+
+    fn waited_for(&self, peer: &PublicKey, service: Service) -> Duration {
+        self.known.get(peer).map_or(Duration::ZERO, |known| known.waited_for[service as usize])
     }
 
     fn servers(&self, cx: &Context, rng: &mut SeededRng) -> Vec<PublicKey> {

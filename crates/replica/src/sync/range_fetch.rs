@@ -3,6 +3,7 @@
 //! A peer that is silent is replaced by another, but its page is still used if it comes first. Each silence lengthens
 //! the wait for the next peer, so that busy servers are not given ever more of the same request. The peer table remembers
 //! how each peer has served, so a Byzantine one that is silent or slow costs one wait, and not one for each page.
+//! The first peer is chosen for speed and the later ones by stake, so that one page seldom costs more than two waits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub(crate) struct RangeFetch {
     /// Whether the latest request is still unanswered.
     waiting: bool,
     next: Time,
+    /// When the next page was first asked for.
+    first_asked: Option<Time>,
     /// The peers that have been asked for the next page and have not answered, each with when it was first asked. Each
     /// may make us verify one page.
     asked: BTreeMap<PublicKey, Time>,
@@ -55,6 +58,7 @@ impl RangeFetch {
             peer,
             waiting: false,
             next: Time(0),
+            first_asked: None,
             asked: BTreeMap::new(),
             verifying: VecDeque::new(),
             backoff: 1.0,
@@ -101,10 +105,12 @@ impl RangeFetch {
             peers.on_not_served(Service::Entries, silent, cx.now - *since);
         }
         let stays = !self.waiting && !out.rng.random_ratio(1, PAGES_PER_PEER);
-        let peer = self
-            .peer
-            .filter(|peer| stays && peers.is_connected(peer))
-            .or_else(|| peers.pick_quick_server(cx, Service::Entries, &mut out.rng));
+        let is_overdue = cx.now - *self.first_asked.get_or_insert(cx.now) >= timeout;
+        let peer = match self.peer.filter(|peer| stays && peers.is_connected(peer)) {
+            Some(peer) => Some(peer),
+            None if is_overdue => peers.pick_fallback_server(cx, Service::Entries, &mut out.rng),
+            None => peers.pick_quick_server(cx, Service::Entries, &mut out.rng),
+        };
         match peer {
             // A new link takes several round trips to open, and several more to come up to speed.
             Some(peer) => self.ask(cx.now, peer, timeout + 8 * cx.round_trip),
@@ -204,6 +210,7 @@ mod tests {
     use epochal_protocol::{Epoch, Hash};
 
     use super::*;
+    use crate::testing::{Fixture, node};
 
     const GOAL: Position = Position(100);
     const PATIENCE: Duration = Duration::from_millis(400);
@@ -233,6 +240,27 @@ mod tests {
             (fetch.next - now).as_millis()
         }));
         assert_eq!(waits, [400, 500, 625, 781, 976, 1220, 1525, 1600, 1600, 1600]);
+    }
+
+    /// Twelve of twenty seats, with an eighth of the stake, are near and never answer. The rest are far.
+    #[test]
+    fn silent_peers_that_are_near_do_not_each_cost_a_wait() {
+        let mut fixture = Fixture::with_stakes(&[vec![10; 8], vec![1; 12]].concat());
+        fixture.connect_all();
+        for seat in 1..8 {
+            fixture.peers.on_round_trip(&node(seat), Duration::from_millis(80));
+        }
+        let (mut fetch, mut waits) = (fetch(), 0);
+        loop {
+            let Fixture { cx, peers, out, .. } = &mut fixture;
+            let asked = fetch.poll(cx, peers, PATIENCE, out).expect("it is due");
+            if (1..8).map(node).any(|honest| honest == asked) {
+                break;
+            }
+            waits += 1;
+            fixture.advance(fetch.next - fixture.cx.now);
+        }
+        assert!((1..=3).contains(&waits), "{waits} waits");
     }
 
     #[test]

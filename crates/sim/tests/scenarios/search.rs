@@ -51,6 +51,55 @@ fn byzantine_leaders_cannot_lengthen_their_own_timeouts() -> Verdict {
     })
 }
 
+/// The longest stall that a kept strategy causes with each of these many seeds, in milliseconds, shortest first.
+fn stalls(strategy: &str, seeds: u32) -> Verdict<Vec<u64>> {
+    let mut stalls = Vec::new();
+    for seed in 0..seeds {
+        let reseed = |line: &str| {
+            if line.starts_with("setting.seed") {
+                format!("setting.seed = {seed}\n")
+            } else {
+                format!("{line}\n")
+            }
+        };
+        let strategy = strategy.lines().map(reseed).collect::<String>().parse().expect("it is a strategy");
+        let trial = Trial::run(&strategy, Trace::from_environment());
+        trial.verdict?;
+        stalls.push(trial.scores.worst(Measure::Stall));
+    }
+    stalls.sort_unstable();
+    Ok(stalls)
+}
+
+/// The Byzantine leader never yields, so its turn takes about two seconds.
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn a_distant_validator_that_a_leader_leaves_out_catches_up_in_time_for_the_next() -> Verdict {
+    let strategy = include_str!("../strategies/blocks-kept-from-a-needed-voter.toml")
+        .replace("epoch_seconds = 3", "epoch_seconds = 0")
+        .replace("slow_link_ms = 40", "slow_link_ms = 100");
+    let stalls = stalls(&strategy, 8)?;
+    assert!(stalls.iter().all(|&stall| stall < 4000), "{stalls:?}");
+    Ok(())
+}
+
+/// Epochs are so short here that the Byzantine validator can lead twice in a row, for over two seconds each time.
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn blocks_that_are_kept_from_a_needed_voter_cost_little_more_than_the_leaders_own_turns() -> Verdict {
+    let stalls = stalls(include_str!("../strategies/blocks-kept-from-a-needed-voter.toml"), 8)?;
+    assert!(stalls.iter().all(|&stall| stall < 7000), "{stalls:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn silent_history_servers_that_seem_near_do_not_each_cost_a_wait() -> Verdict {
+    let stalls = stalls(include_str!("../strategies/near-and-silent-history-servers.toml"), 15)?;
+    assert!(stalls[stalls.len() / 2] < 8000, "{stalls:?}");
+    Ok(())
+}
+
 #[test]
 fn a_replaying_validator_asks_each_silent_peer_only_once() -> Verdict {
     const LAGGARD: MachineId = 0;

@@ -124,3 +124,21 @@ fn a_validator_that_alone_is_shown_into_a_view_brings_its_leader_along() -> Verd
     assert_eq!(failed.get(), None, "a validator timed out on an honest leader");
     Ok(())
 }
+
+/// The attacker sends nothing at all to a distant validator. Catching up takes that validator longer than the view timeout,
+/// so honest leaders fail until the timeout has backed off, while the attacker commits in every term.
+#[test]
+fn the_commits_of_a_byzantine_leader_do_not_undo_the_back_off_that_honest_ones_need() -> Verdict {
+    const LEFT_OUT: MachineId = 0;
+    let tuning = Tuning { timeout_ms: 60, term_ms: 200, heartbeat_ms: 20, ..Tuning::default() };
+    let mut world = running(Plan { tuning, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    world.delay_link(LEFT_OUT, ms(150));
+    world.lose_messages(Box::new(|from, to, message| {
+        from == ATTACKER && (to == LEFT_OUT || matches!(message, Message::Vote(_)))
+    }));
+    while world.elapsed() < seconds(20) {
+        let payment = world.pay(Some(LEFT_OUT));
+        world.run_until("its transfer is saved", seconds(60), |world| world.saved(payment).is_some())?;
+    }
+    Ok(())
+}
