@@ -17,6 +17,10 @@ use crate::{MachineId, World, ms};
 /// What the adversary may make up in one trial. This keeps trials short; its puppets go on when it is spent.
 const MAX_MESSAGES: usize = 40_000;
 const MAX_BYTES: usize = 600 << 20;
+/// The simulated disks are in memory. Once the replicas have together stored so many bytes of blocks, it makes up no more.
+const MAX_STORED_BYTES: usize = 2 << 30;
+/// The messages to and from puppets that it may be holding back or repeating at once. It loses any more, as it is free to.
+const MAX_CARRIED_BYTES: usize = 256 << 20;
 /// The shortest period of a timer.
 const MIN_PERIOD_MS: u32 = 5;
 
@@ -24,6 +28,8 @@ struct Delivery {
     from: PublicKey,
     to: MachineId,
     message: Message,
+    /// What it counts for against [`MAX_CARRIED_BYTES`]. Made-up messages have a budget of their own.
+    carried_bytes: usize,
 }
 
 /// How far one rule has got.
@@ -54,6 +60,9 @@ pub(super) struct Adversary<'a> {
     /// What it has made up so far.
     pub messages: usize,
     pub bytes: usize,
+    /// The bytes of the puppets' messages in the outbox, and of the payloads that replicas have stored.
+    carried_bytes: usize,
+    stored_bytes: usize,
 }
 
 impl<'a> Adversary<'a> {
@@ -79,12 +88,19 @@ impl<'a> Adversary<'a> {
             unread: BTreeMap::new(),
             messages: 0,
             bytes: 0,
+            carried_bytes: 0,
+            stored_bytes: 0,
         }
     }
 
     /// How much of the attack has passed, if it has begun.
     pub fn percent(&self, now: Time) -> Option<u64> {
         (now >= self.begins).then(|| (100 * (now - self.begins).as_micros() / self.length.as_micros()) as u64)
+    }
+
+    /// The bytes of messages and blocks that the simulator is holding because of the attack.
+    pub fn footprint(&self) -> usize {
+        self.carried_bytes + self.stored_bytes
     }
 
     /// When it next has something to do, if nothing happens before.
@@ -106,6 +122,7 @@ impl<'a> Adversary<'a> {
         }
         match sighting {
             Sighting::Sent { to, message } => self.on_message(world, id, to, message),
+            Sighting::Appended(header) => self.stored_bytes += header.payload_len as usize,
             Sighting::Reached(Milestone::EnteredEpoch(epoch)) => self.epochs[id] = *epoch,
             Sighting::Reached(Milestone::EnteredView(view))
                 if self.epochs[id] == self.forge.known.committee.epoch() =>
@@ -199,9 +216,10 @@ impl<'a> Adversary<'a> {
                 copies += usize::from(filter.extra_copies);
             }
         }
-        let from = world.machines[from].node_key;
-        for _ in 0..copies {
-            self.queue(world.now + delay, Delivery { from, to, message: message.clone() });
+        let (from, carried_bytes) = (world.machines[from].node_key, size(message) + MESSAGE_OVERHEAD_BYTES);
+        for _ in 0..copies.min((MAX_CARRIED_BYTES - self.carried_bytes) / carried_bytes) {
+            self.carried_bytes += carried_bytes;
+            self.queue(world.now + delay, Delivery { from, to, message: message.clone(), carried_bytes });
         }
     }
 
@@ -234,7 +252,7 @@ impl<'a> Adversary<'a> {
                         return;
                     }
                     (self.messages, self.bytes) = (self.messages + 1, self.bytes + bytes);
-                    self.queue(due, Delivery { from, to, message: message.clone() });
+                    self.queue(due, Delivery { from, to, message: message.clone(), carried_bytes: 0 });
                 }
             }
             due = due + Duration::from_micros(rule.spacing_us.into());
@@ -242,7 +260,7 @@ impl<'a> Adversary<'a> {
     }
 
     fn is_spent(&self) -> bool {
-        self.messages >= MAX_MESSAGES || self.bytes >= MAX_BYTES
+        self.messages >= MAX_MESSAGES || self.bytes >= MAX_BYTES || self.stored_bytes >= MAX_STORED_BYTES
     }
 
     fn audience(&self, world: &World, audience: Audience, sender: Option<MachineId>) -> Vec<MachineId> {
@@ -283,6 +301,7 @@ impl<'a> Adversary<'a> {
         }
         while let Some(next) = self.outbox.first_entry().filter(|next| next.key().0 <= world.now) {
             let delivery = next.remove();
+            self.carried_bytes -= delivery.carried_bytes;
             self.deliver(world, monitor, delivery);
         }
     }
@@ -292,7 +311,7 @@ impl<'a> Adversary<'a> {
         &mut self,
         world: &mut World,
         monitor: &mut Monitor,
-        Delivery { from, to, message }: Delivery,
+        Delivery { from, to, message, .. }: Delivery,
     ) {
         let Some(process) = &world.machines[to].process else { return };
         let (incarnation, bytes) = (process.incarnation, size(&message));

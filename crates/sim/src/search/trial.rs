@@ -34,16 +34,18 @@ pub struct Trial {
     pub scores: Scores,
     /// How much there was to simulate. It depends on nothing but the strategy and the code.
     pub steps: u64,
+    /// The most bytes of messages in flight and of stored blocks that the simulator held at once.
+    pub footprint: usize,
 }
 
 impl Trial {
     /// Runs a strategy. The same build always gives the same result.
     pub fn run(strategy: &Strategy, trace: Trace) -> Self {
-        let mut trial = Self { verdict: Ok(()), scores: Scores::default(), steps: 0 };
+        let mut trial = Self { verdict: Ok(()), scores: Scores::default(), steps: 0, footprint: 0 };
         trial.verdict = guarded(AssertUnwindSafe(|| {
             let mut world = World::traced(plan(&strategy.setting), trace)?;
             let mut monitor = Monitor::new(&world, &strategy.setting);
-            let verdict = attack(&mut world, strategy, &mut monitor, &mut trial.steps);
+            let verdict = attack(&mut world, strategy, &mut monitor, &mut trial);
             if verdict.is_err() {
                 for id in world.machines() {
                     let state = world.describe(id);
@@ -96,7 +98,7 @@ fn tune(tuning: &mut Tuning, puppets: &Puppets) {
     }
 }
 
-fn attack(world: &mut World, strategy: &Strategy, monitor: &mut Monitor, steps: &mut u64) -> Verdict {
+fn attack(world: &mut World, strategy: &Strategy, monitor: &mut Monitor, trial: &mut Trial) -> Verdict {
     let (setting, byzantine) = (&strategy.setting, strategy.setting.byzantine());
     for &id in &byzantine {
         tune(
@@ -117,7 +119,8 @@ fn attack(world: &mut World, strategy: &Strategy, monitor: &mut Monitor, steps: 
         world.run_while(adversary.deadline().min(next_tick) - world.now, is_quiet)?;
         let sightings = std::mem::take(&mut world.tap.as_mut().expect("set above").sightings);
         sighted += sightings.len();
-        *steps = (sighted + adversary.messages + adversary.bytes / BYTES_PER_STEP) as u64;
+        trial.steps = (sighted + adversary.messages + adversary.bytes / BYTES_PER_STEP) as u64;
+        trial.footprint = trial.footprint.max(adversary.footprint());
         for (id, sighting) in sightings {
             monitor.observe(world, id, &sighting)?;
             adversary.observe(world, id, &sighting);

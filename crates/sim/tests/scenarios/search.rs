@@ -100,6 +100,16 @@ fn silent_history_servers_that_seem_near_do_not_each_cost_a_wait() -> Verdict {
     Ok(())
 }
 
+/// With no limit on what the adversary holds back, this took gigabytes of the simulator's own memory.
+#[test]
+#[ignore = "for toy signatures, with which it takes several seconds"]
+fn a_trial_holds_only_so_many_messages_back() -> Verdict {
+    let strategy = include_str!("../strategies/answers-held-back.toml").parse().expect("it is a strategy");
+    let trial = Trial::run(&strategy, Trace::from_environment());
+    assert!((200..300).contains(&(trial.footprint >> 20)), "{} MiB", trial.footprint >> 20);
+    trial.verdict
+}
+
 #[test]
 fn a_replaying_validator_asks_each_silent_peer_only_once() -> Verdict {
     const LAGGARD: MachineId = 0;
