@@ -1017,11 +1017,6 @@ impl Replica {
             return Err(Invalid::Signers);
         }
         self.learn_from(high_qc)?;
-        if self.epoch.view_timer.is_left_out(&timeout, high_qc, self.safety.high_qc())
-            && self.peers.take_hint(&from, self.cx.now)
-        {
-            self.out.send(from, Message::certificate(self.safety.high_qc()));
-        }
         if let Some(tc) = self.epoch.view_timer.on_timeout(&self.cx, timeout, self.safety.high_qc())? {
             self.observe_tc(tc);
         }

@@ -191,14 +191,6 @@ impl ViewTimer {
         self.resend_at.replace(resend_at).is_none()
     }
 
-    /// Whether a validator is repeating its timeout in the present view, and has missed QCs that we hold. The leader is then
-    /// keeping its blocks from that validator, which must follow them all the same if it is to vote in the next view.
-    pub fn is_left_out(&self, timeout: &Timeout, its_high_qc: &Qc, our_high_qc: &Qc) -> bool {
-        timeout.view == self.view()
-            && self.pacemaker.has_timed_out(timeout.seat)
-            && its_high_qc.rank() < our_high_qc.rank()
-    }
-
     /// Counts a validator's timeout, and returns the TC if there now is one.
     pub fn on_timeout(
         &mut self,

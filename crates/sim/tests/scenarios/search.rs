@@ -71,6 +71,14 @@ fn stalls(strategy: &str, seeds: u32) -> Verdict<Vec<u64>> {
     Ok(stalls)
 }
 
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn a_qc_that_a_timeout_brings_to_a_slow_voter_costs_no_views() -> Verdict {
+    let stalls = stalls(include_str!("../strategies/qc-whispered-in-a-timeout.toml"), 8)?;
+    assert!(stalls.iter().all(|&stall| stall < 4000), "{stalls:?}");
+    Ok(())
+}
+
 /// The Byzantine leader never yields, so its turn takes about two seconds.
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
