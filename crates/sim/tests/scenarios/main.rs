@@ -4,6 +4,7 @@
 mod abuses;
 mod ages;
 mod archives;
+mod bounds;
 mod collector_abuses;
 mod collectors;
 mod coming_back;

@@ -1,0 +1,83 @@
+//! Scenarios that run into the bounds on catching up, which no other is large enough to reach. `variants/bounds` shows that
+//! they do.
+
+use epochal_replica::{Role, StateSyncTuning, Tuning};
+use epochal_sim::{Crash, Load, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const LAGGARD: MachineId = 3;
+
+/// Four equal validators on finite hardware. The laggard is down while the others log so many entries, and is then started.
+fn laggard_behind_by(entries: u64, flags: &str) -> Verdict<World> {
+    let flags = format!("--stakes 10 --clients 200 --accounts 10000 {flags}");
+    let mut world = running(Load::from_flags(&flags).plan())?;
+    world.crash(LAGGARD, Crash::Kill);
+    world.offer(50_000);
+    world
+        .run_until("the others are far ahead", seconds(30), |world| world.history.position().0 >= entries)?;
+    world.offer(1000);
+    world.start(LAGGARD)?;
+    Ok(world)
+}
+
+/// Nothing commits after this unless the laggard has caught up.
+fn laggard_is_needed(world: &mut World) -> Verdict {
+    wait_for_role(world, LAGGARD, Role::Voting)?;
+    world.crash(0, Crash::Kill);
+    settle(world, Some(LAGGARD)).map(drop)
+}
+
+/// The entries fill more ranges than are fetched at once, and come faster than this slow machine can execute them.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_replay_of_more_than_may_be_held_in_memory_ends() -> Verdict {
+    let mut world = laggard_behind_by(150_000, "--cpu-percent 100,100,100,400")?;
+    laggard_is_needed(&mut world)?;
+    assert_eq!(world.coverage.count("StateSyncBegan"), 0);
+    Ok(())
+}
+
+/// With the default settings, half a million entries are the most that a node with a small state replays.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_node_that_is_too_far_behind_for_a_replay_syncs_the_state() -> Verdict {
+    let mut world = laggard_behind_by(510_000, "")?;
+    laggard_is_needed(&mut world)?;
+    assert_eq!(world.coverage.count("StateSyncEnded"), 1);
+    Ok(())
+}
+
+/// The only other validator at the laggard's site is slower than those far away, even with the round trips that they cost.
+#[test]
+fn a_state_sync_turns_from_a_slow_neighbour_to_distant_servers() -> Verdict {
+    const NEIGHBOUR: MachineId = 0;
+    let hardware = Load::from_flags("--round-trip-ms 40").plan().hardware;
+    let mut world = running(Plan {
+        accounts: 1 << 20,
+        tuning: Tuning::default(),
+        hardware,
+        audit: 0,
+        ..Plan::calm(&[10; 4])
+    })?;
+    let copy = StateSyncTuning { serve_mib_per_second: 1, ..StateSyncTuning::default() };
+    world.retune(NEIGHBOUR, Tuning { copy, ..Tuning::default() })?;
+    wait_for_role(&mut world, NEIGHBOUR, Role::Voting)?;
+    world.wipe(LAGGARD);
+    world.start(LAGGARD)?;
+    laggard_is_needed(&mut world)
+}
+
+/// The effects that a repair holds in memory are bounded, so it must be able to end while many accounts are changing.
+#[test]
+fn a_repair_under_load_ends() -> Verdict {
+    const STATE_BYTES: u64 = 6 << 20;
+    let plan = Plan { accounts: STATE_BYTES / 32, load: Some(ms(1)), audit: 0, ..Plan::calm(&[10; 4]) };
+    let mut world = running(plan)?;
+    world.delay_link(LAGGARD, ms(30));
+    for page in (0..STATE_BYTES).step_by(64 << 10) {
+        world.corrupt_at(LAGGARD, "accounts.pages", page);
+    }
+    wait(&mut world, "it has repaired itself", |world| world.coverage.count("StateSyncEnded") > 0)?;
+    laggard_is_needed(&mut world)
+}
