@@ -37,6 +37,7 @@ a transfer's. The files and types that they name may have moved.
 | 067 | [Compact blocks and a faster log tree, with no change for clients](067-compact-blocks.md) | |
 | 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | |
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
+| 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | |
 
 ## Handover, keys and membership
