@@ -247,8 +247,8 @@ mod tests {
     fn silent_peers_that_are_near_do_not_each_cost_a_wait() {
         let mut fixture = Fixture::with_stakes(&[vec![10; 8], vec![1; 12]].concat());
         fixture.connect_all();
-        for seat in 1..8 {
-            fixture.peers.on_round_trip(&node(seat), Duration::from_millis(80));
+        for seat in 1..20 {
+            fixture.peers.on_round_trip(&node(seat), Duration::from_millis(if seat < 8 { 80 } else { 1 }));
         }
         let (mut fetch, mut waits) = (fetch(), 0);
         loop {
