@@ -2,12 +2,18 @@
 
 use std::path::PathBuf;
 
+use epochal_client::{Error, OutboxError, Rejection, SignError};
+use epochal_protocol::TrustError;
+
+/// The exit status of a command line that cannot be parsed.
+pub const BAD_USAGE: u8 = 2;
+
 /// A request that was sent, and was not carried out in full as far as is known.
 #[derive(Debug, thiserror::Error)]
 pub enum Unsettled {
-    /// A receipt shows that the ledger refused all of it.
+    /// A receipt shows that the ledger refused all of it, with the outcome of this name.
     #[error("the ledger refused, and nothing was done; the sequence is used, and the receipt is final")]
-    Refused,
+    Refused(String),
     /// There is no receipt, whatever validators may have said. The request is kept in this file.
     #[error(
         "there is no receipt, so it may yet settle; do not repeat the command, but send the same request again with \
@@ -23,13 +29,86 @@ pub enum Unsettled {
     PartlyPaid { made: usize, total: usize },
 }
 
+/// A node gave no status in time. The SDK's own words for that are about resending a request.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoStatus(pub String);
+
 /// The exit status of a command that failed so, and its name in `--json` output.
 pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
     match error.downcast_ref() {
+        None if error.is::<clap::Error>() => (BAD_USAGE, "usage"),
         None => (1, "failed"),
-        Some(Unsettled::Refused) => (3, "refused"),
+        Some(Unsettled::Refused(_)) => (3, "refused"),
         Some(Unsettled::Unknown(_)) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
+    }
+}
+
+/// The cause of a failure, as `--json` names it, if it is one that a script could act on. `docs/json-output.md` lists
+/// them.
+pub fn reason(error: &anyhow::Error) -> Option<String> {
+    if let Some(Unsettled::Refused(outcome)) = error.downcast_ref() {
+        return Some(outcome.clone());
+    }
+    error.chain().find_map(|cause| {
+        if let Some(error) = cause.downcast_ref::<Error>() {
+            Some(reason_of_call(error))
+        } else if let Some(error) = cause.downcast_ref::<OutboxError>() {
+            Some(match error {
+                OutboxError::Call(error) => reason_of_call(error),
+                OutboxError::KeyReused(_) => "idempotency_key_reused".into(),
+                OutboxError::Malformed(_) => "malformed".into(),
+                OutboxError::Sign(error) => reason_of_signing(error).into(),
+                OutboxError::Disk(_) => "file".into(),
+            })
+        } else {
+            let reason = cause
+                .downcast_ref()
+                .map(reason_of_trust)
+                .or_else(|| cause.downcast_ref().map(reason_of_signing))
+                .or_else(|| cause.downcast_ref().map(reason_of_key))
+                .or_else(|| cause.is::<NoStatus>().then_some("timed_out"))
+                .or_else(|| cause.is::<std::io::Error>().then_some("file"));
+            reason.map(String::from)
+        }
+    })
+}
+
+fn reason_of_call(error: &Error) -> String {
+    let reason = match error {
+        Error::Declined { code, .. } => return code.as_str_name().to_lowercase(),
+        Error::Unknown { .. } => "timed_out",
+        Error::Rejected { why: Rejection::Token, .. } => "token_rejected",
+        Error::Rejected { why: Rejection::Certificate, .. } => "certificate_rejected",
+        Error::Rejected { why: Rejection::Scheme, .. } => "wrong_scheme",
+        Error::SequenceTaken(_) => "sequence_taken",
+        Error::Trust(error) => reason_of_trust(error),
+        Error::UnknownDigest { .. } => "unknown_digest",
+        Error::Usage(_) => "malformed",
+    };
+    reason.into()
+}
+
+fn reason_of_trust(error: &TrustError) -> &'static str {
+    match error {
+        TrustError::Expired { .. } => "trust_expired",
+        TrustError::Conflict(_) => "trust_conflict",
+        _ => "not_verified",
+    }
+}
+
+fn reason_of_signing(error: &SignError) -> &'static str {
+    match error {
+        SignError::Malformed(_) => "malformed",
+        SignError::Key(_) => "key_unavailable",
+    }
+}
+
+fn reason_of_key(error: &epochal_keys::Error) -> &'static str {
+    match error {
+        epochal_keys::Error::WrongPassphrase(_) | epochal_keys::Error::WrongPin(_) => "wrong_passphrase",
+        _ => "key_unavailable",
     }
 }
 

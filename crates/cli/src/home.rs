@@ -1,16 +1,12 @@
-//! A node's home: making one, running it, and letting callers in.
+//! A node's home: making one, and running it.
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::{self, PathBuf};
 
 use anyhow::Result;
-use epochal_node::{ApiTls, Config, Credential, Home};
+use epochal_node::{ApiTls, Config, Home};
 use rustix::process::{Signal, getpid, kill_process};
-use serde_json::json;
-
-use crate::files;
-use crate::output::Output;
 
 /// What goes into a new home's `config.toml`.
 #[derive(clap::Args)]
@@ -68,29 +64,5 @@ impl NodeArgs {
             });
         }
         Ok(epochal_node::run(&Home::at(self.home))?)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct CredentialArgs {
-    /// Who it is for
-    name: String,
-    /// Where to write the secret, which the caller gives as --token-file
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
-impl CredentialArgs {
-    pub fn run(self, output: Output) -> Result<()> {
-        let credential = Credential::generate();
-        files::write_secret(&self.out, credential.token().as_bytes())?;
-        let (name, digest) = (self.name, Credential::digest(credential.token()));
-        output.remark(
-            "Add this to the node's config.toml, or its second line if that table is there, and restart it:",
-        );
-        output.show(
-            json!({ "name": name, "digest": digest }),
-            format!("[credentials]\n{name:?} = \"{digest}\""),
-        )
     }
 }

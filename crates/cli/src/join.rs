@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use epochal_node::{Home, Seed, read_key};
+use epochal_node::{Home, Seed};
 use epochal_protocol::Seat;
 
 use crate::home::{ConfigArgs, NodeArgs};
@@ -49,7 +49,10 @@ impl Args {
         if home.config_file().exists() {
             home.set_config(&config)?;
         } else {
-            home.create(&config, &self.node_key.as_ref().map_or_else(|| Ok(keygen::generate()), read_key)?)?;
+            home.create(
+                &config,
+                &self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?,
+            )?;
         }
         home.trust(&checkpoint)?;
 

@@ -1,32 +1,89 @@
-//! `epochal keygen`.
+//! `epochal keygen`, and opening the keys that sign.
 
-use std::path::PathBuf;
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use epochal_node::{read_key, write_key};
-use epochal_protocol::{SecretKey, SeededRng};
+use anyhow::{Result, bail, ensure};
+use epochal_client::SigningKey;
+use epochal_keys::{Location, Secret};
+use epochal_node::write_key;
+use epochal_protocol::{PublicKey, SecretKey, SeededRng};
 use rand::SeedableRng;
 use serde_json::json;
 use zeroize::Zeroizing;
 
 use crate::output::Output;
 
+/// Names a file whose first line is the passphrase or PIN, for where there is no terminal to ask at.
+const PASSPHRASE_FILE: &str = "EPOCHAL_PASSPHRASE_FILE";
+
 #[derive(clap::Args)]
+#[command(
+    after_help = "A passphrase or a PIN is asked for at the terminal, or read from $EPOCHAL_PASSPHRASE_FILE."
+)]
 pub struct Args {
-    /// Where to keep the secret. The same kind of key serves clients, operators, governors and nodes
-    file: PathBuf,
-    /// Make no key, and print the public half of the one in FILE
+    /// Where to keep each secret: a file, or pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY for a hardware module.
+    /// The same kind of key serves every role
+    #[arg(required = true, value_name = "KEY")]
+    locations: Vec<Location>,
+    /// Make no key, and print the public half of the one that is there
     #[arg(long)]
     show: bool,
+    /// Encrypt the file with a passphrase, as PKCS#8
+    #[arg(long, conflicts_with = "show")]
+    encrypt: bool,
+    /// Make no new key, but encrypt a copy of the one in this file
+    #[arg(long, value_name = "FILE", requires = "encrypt")]
+    from: Option<PathBuf>,
 }
 
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
-        if !self.show {
-            write_key(&self.file, &generate())?;
+        for location in &self.locations {
+            let public = if self.show { open(location)?.public() } else { self.make(location)? };
+            output.show(json!({ "public_key": public }), public)?;
         }
-        let public = read_key(&self.file)?.public();
-        output.show(json!({ "public_key": public }), public)
+        Ok(())
+    }
+
+    fn make(&self, location: &Location) -> Result<PublicKey> {
+        let path = match location {
+            Location::File(path) => path,
+            Location::Module(_) if self.encrypt => {
+                bail!("--encrypt is for files; a hardware module has its PIN")
+            }
+            Location::Module(uri) => return Ok(epochal_keys::generate_in_module(uri, ask)?),
+        };
+        let key = self.from.as_deref().map_or_else(|| Ok(generate()), read_file)?;
+        if self.encrypt {
+            let passphrase = ask(&format!("New passphrase of {}: ", path.display()))?;
+            ensure!(passphrase == ask("The same again: ")?, "the passphrases differ; nothing was written");
+            epochal_keys::write_encrypted(path, &key, &passphrase)?;
+        } else {
+            write_key(path, &key)?;
+        }
+        Ok(key.public())
+    }
+}
+
+/// Opens a key, and asks for its passphrase or PIN if it has one.
+pub fn open(location: &Location) -> Result<SigningKey> {
+    Ok(location.open(ask)?)
+}
+
+/// Like [`open`], for a key whose secret is needed.
+pub fn read_file(path: &Path) -> Result<SecretKey> {
+    Ok(epochal_keys::read_file(path, ask)?)
+}
+
+fn ask(prompt: &str) -> io::Result<Secret> {
+    match std::env::var_os(PASSPHRASE_FILE) {
+        Some(path) => {
+            let text = Secret::from(std::fs::read_to_string(path)?);
+            Ok(text.lines().next().unwrap_or_default().to_owned().into())
+        }
+        None if io::stdin().is_terminal() => rpassword::prompt_password(prompt).map(Secret::from),
+        None => Err(io::Error::other(format!("there is no terminal to ask at; set {PASSPHRASE_FILE}"))),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod audit;
+mod credentials;
 mod currencies;
 mod data;
 mod evidence;
@@ -116,7 +117,7 @@ enum Command {
     #[command(subcommand)]
     Trust(trust::Command),
 
-    /// Make a secret key, and print its public half
+    /// Make a secret key, in a file or a hardware module, and print its public half
     Keygen(keygen::Args),
     /// Found a network from each bank's public file
     #[command(subcommand)]
@@ -125,8 +126,8 @@ enum Command {
     Node(home::NodeArgs),
     /// Turn an empty folder into a running observer
     Join(join::Args),
-    /// Let a caller use a node's client API
-    Credential(home::CredentialArgs),
+    /// Let a caller use a node's client API, or revoke that
+    Credential(credentials::Args),
     /// Check a node's data, or an archive, against a trusted checkpoint
     Verify(data::VerifyArgs),
     /// Copy a node's data while it runs, without its keys
@@ -153,7 +154,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { json, command } = Cli::parse();
+    let Cli { json, command } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            Output { json: true }.fail(&error.into());
+            return ExitCode::from(exit::BAD_USAGE);
+        }
+        Err(error) => error.exit(),
+    };
     let output = Output { json };
     match run(command, output) {
         Ok(()) => ExitCode::SUCCESS,

@@ -29,7 +29,7 @@ impl Output {
 
     pub fn fail(self, error: &anyhow::Error) {
         let (text, (_, code)) = (format!("{error:#}"), exit::status(error));
-        let value = json!({ "error": text, "code": code, "file": exit::kept_request(error) });
+        let value = json!({ "error": text, "code": code, "reason": exit::reason(error), "file": exit::kept_request(error) });
         self.aside(value, format_args!("error: {text}"));
     }
 

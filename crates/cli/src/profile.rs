@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
+use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,8 @@ pub struct Profile {
     pub ca_file: Option<PathBuf>,
     /// Who pays, unless a command says otherwise.
     pub client: Option<ClientId>,
-    pub key: Option<PathBuf>,
+    /// A file, or a `pkcs11:` URI.
+    pub key: Option<String>,
 }
 
 impl NetworkArgs {
@@ -82,12 +84,18 @@ impl Profile {
         let mut profile: Self = toml::from_slice(&files::read(path)?)
             .with_context(|| format!("cannot understand {}", path.display()))?;
         let folder = path.parent().unwrap_or(path);
-        for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file, &mut profile.key]
-        {
+        for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file] {
             *file = file.take().map(|file| folder.join(file));
+        }
+        if let Some(Location::File(file)) = profile.key()? {
+            profile.key = Some(folder.join(file).display().to_string());
         }
         profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
         Ok(profile)
+    }
+
+    pub fn key(&self) -> Result<Option<Location>> {
+        Ok(self.key.as_deref().map(str::parse).transpose()?)
     }
 
     pub fn endpoints(&self) -> Result<Vec<String>> {

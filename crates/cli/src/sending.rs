@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use epochal_client::{Error, Outbox, Sequences, Signer, VerifiedReceipt};
-use epochal_node::read_key;
+use epochal_client::{Error, Outbox, Sequences, Signer, SigningKey, VerifiedReceipt};
+use epochal_keys::Location;
 use epochal_protocol::{
-    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, SecretKey, Sender, Sequence, Time,
+    ClientId, NetworkId, Operation, Outcome, Reference, Request, RequestId, Sender, Sequence, Time,
 };
 use rand::Rng;
 use serde_json::{Value, json};
@@ -28,9 +28,9 @@ pub struct SigningArgs {
     /// The number of the client, member or governor that signs [default for a client: the profile's]
     #[arg(long = "as", value_name = "NUMBER")]
     signer: Option<u32>,
-    /// Its secret key [default for a client: the profile's]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    /// Its secret key: a file, or a pkcs11: URI [default for a client: the profile's]
+    #[arg(long)]
+    key: Option<Location>,
     /// The sender's own count of its requests [default: the lowest unused, which nodes are asked for]
     #[arg(long)]
     sequence: Option<Sequence>,
@@ -66,13 +66,15 @@ impl SigningArgs {
     pub async fn send_as_client(mut self, operation: Operation, output: Output) -> Result<()> {
         let profile = self.network.profile()?;
         self.signer = self.signer.or(profile.client.map(|client| client.0));
-        self.key = self.key.or(profile.key);
+        if self.key.is_none() {
+            self.key = profile.key()?;
+        }
         self.send(|id| Sender::Client(ClientId(id)), operation, output).await
     }
 
     pub async fn send(self, kind: fn(u32) -> Sender, operation: Operation, output: Output) -> Result<()> {
         let sender = kind(self.signer.context("say who signs, with --as NUMBER")?);
-        let key = read_key(self.key.as_deref().context("give the signer's secret key, with --key FILE")?)?;
+        let key = keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)?;
         let draft = Draft {
             deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),
@@ -124,14 +126,14 @@ pub fn random_reference() -> Reference {
 /// A request that has no sequence yet.
 pub struct Draft {
     sender: Sender,
-    key: SecretKey,
+    key: SigningKey,
     operation: Operation,
     deadline: Option<Time>,
     idempotency_key: Option<String>,
 }
 
 impl Draft {
-    pub fn new(sender: Sender, key: SecretKey, operation: Operation) -> Self {
+    pub fn new(sender: Sender, key: SigningKey, operation: Operation) -> Self {
         Self { sender, key, operation, deadline: None, idempotency_key: None }
     }
 
@@ -198,7 +200,7 @@ impl Draft {
     /// Signs under a sequence that the user chose. Repeating the command makes the same bytes, and so is a resend.
     fn sign(&self, network: NetworkId, sequence: Sequence) -> Result<Request> {
         let id = RequestId { sender: self.sender, sequence };
-        Ok(Request::sign_until(network, &self.key, id, &self.operation, self.deadline)?)
+        Ok(self.key.sign_request(network, id, &self.operation, self.deadline)?)
     }
 }
 
@@ -246,7 +248,7 @@ fn report(saved: &VerifiedReceipt, output: Output) -> Result<()> {
             bail!(Unsettled::PartlyPaid { made: total - refused.len(), total });
         }
     }
-    bail!(Unsettled::Refused)
+    bail!(Unsettled::Refused(epochal_node::outcome_name(saved.outcome())))
 }
 
 #[derive(clap::Args)]
@@ -272,16 +274,16 @@ pub struct VoidArgs {
     /// client:7, operator:2 or governor:0
     sender: Sender,
     sequence: Sequence,
-    /// The sender's secret key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    /// The sender's secret key: a file, or a pkcs11: URI
+    #[arg(long)]
+    key: Location,
     #[command(flatten)]
     network: NetworkArgs,
 }
 
 impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let draft = Draft::new(self.sender, read_key(&self.key)?, Operation::Void);
+        let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
         let void = async |session: &Session| {
             keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?).await
         };

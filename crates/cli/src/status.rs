@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use epochal_ledger::{Governance, KeyChange, MemberStatus, Rules};
 use epochal_replica::{Activity, SeatStatus, Status};
 use serde_json::Value;
 
+use crate::exit::NoStatus;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 
@@ -28,9 +29,9 @@ impl Args {
             .await
             .map_err(|error| match error {
                 epochal_client::Error::Unknown { reason, .. } => {
-                    anyhow!("{endpoint} gave no status: {reason}")
+                    NoStatus(format!("{endpoint} gave no status: {reason}")).into()
                 }
-                other => other.into(),
+                other => anyhow::Error::from(other),
             })?;
         let understood = serde_json::from_str::<Value>(&answer.detail)
             .and_then(|detail| Ok((describe(&serde_json::from_str(&answer.detail)?, &endpoint), detail)));

@@ -35,6 +35,17 @@ pub enum Error {
         /// How many turned the call down.
         validators: usize,
     },
+    /// No endpoint can be used as it is configured, so waiting would not help. It is not final for a submission, which
+    /// may have reached a validator before the rejections began.
+    #[error("{endpoint} {message}")]
+    Rejected {
+        /// What is wrong at the last of them.
+        why: Rejection,
+        /// That endpoint.
+        endpoint: String,
+        /// The same for people, with what to do.
+        message: String,
+    },
     /// Final: these bytes will never get an entry. The receipt shows what got it instead.
     #[error(
         "the sequence went to another request, at position {}; if that is not the same payment, sign this one again under a new sequence",
@@ -57,6 +68,17 @@ pub enum Error {
     /// The call cannot be made as it stands.
     #[error("{0}")]
     Usage(String),
+}
+
+/// Why a client and an endpoint cannot talk at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// The token is missing, unknown to the node, or expired.
+    Token,
+    /// The node's certificate is untrusted, expired, or for another name.
+    Certificate,
+    /// The URL has `http` for a port that needs TLS, or `https` for one that has none.
+    Scheme,
 }
 
 /// Where a call stood when its deadline passed.

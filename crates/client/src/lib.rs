@@ -51,6 +51,8 @@ mod sequences;
 #[cfg(feature = "transport")]
 mod signer;
 #[cfg(feature = "transport")]
+mod signing_key;
+#[cfg(feature = "transport")]
 mod transport;
 #[cfg(feature = "transport")]
 mod trust;
@@ -63,12 +65,13 @@ pub use {
     client::{Client, Lines, status},
     epochal_api::StatusResponse,
     epochal_api::problem::Code,
-    error::{Error, Stage},
+    error::{Error, Rejection, Stage},
     feed::{Feed, FeedItem},
     follower::Follower,
     outbox::{Outbox, OutboxError, reference_of},
     sequences::Sequences,
     signer::Signer,
+    signing_key::{ExternalKey, SignError, SigningKey},
     transport::connection::Options,
     trust::file as trust_file,
     trust::network::{Network, now},

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
-use epochal_protocol::{NetworkId, Operation, Reference, Request, SecretKey, Sender, Sequence, Time};
+use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequence, Time};
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::retry_on_intr;
 
-use crate::{Client, Error, Sequences, Signer, VerifiedReceipt};
+use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
 const MAX_KEY_BYTES: usize = 100;
@@ -33,9 +33,12 @@ pub enum OutboxError {
     /// The key was used before, for this other request. Nothing was sent.
     #[error("the idempotency key was already used for another operation, as {0:?}; nothing was sent")]
     KeyReused(Request),
-    /// The key or the operation cannot be used, or a stored request is damaged.
+    /// The idempotency key cannot be used, or a stored request is damaged.
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    /// The operation is malformed, or the signing key failed.
+    #[error(transparent)]
+    Sign(#[from] SignError),
     /// The folder cannot be read or written.
     #[error("cannot use the outbox: {0}")]
     Disk(#[from] io::Error),
@@ -54,15 +57,15 @@ pub fn reference_of(idempotency_key: &str) -> Reference {
 pub struct Outbox {
     folder: PathBuf,
     network: NetworkId,
-    key: SecretKey,
+    key: SigningKey,
     sender: Sender,
 }
 
 impl Outbox {
     /// The sender's outbox under `folder`, which is created when it is first written.
-    pub fn new(folder: &Path, network: NetworkId, key: SecretKey, sender: Sender) -> Self {
+    pub fn new(folder: &Path, network: NetworkId, key: impl Into<SigningKey>, sender: Sender) -> Self {
         let folder = folder.join(format!("{network:.16}-{sender}").replace(':', "-"));
-        Self { folder, network, key, sender }
+        Self { folder, network, key: key.into(), sender }
     }
 
     /// Has the operation executed once, however often this is called with the same key, and returns its receipt.

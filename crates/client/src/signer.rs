@@ -1,12 +1,20 @@
 //! Signs one sender's requests, each under the next sequence.
 
+use std::ops::Range;
+
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Digest, Sha512, VerifyingKey};
-use epochal_protocol::codec::Malformed;
 use epochal_protocol::{
     NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence, Signature, Time, Transfer,
 };
 use parking_lot::Mutex;
+
+use crate::{SignError, SigningKey};
+
+/// The deadlines that stand for none, in microseconds since 1970: the years 9000 to 9998.
+const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
+/// How much earlier than asked a deadline may be made, in microseconds.
+const DEADLINE_JITTER: u64 = 1 << 16;
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.
@@ -15,11 +23,15 @@ use parking_lot::Mutex;
 /// operation and sequence. A receipt for those bytes is therefore never that of an earlier payment: if it was started
 /// at a sequence that is already used, `submit` fails with [`SequenceTaken`](crate::Error::SequenceTaken). So to
 /// resend a request, store its bytes; do not sign it again.
+///
+/// A hardware module's signatures cannot be hedged. With an [external key](crate::ExternalKey) the randomness goes into
+/// the deadline instead: a request without one gets one in the far future, and any other is made up to 66 ms earlier.
 #[derive(Debug)]
 pub struct Signer {
     network: NetworkId,
-    key: SecretKey,
-    hedged: HedgedKey,
+    key: SigningKey,
+    /// Absent for an external key.
+    hedged: Option<HedgedKey>,
     sender: Sender,
     next: Mutex<Sequence>,
 }
@@ -27,36 +39,60 @@ pub struct Signer {
 impl Signer {
     /// `next` is one above the highest sequence in your own store of requests or, if you keep none, what
     /// [`Client::sequences`](crate::Client::sequences) says.
-    pub fn new(network: NetworkId, key: SecretKey, sender: Sender, next: Sequence) -> Self {
-        Self { network, hedged: HedgedKey::new(&key), key, sender, next: Mutex::new(next) }
+    pub fn new(network: NetworkId, key: impl Into<SigningKey>, sender: Sender, next: Sequence) -> Self {
+        let key = key.into();
+        let hedged = match &key {
+            SigningKey::Local(key) => Some(HedgedKey::new(key)),
+            SigningKey::External(_) => None,
+        };
+        Self { network, hedged, key, sender, next: Mutex::new(next) }
     }
 
-    /// An operation that no ledger could accept uses no sequence.
-    pub fn sign(&self, operation: &Operation) -> Result<Request, Malformed> {
+    /// Signs under the next sequence. After an error, that sequence is still unused.
+    pub fn sign(&self, operation: &Operation) -> Result<Request, SignError> {
         self.sign_until(operation, None)
     }
 
     /// As [`Self::sign`], with a deadline if one is given. From that time on, the ledger can only refuse the request,
     /// as [`Late`](epochal_protocol::Refusal::Late). It must still be submitted, since it has a sequence.
-    pub fn sign_until(&self, operation: &Operation, deadline: Option<Time>) -> Result<Request, Malformed> {
+    pub fn sign_until(&self, operation: &Operation, deadline: Option<Time>) -> Result<Request, SignError> {
         let mut next = self.next.lock();
         let id = RequestId { sender: self.sender, sequence: *next };
-        let sign = |message: &[u8]| self.hedged.sign(message);
-        let request = Request::sign_with(self.network, self.key.public(), id, operation, deadline, sign)?;
+        let request = match &self.hedged {
+            Some(hedged) => {
+                let sign = |message: &[u8]| hedged.sign(message);
+                Request::sign_with(self.network, self.key.public(), id, operation, deadline, sign)?
+            }
+            None => self.key.sign_request(self.network, id, operation, Some(randomised(deadline)))?,
+        };
         *next = next.next();
         Ok(request)
     }
 
     /// Signs a request with one transfer.
-    pub fn transfer(&self, transfer: Transfer) -> Result<Request, Malformed> {
+    pub fn transfer(&self, transfer: Transfer) -> Result<Request, SignError> {
         self.sign(&Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] })
     }
 
     /// Fills a gap, or races a request that is in doubt: the receipt shows which of the two got the sequence. One void
     /// is as good as another, so its signature is not hedged.
-    pub fn void(&self, sequence: Sequence) -> Result<Request, Malformed> {
-        Request::sign(self.network, &self.key, RequestId { sender: self.sender, sequence }, &Operation::Void)
+    pub fn void(&self, sequence: Sequence) -> Result<Request, SignError> {
+        self.key.sign_request(
+            self.network,
+            RequestId { sender: self.sender, sequence },
+            &Operation::Void,
+            None,
+        )
     }
+}
+
+/// A deadline that means the same as the given one, and that no other request is likely to have.
+fn randomised(deadline: Option<Time>) -> Time {
+    let noise = getrandom::u64().expect("the operating system has randomness");
+    Time(match deadline {
+        Some(deadline) => deadline.0.saturating_sub(noise % DEADLINE_JITTER),
+        None => FAR_DEADLINES.start + noise % (FAR_DEADLINES.end - FAR_DEADLINES.start),
+    })
 }
 
 /// An Ed25519 key whose nonce prefix (RFC 8032, section 5.1.6) is hashed together with fresh randomness. Each nonce

@@ -114,3 +114,6 @@ pub const DEFAULT_THREADS: usize = 8;
 pub const UPKEEP: Duration = Duration::from_secs(1);
 /// The pause after the archive fails.
 pub const ARCHIVE_RETRY: Duration = Duration::from_secs(15);
+
+/// How often the credentials and the certificate are checked for changes, and tokens for expiry.
+pub const RELOAD_PERIOD: Duration = Duration::from_secs(1);

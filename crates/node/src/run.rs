@@ -14,6 +14,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::account_index::Index;
 use crate::api::Auth;
+use crate::api::reload::Reloader;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::dispatcher::Dispatcher;
@@ -26,7 +27,8 @@ use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health};
 use crate::{Error, Home, LogFormat, Result, api, limits};
 
-/// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on.
+/// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
+/// credentials and certificate.
 pub fn run(home: &Home) -> Result<()> {
     run_with(home, Replica::new)
 }
@@ -42,7 +44,7 @@ pub fn run_with<M: Machine>(
     tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
     let _lock = home.lock()?;
     home.check_for_conflict()?;
-    let (node_key, trusted, auth) = (home.node_key()?, home.trusted()?, Auth::new(home, &config)?);
+    let (node_key, trusted, auth) = (home.node_key()?, home.trusted()?, Arc::new(Auth::new(home, &config)?));
     let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
@@ -55,6 +57,7 @@ pub fn run_with<M: Machine>(
         .build()
         .map_err(Error::System)?;
     let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
+    let hangups = within(&peer_runtime, || signal(SignalKind::hangup())).map_err(Error::System)?;
     let (data, keys) = home.disks()?;
     let options = Options {
         cache_bytes: config.cache_mib << 20,
@@ -102,6 +105,7 @@ pub fn run_with<M: Machine>(
         client_runtime.spawn(index.run(network, dispatcher.caller()));
     }
     client_runtime.spawn(health::watch(dispatcher.caller()));
+    client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
     client_runtime.spawn(api::serve(within(&client_runtime, || api_port.open())?, auth, dispatcher.clone()));
     if let Some(port) = admin_port {
         client_runtime.spawn(admin::serve(within(&client_runtime, || port.open())?, dispatcher.clone()));

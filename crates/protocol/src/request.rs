@@ -65,7 +65,7 @@ impl Request {
         operation: &Operation,
         deadline: Option<Time>,
     ) -> Result<Self, Malformed> {
-        let body = encode_body(id, operation, deadline);
+        let body = Self::body_of(id, operation, deadline);
         Self::assemble(key.public(), &body, key.sign(network, SigningDomain::Request, &body))
     }
 
@@ -79,11 +79,19 @@ impl Request {
         deadline: Option<Time>,
         sign: impl FnOnce(&[u8]) -> Signature,
     ) -> Result<Self, Malformed> {
-        let body = encode_body(id, operation, deadline);
+        let body = Self::body_of(id, operation, deadline);
         Self::assemble(key, &body, sign(&SigningDomain::Request.frame(network, &body)))
     }
 
-    fn assemble(key: PublicKey, body: &[u8], signature: Signature) -> Result<Self, Malformed> {
+    /// The bytes that are signed. The deadline has no tag, so that a request without one pays nothing for it.
+    pub fn body_of(id: RequestId, operation: &Operation, deadline: Option<Time>) -> Vec<u8> {
+        let mut body = codec::encode(&(id, operation));
+        body.extend(deadline.iter().flat_map(|deadline| deadline.0.to_le_bytes()));
+        body
+    }
+
+    /// Joins a [body](Self::body_of) to a signature that was made elsewhere, without verifying that.
+    pub fn assemble(key: PublicKey, body: &[u8], signature: Signature) -> Result<Self, Malformed> {
         Self::parse([&key.0[..], body, &signature.0].concat().into())
     }
 
@@ -228,13 +236,6 @@ impl Request {
         let signature = Signature(*self.bytes.last_chunk().expect("parsed"));
         SignedMessage { key: self.key(), message: self.body(), signature }
     }
-}
-
-/// The bytes that are signed. The deadline has no tag, so that a request without one pays nothing for it.
-fn encode_body(id: RequestId, operation: &Operation, deadline: Option<Time>) -> Vec<u8> {
-    let mut body = codec::encode(&(id, operation));
-    body.extend(deadline.iter().flat_map(|deadline| deadline.0.to_le_bytes()));
-    body
 }
 
 impl BorshSerialize for Request {

@@ -38,7 +38,7 @@ impl SigningDomain {
     }
 
     /// The bytes that are really signed: the namespace's length in one byte, the namespace, the message.
-    pub(crate) fn frame(self, network: NetworkId, message: &[u8]) -> Vec<u8> {
+    pub fn frame(self, network: NetworkId, message: &[u8]) -> Vec<u8> {
         let namespace = self.namespace(network);
         [&[namespace.len() as u8], &namespace[..], message].concat()
     }

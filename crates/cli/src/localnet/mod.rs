@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use epochal_client::VerifiedReceipt;
 use epochal_ledger::Genesis;
-use epochal_node::read_key;
 use epochal_protocol::{AccountId, ClientId, LightClient, Operation, Sender, Transfer};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -157,7 +156,7 @@ async fn first_transfer(folder: &Folder) -> Result<VerifiedReceipt> {
         Transfer { from: AccountId(0), to: AccountId(1), amount: 100, reference: random_reference() };
     let draft = Draft::new(
         Sender::Client(ClientId(0)),
-        read_key(profile.key.as_deref().context("the profile names no key")?)?,
+        crate::keygen::open(&profile.key()?.context("the profile names no key")?)?,
         Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] },
     );
     let session = Session::open(profile, START_TIMEOUT).await?;

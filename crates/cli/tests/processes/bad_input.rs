@@ -199,6 +199,6 @@ fn outside_a_localnet_a_caller_needs_the_certificate_and_a_credential() {
     let secure = format!("--endpoint https://{address} --ca-file api.pem");
     cluster.succeeds(&format!("status {secure} --token-file api.token"));
     cluster.fails(&format!("{PAY} {secure}"), 1, "only callers with a credential");
-    cluster.fails(&format!("{PAY} --token-file api.token"), 1, "cannot be reached");
+    cluster.fails(&format!("{PAY} --token-file api.token"), 1, "needs TLS");
     cluster.succeeds(&format!("{PAY} {secure} --token-file api.token"));
 }

@@ -194,6 +194,10 @@ impl Cluster {
         self.nodes.remove(&node);
     }
 
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.nodes[&node].0), signal).unwrap();
+    }
+
     /// With SIGTERM. Returns its exit status.
     pub fn terminate(&mut self, node: usize) -> Option<i32> {
         let mut child = self.nodes.remove(&node).unwrap();

@@ -1,5 +1,6 @@
 //! Real `epochal` processes, on real sockets and disks, driven by the command itself and by the SDK.
 
+mod access;
 mod auditing;
 mod bad_input;
 mod cluster;
@@ -9,6 +10,7 @@ mod flooding;
 mod health;
 mod history;
 mod json_output;
+mod keys;
 mod localnet;
 mod lying;
 mod manual;

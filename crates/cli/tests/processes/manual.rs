@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
-const GUIDES: [&str; 4] = ["api.md", "auditing.md", "paying.md", "recipes.md"];
+const GUIDES: [&str; 5] = ["api.md", "auditing.md", "keys.md", "paying.md", "recipes.md"];
 /// In these, `epochal …` is the label of a hash or a file.
 const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
 

@@ -68,9 +68,8 @@ impl Banks {
         let digest = self.field(&self.manual.take("genesis digest", &[]), "digest");
         self.step("genesis install", &[(HOME, "node-0"), ("DIGEST", &digest)]);
 
-        let credential = self.step("credential NAME", &[("NAME", "all"), ("FILE", "api.token")]);
-        let payroll = self.step("credential payroll", &[]);
-        self.write("credentials", &format!("{credential}\n{}\n", payroll.lines().last().unwrap()));
+        let credential = self.step("credential NAME --out", &[("NAME", "all"), ("FILE", "api.token")]);
+        self.write("credentials", &format!("{credential}\n"));
         let history = fill(&blocks("docs/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
         self.write("settings", &(blocks("docs/operating.md", "toml") + &history));
         self.run("cat credentials settings >> node-0/config.toml && cp genesis.json node-0/");
@@ -83,6 +82,10 @@ impl Banks {
         let own = [("client = 7", "client = 0"), ("…64 hexadecimal digits…", &digest)];
         self.write("epochal.toml", &fill(&profile, &own));
         self.awaits(A, "voting, ready");
+        let home = ("DIR", "node-0");
+        let listed = self.field(&self.manual.take("credential payroll", &[home]), "digest");
+        self.step("credential NAME --digest", &[("NAME", "other"), ("DIGEST", &listed), home]);
+        self.step("credential NAME --revoke", &[("NAME", "other"), home]);
         let door = [("node.bank.example:7200", &*a), ("bank-ca.pem", "api.pem")];
         self.step("status --endpoint https", &door);
         assert!(self.step("curl --cacert", &door).contains(r#""ready":true"#));

@@ -261,6 +261,11 @@ impl<V: Validator> Policy<V> {
         }
     }
 
+    /// The validators that it may use.
+    pub fn validators(&self) -> &[V] {
+        &self.balancer.validators
+    }
+
     /// The next thing to do now.
     pub fn poll(&mut self, now: Time) -> Option<Action<V>> {
         self.now = now;

@@ -7,13 +7,15 @@ use epochal_api::problem::Code;
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{Invalid, TrustError};
 
-use crate::Error;
 use crate::policy::{Fault, Refusal};
+use crate::{Error, Rejection};
 
 #[derive(Clone, Debug)]
 pub enum AttemptError {
     /// The connection failed.
     Broken(String),
+    /// The validator would not take the token, or TLS could not be set up. The text says why.
+    Rejected(Rejection, String),
     /// The validator named a problem, which proves nothing.
     Refused(Problem),
     /// The answer is certified by a retired committee, or by one whose checkpoint the validator did not give.
@@ -55,7 +57,7 @@ impl AttemptError {
         let problem = match self {
             Self::Refused(problem) => problem,
             Self::OutOfStep => return Some(Refusal::Later(Duration::ZERO)),
-            Self::Broken(_) | Self::Invalid(_) | Self::Final(_) => return None,
+            Self::Broken(_) | Self::Rejected(..) | Self::Invalid(_) | Self::Final(_) => return None,
         };
         let retry_after = Duration::from_millis(problem.retry_after_ms.into());
         Some(match problem.code() {
@@ -74,7 +76,9 @@ impl AttemptError {
     /// What all clients should hold against the validator.
     pub fn fault(&self) -> Option<Fault> {
         match self {
-            Self::Broken(_) => Some(Fault::Down),
+            // Other clients may have other tokens.
+            Self::Rejected(Rejection::Token, _) => None,
+            Self::Broken(_) | Self::Rejected(..) => Some(Fault::Down),
             Self::Invalid(_) => Some(Fault::Byzantine),
             Self::Refused(_) | Self::OutOfStep | Self::Final(_) => None,
         }
@@ -85,6 +89,7 @@ impl std::fmt::Display for AttemptError {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Broken(why) => write!(f, "cannot be reached: {why}"),
+            Self::Rejected(_, why) => f.write_str(why),
             Self::Refused(problem) => write!(f, "says: {}", problem.message),
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),
@@ -96,15 +101,32 @@ impl std::fmt::Display for AttemptError {
 impl From<tonic::Status> for AttemptError {
     fn from(status: tonic::Status) -> Self {
         if status.code() == tonic::Code::Unauthenticated {
-            return Self::Refused(Problem {
-                code: Code::Unspecified.into(),
-                message: status.message().into(),
-                ..Problem::default()
-            });
+            let needs_tls = status.metadata().contains_key(epochal_api::NEEDS_TLS_HEADER);
+            let why = if needs_tls { Rejection::Scheme } else { Rejection::Token };
+            return Self::Rejected(why, format!("says: {}", status.message()));
         }
-        let causes = std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
-        Self::Broken(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))
+        let causes = || std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
+        match causes().find_map(tls_error) {
+            Some(rustls::Error::InvalidCertificate(flaw)) => Self::Rejected(
+                Rejection::Certificate,
+                format!(
+                    "has a certificate that is not accepted ({flaw}); check the CA file and the host's name"
+                ),
+            ),
+            Some(rustls::Error::InvalidMessage(_)) => Self::Rejected(
+                Rejection::Scheme,
+                "does not speak TLS; check the port, or write http://".into(),
+            ),
+            _ => {
+                Self::Broken(causes().last().map_or_else(|| status.message().to_owned(), ToString::to_string))
+            }
+        }
     }
+}
+
+/// An I/O error leaves the error that it wraps out of its chain of sources.
+fn tls_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a rustls::Error> {
+    cause.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref()
 }
 
 impl From<Malformed> for AttemptError {

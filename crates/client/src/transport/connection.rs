@@ -13,7 +13,7 @@ use crate::policy::Validator;
 use crate::transport::attempt::AttemptError;
 use crate::transport::auth::{Api, Bearer};
 use crate::transport::endpoint::Endpoint;
-use crate::{Error, limits};
+use crate::{Error, Rejection, limits};
 
 /// What it takes to be let in by a validator. A localnet needs none of it.
 #[derive(Clone, Default)]
@@ -63,12 +63,16 @@ impl Connection {
         Ok((page, Epoch(answer.epoch)))
     }
 
-    /// Reinstates an ejected validator if it says that it is ready.
+    /// Reinstates an ejected validator if it says that it is ready, or if it is up and rejects the token. Calls would
+    /// otherwise never go there again, and so never learn that every endpoint rejects it.
     pub async fn check_health(self) {
         let Ok(mut api) = self.api else { return };
-        if let Ok(Ok(status)) = timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest {})).await
-            && status.get_ref().ready
-        {
+        let is_up = match timeout(limits::BACKGROUND_TIMEOUT, api.get_status(GetStatusRequest {})).await {
+            Ok(Ok(status)) => status.get_ref().ready,
+            Ok(Err(status)) => matches!(status.into(), AttemptError::Rejected(Rejection::Token, _)),
+            Err(_) => false,
+        };
+        if is_up {
             self.endpoint.health().reinstate();
         }
     }

@@ -15,6 +15,7 @@ pub mod method;
 pub mod pipeline;
 pub mod pool;
 pub mod reads;
-pub mod stream;
+pub mod rejections;
+mod stream;
 pub mod submissions;
 pub mod unary;

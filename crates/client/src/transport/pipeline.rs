@@ -19,6 +19,7 @@ use super::diagnosis::{Delay, Diagnosis, Failure};
 use super::endpoint::Endpoint;
 use super::method::{Key, Method, Replies, Reply};
 use super::pool::Pool;
+use super::rejections::Rejections;
 use super::stream::{LaneStream, Report};
 use crate::Error;
 use crate::policy::limits::MAX_CALLS;
@@ -51,6 +52,7 @@ struct State<M: Method> {
     /// The latest reason that any validator gave, and the latest stream to fail. They explain calls that have queued here.
     refusal: Delay,
     breakage: Delay,
+    rejections: Rejections,
     timer: Option<Timer>,
 }
 
@@ -115,6 +117,7 @@ impl<M: Method> Pipeline<M> {
             lanes_opened: 0,
             refusal: Delay::default(),
             breakage: Delay::default(),
+            rejections: Rejections::default(),
             timer: None,
         };
         Arc::new(Self {
@@ -332,6 +335,7 @@ impl<M: Method> State<M> {
             }
             self.refusal.record(now, failure);
         }
+        self.rejections.clear(endpoint);
         self.policy.on_credit(now, endpoint, credit.units);
         Ok(())
     }
@@ -340,8 +344,12 @@ impl<M: Method> State<M> {
         self.lanes.retain(|lane| !lane.endpoint.is(&endpoint));
         let in_flight = self.policy.in_flight_at(&endpoint);
         self.policy.on_failure(now, &endpoint, error.fault());
-        if let AttemptError::Final(error) = error {
-            // Trust has failed, so no call can be answered.
+        let fatal = match &error {
+            AttemptError::Final(error) => Some(error.clone()),
+            _ => self.rejections.record(&endpoint, &error, self.policy.validators()),
+        };
+        if let Some(error) = fatal {
+            // Trust has failed, or no endpoint lets this client in, so no call can be answered.
             while let Some((&tag, _)) = self.calls.first_key_value() {
                 self.finish(tag, Err(error.clone()));
             }

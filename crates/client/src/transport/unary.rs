@@ -14,6 +14,7 @@ use super::connection::Connection;
 use super::diagnosis::{Diagnosis, Failure};
 use super::endpoint::Endpoint;
 use super::pool::Pool;
+use super::rejections::Rejections;
 use crate::Error;
 use crate::policy::{Action, Kind, Policy, Validator};
 
@@ -31,11 +32,12 @@ where
         return Err(Error::Usage("no endpoints were given".into()));
     }
     let mut policy = Policy::new(Kind::Unary, Arc::default(), clock::seed());
-    policy.set_validators(endpoints);
+    policy.set_validators(endpoints.clone());
     let tag = policy.push(clock::now(), 1);
 
     let (mut attempts, mut diagnosis, mut sends) = (FuturesUnordered::new(), Diagnosis::default(), 0);
     let mut handles: Vec<(Arc<Endpoint>, AbortHandle)> = Vec::new();
+    let mut rejections = Rejections::default();
     while Instant::now() < expiry {
         while let Some(action) = policy.poll(clock::now()) {
             match action {
@@ -73,6 +75,9 @@ where
             Err(AttemptError::Final(error)) => return Err(error),
             Err(error) => error,
         };
+        if let Some(rejected) = rejections.record(&endpoint, &error, &endpoints) {
+            return Err(rejected);
+        }
         match error.refusal() {
             Some(refusal) => policy.on_refusal(clock::now(), &endpoint, tag, refusal),
             None => policy.on_failure(clock::now(), &endpoint, error.fault()),

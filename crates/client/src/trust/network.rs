@@ -76,24 +76,36 @@ impl Network {
         let search = |url: String| async move {
             let connection = Connection::new(Arc::new(Endpoint::new(url)), options);
             let found = timeout(limits::DISCOVERY_TIMEOUT, find(digest, &connection)).await;
-            found
-                .unwrap_or_else(|_| Err(AttemptError::Broken("it does not answer".into())))
-                .map_err(|error| format!("{} {error}", connection.endpoint.url))?
-                .ok_or_else(|| format!("{} has no such checkpoint", connection.endpoint.url))
+            (
+                found.unwrap_or_else(|_| Err(AttemptError::Broken("it does not answer".into()))),
+                connection.endpoint,
+            )
         };
         let mut searches =
             stream::iter(endpoints.to_vec()).map(search).buffer_unordered(limits::DISCOVERY_WIDTH);
         let mut reason = "no endpoints were given".to_owned();
-        while let Some(found) = searches.next().await {
+        let (mut rejections, mut rejected) = (0, None);
+        while let Some((found, endpoint)) = searches.next().await {
+            let url = &endpoint.url;
             match found {
-                Ok(light_client) => {
+                Ok(Some(light_client)) => {
                     light_client.check(now())?;
                     return Ok(Self::new(light_client));
                 }
-                Err(why) => reason = why,
+                Ok(None) => reason = format!("{url} has no such checkpoint"),
+                Err(error) => {
+                    reason = format!("{url} {error}");
+                    if let AttemptError::Rejected(why, message) = error {
+                        rejections += 1;
+                        rejected = Some(Error::Rejected { why, endpoint: url.clone(), message });
+                    }
+                }
             }
         }
-        Err(Error::UnknownDigest { digest, reason })
+        match rejected {
+            Some(rejected) if rejections == endpoints.len() => Err(rejected),
+            _ => Err(Error::UnknownDigest { digest, reason }),
+        }
     }
 
     /// The trust as it now stands, to [save](crate::trust_file::save) or to verify with.

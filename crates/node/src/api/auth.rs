@@ -1,34 +1,61 @@
 //! Who may call the API, and how much each may hold. On a localnet anyone may call; elsewhere it takes TLS and a token.
+//!
+//! The tokens and the certificate can be replaced while the node runs. A token that stays keeps its budgets and its
+//! connections. One that is revoked or has expired loses its connections, so that an open stream cannot outlive it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use epochal_protocol::Hash;
+use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::sync::SetOnce;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
-use super::budget::{Budget, Charge};
+use super::budget::{Budget, Charge, Resource};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
-use crate::{ApiTls, Config, Credential, Error, Home, Result, limits};
+use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 
 const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
+const UNKNOWN_CREDENTIAL: &str =
+    "this node does not know that token; ask its operator to list the credential";
 
 /// Authenticates callers, and owns each credential's budgets.
 pub struct Auth {
+    /// Whether the node started as a localnet with no credentials. Only then does an empty list let anyone in, so
+    /// that revoking the last token never opens a node.
+    started_open: bool,
+    connections: Resource,
+    memory: Resource,
+    current: RwLock<Current>,
+}
+
+#[derive(Default)]
+struct Current {
     /// Absent only on a localnet.
-    pub tls: Option<TlsAcceptor>,
+    tls: Option<TlsAcceptor>,
     /// By the digest of the token.
-    credentials: BTreeMap<Hash, Budgets>,
+    credentials: BTreeMap<Hash, Listing>,
     /// If anyone may call, they all count as this one credential.
-    anyone: Option<Budgets>,
+    anyone: Option<Arc<Budgets>>,
+    /// How many budgets have been made. Each has its own number.
+    issued: u32,
+}
+
+struct Listing {
+    name: String,
+    grant: Grant,
+    /// Absent once the token has expired.
+    budgets: Option<Arc<Budgets>>,
 }
 
 /// What one credential may hold of the node.
@@ -38,6 +65,8 @@ pub struct Budgets {
     pub memory: Budget,
     /// Credit for calls on the replica.
     pub credit: Groups,
+    /// Set when the credential is revoked or expires.
+    pub ended: SetOnce<()>,
 }
 
 /// Counts a connection against its credential, and in the metrics, for as long as it is held.
@@ -69,44 +98,117 @@ impl Auth {
                 "the client API needs `api_tls`; or, if all who can reach it are trusted, `localnet = true`";
             return Err(Error::bad_file(&home.config_file(), flaw));
         }
-        let is_open = config.localnet && config.credentials.is_empty();
-        if !is_open && config.credentials.is_empty() {
+        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(config.max_clients);
+        let auth = Self {
+            started_open: config.localnet && config.credentials.is_empty(),
+            connections: Resource::new(config.max_clients, least_connections),
+            memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
+            current: RwLock::default(),
+        };
+        auth.load_certificate(home, config)?;
+        auth.set_credentials(&config.credentials);
+        Ok(auth)
+    }
+
+    /// Uses the config's certificate for new connections. After an error the old one stays. TLS is never switched off.
+    pub fn load_certificate(&self, home: &Home, config: &Config) -> Result<()> {
+        if let Some(files) = &config.api_tls {
+            let tls = acceptor(home, files)?;
+            self.current.write().tls = Some(tls);
+        }
+        Ok(())
+    }
+
+    /// Replaces the list of credentials.
+    pub fn set_credentials(&self, grants: &BTreeMap<String, Grant>) {
+        let (current, now) = (&mut *self.current.write(), SystemTime::now());
+        let mut old = std::mem::take(&mut current.credentials);
+        for (name, grant) in grants {
+            // A token that is listed under several names is valid for as long as any of them says.
+            let listing = current.credentials.entry(grant.digest).or_insert_with(|| Listing {
+                name: name.clone(),
+                grant: *grant,
+                budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
+            });
+            listing.grant.expires = listing.grant.expires.zip(grant.expires).map(|(a, b)| a.max(b));
+            if listing.budgets.is_none() && !grant.has_expired(now) {
+                listing.budgets = Some(self.new_budgets(&mut current.issued));
+            }
+        }
+        for Listing { name, budgets, .. } in old.into_values() {
+            if let Some(budgets) = budgets {
+                tracing::info!(credential = name, "revoked a credential");
+                _ = budgets.ended.set(());
+            }
+        }
+
+        if self.started_open && grants.is_empty() {
+            current.anyone.get_or_insert_with(|| self.new_budgets(&mut current.issued));
+        } else if let Some(anyone) = current.anyone.take() {
+            _ = anyone.ended.set(());
+        } else if grants.is_empty() {
             tracing::warn!("config.toml lists no `credentials`, so the client API will refuse every call");
         }
-        let digests: BTreeSet<_> = config.credentials.values().copied().collect();
-        let holders = digests.len().max(1);
-        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(config.max_clients);
-        let connections = Budget::divide(config.max_clients, holders, least_connections);
-        let memory = Budget::divide(config.call_memory_mib << 20, holders, limits::LEAST_CREDENTIAL_BYTES);
-        let mut budgets =
-            connections.into_iter().zip(memory).zip(1..).map(|((connections, memory), number)| Budgets {
-                connections,
-                memory,
-                credit: Groups::new(number),
-            });
-        Ok(Self {
-            tls: config.api_tls.as_ref().map(|files| acceptor(home, files)).transpose()?,
-            anyone: if is_open { budgets.next() } else { None },
-            credentials: digests.into_iter().zip(budgets).collect(),
-        })
+        self.divide(current);
+    }
+
+    /// Closes the connections of the credentials that have expired.
+    pub fn expire(&self, now: SystemTime) {
+        let current = &mut *self.current.write();
+        for Listing { name, grant, budgets } in current.credentials.values_mut() {
+            if let Some(budgets) = budgets.take_if(|_| grant.has_expired(now)) {
+                tracing::warn!(credential = name, "a credential has expired");
+                _ = budgets.ended.set(());
+            }
+        }
+        self.divide(current);
+    }
+
+    fn new_budgets(&self, issued: &mut u32) -> Arc<Budgets> {
+        *issued += 1;
+        let (connections, memory) = (self.connections.budget(), self.memory.budget());
+        Arc::new(Budgets { connections, memory, credit: Groups::new(*issued), ended: SetOnce::new() })
+    }
+
+    fn divide(&self, current: &Current) {
+        let holders = current.credentials.values().filter(|listing| listing.budgets.is_some()).count().max(1);
+        self.connections.divide(holders);
+        self.memory.divide(holders);
+    }
+
+    /// What accepts TLS connections, unless this is a localnet without it.
+    pub fn tls(&self) -> Option<TlsAcceptor> {
+        self.current.read().tls.clone()
     }
 
     /// The budgets of every caller, if no credential is asked for.
-    pub fn anyone(&self) -> Option<&Budgets> {
-        self.anyone.as_ref()
+    pub fn anyone(&self) -> Option<Arc<Budgets>> {
+        self.current.read().anyone.clone()
     }
 
     /// The budgets of the credential that a call shows. It compares digests, so its timing tells nothing of a token.
-    pub fn authenticate(&self, headers: &HeaderMap) -> Result<&Budgets, Status> {
-        let shown = || {
-            let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-            if !scheme.eq_ignore_ascii_case("bearer") {
-                return None;
+    pub fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Budgets>, Status> {
+        if let Some(anyone) = self.anyone() {
+            return Ok(anyone);
+        }
+        let token = bearer_token(headers).ok_or_else(|| Status::unauthenticated(NO_CREDENTIAL))?;
+        let digest = Credential::digest(token);
+        let current = self.current.read();
+        let Listing { grant, budgets, .. } =
+            current.credentials.get(&digest).ok_or_else(|| Status::unauthenticated(UNKNOWN_CREDENTIAL))?;
+        match budgets {
+            Some(budgets) if !grant.has_expired(SystemTime::now()) => Ok(budgets.clone()),
+            _ => {
+                let at = humantime::format_rfc3339_seconds(grant.expires.unwrap_or(SystemTime::UNIX_EPOCH));
+                Err(Status::unauthenticated(format!("that token expired at {at}; ask for a new credential")))
             }
-            self.credentials.get(&Credential::digest(token))
-        };
-        self.anyone().or_else(shown).ok_or_else(|| Status::unauthenticated(NO_CREDENTIAL))
+        }
     }
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 fn acceptor(home: &Home, files: &ApiTls) -> Result<TlsAcceptor> {

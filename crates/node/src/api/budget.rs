@@ -4,35 +4,80 @@
 //! a single credential therefore gives it everything.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+/// A whole resource, whose division follows the number of credentials.
+pub struct Resource {
+    total: usize,
+    least: usize,
+    /// The size of each reserved part.
+    reserved: Arc<AtomicUsize>,
+    shared: Arc<Part>,
+}
 
 /// One credential's access to a resource: its reserved part, and the part that all share.
 #[derive(Clone)]
 pub struct Budget {
-    reserved: Arc<Semaphore>,
-    shared: Arc<Semaphore>,
+    reserved: Arc<Part>,
+    shared: Arc<Part>,
+}
+
+#[derive(Default)]
+struct Part {
+    size: Arc<AtomicUsize>,
+    used: AtomicUsize,
 }
 
 /// An amount taken from a [`Budget`]. Dropping it gives the amount back.
 pub struct Charge {
-    _permit: OwnedSemaphorePermit,
+    part: Arc<Part>,
+    amount: usize,
+}
+
+impl Resource {
+    /// A resource of which each holder is sure of at least `least`, even if that comes to more than `total`. It has
+    /// no room until it is [divided](Self::divide).
+    pub fn new(total: usize, least: usize) -> Self {
+        Self { total, least, reserved: Arc::default(), shared: Arc::default() }
+    }
+
+    /// Sizes the parts for this many holders. A part that shrinks keeps its charges, and takes no more until they fit.
+    pub fn divide(&self, holders: usize) {
+        let reserved = (self.total / 2 / holders.max(1)).max(self.least);
+        self.reserved.store(reserved, Relaxed);
+        self.shared.size.store(self.total.saturating_sub(reserved * holders), Relaxed);
+    }
+
+    /// The budget of a new holder.
+    pub fn budget(&self) -> Budget {
+        let reserved = Arc::new(Part { size: self.reserved.clone(), used: 0.into() });
+        Budget { reserved, shared: self.shared.clone() }
+    }
 }
 
 impl Budget {
-    /// Divides `total` among `holders`. Each is sure of at least `least`, even if that comes to more than `total`.
+    /// The budgets of a fixed number of holders.
+    #[cfg(test)]
     pub fn divide(total: usize, holders: usize, least: usize) -> Vec<Self> {
-        let reserved = (total / 2 / holders.max(1)).max(least);
-        let shared = Arc::new(Semaphore::new(total.saturating_sub(reserved * holders)));
-        let budget = |_| Self { reserved: Arc::new(Semaphore::new(reserved)), shared: shared.clone() };
-        (0..holders).map(budget).collect()
+        let resource = Resource::new(total, least);
+        resource.divide(holders);
+        (0..holders).map(|_| resource.budget()).collect()
     }
 
     /// Takes `amount`, from the reserved part if it has room. It never waits.
     pub fn charge(&self, amount: usize) -> Option<Charge> {
-        let amount = u32::try_from(amount).ok()?;
-        let take = |part: &Arc<Semaphore>| part.clone().try_acquire_many_owned(amount).ok();
-        take(&self.reserved).or_else(|| take(&self.shared)).map(|permit| Charge { _permit: permit })
+        let take = |part: &Arc<Part>| {
+            let add = |used: usize| used.checked_add(amount).filter(|&sum| sum <= part.size.load(Relaxed));
+            part.used.fetch_update(Relaxed, Relaxed, add).ok()?;
+            Some(Charge { part: part.clone(), amount })
+        };
+        take(&self.reserved).or_else(|| take(&self.shared))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.part.used.fetch_sub(self.amount, Relaxed);
     }
 }
 
@@ -56,6 +101,18 @@ mod tests {
         assert_eq!(held.iter().map(Vec::len).collect::<Vec<_>>(), [60, 10, 10, 10, 10]);
         drop(held);
         assert_eq!(exhaust(&budgets[4]).len(), 60);
+    }
+
+    #[test]
+    fn a_new_holder_has_its_part_at_once_and_the_old_one_shrinks_to_its_own() {
+        let resource = Resource::new(100, 1);
+        resource.divide(1);
+        let old = resource.budget();
+        let held = exhaust(&old);
+        resource.divide(2);
+        assert_eq!(exhaust(&resource.budget()).len(), 25);
+        drop(held);
+        assert_eq!(exhaust(&old).len(), 75);
     }
 
     #[test]

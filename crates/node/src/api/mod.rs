@@ -13,15 +13,17 @@ mod index_methods;
 mod json;
 mod metering;
 mod methods;
+pub mod reload;
 mod responses;
 mod streams;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::Request;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use futures_util::TryFutureExt;
 use futures_util::future::{Either, ready};
@@ -43,7 +45,7 @@ use crate::runtime::pending::{Authenticated, PendingConnections};
 use crate::runtime::{http, listen};
 
 struct Api {
-    auth: Auth,
+    auth: Arc<Auth>,
     dispatcher: Arc<Dispatcher>,
     routes: Router,
 }
@@ -52,11 +54,12 @@ struct Api {
 struct Session {
     caller: Caller,
     meter: Arc<Meter>,
+    budgets: Arc<Budgets>,
     _guard: ConnectionGuard,
 }
 
 /// Serves clients for as long as the node runs.
-pub async fn serve(listener: TcpListener, auth: Auth, dispatcher: Arc<Dispatcher>) {
+pub async fn serve(listener: TcpListener, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
     let api = Arc::new(Api { auth, dispatcher, routes: json::routes().merge(grpc::routes()).with_state(()) });
     let mut pending = PendingConnections::default();
     loop {
@@ -75,7 +78,7 @@ pub async fn serve(listener: TcpListener, auth: Auth, dispatcher: Arc<Dispatcher
 }
 
 impl Api {
-    fn open_session(&self, budgets: &Budgets) -> Result<Session, Status> {
+    fn open_session(&self, budgets: Arc<Budgets>) -> Result<Session, Status> {
         let Some(guard) = budgets.guard(&self.dispatcher.metrics.clients) else {
             self.dispatcher.metrics.over_quota.inc();
             return Err(Status::unavailable(
@@ -85,6 +88,7 @@ impl Api {
         Ok(Session {
             caller: self.dispatcher.caller_in(&budgets.credit),
             meter: Meter::new(budgets.memory.clone()),
+            budgets,
             _guard: guard,
         })
     }
@@ -95,8 +99,9 @@ impl Api {
         authenticated: Authenticated,
         session: SetOnce<Session>,
     ) {
-        match &self.auth.tls {
+        match self.auth.tls() {
             None => Box::pin(self.serve_calls(socket, authenticated, session)).await,
+            Some(_) if !begins_with_tls(&socket).await => Box::pin(http::serve(socket, demand_tls)).await,
             Some(tls) => match Box::pin(tls.accept(socket)).await {
                 Ok(stream) => Box::pin(self.serve_calls(stream, authenticated, session)).await,
                 Err(error) => tracing::debug!(%error, "a caller's TLS failed"),
@@ -125,6 +130,7 @@ impl Api {
             () = async { session.wait().await.meter.watch_window().await } => {
                 self.dispatcher.metrics.over_quota.inc();
             }
+            _ = async { session.wait().await.budgets.ended.wait().await } => {}
         }
     }
 
@@ -149,6 +155,22 @@ impl Api {
         request.extensions_mut().insert(caller.clone());
         Ok((request, meter.clone(), charge))
     }
+}
+
+/// Whether the caller's first byte is that of a TLS handshake record. Any error is left for TLS to report.
+async fn begins_with_tls(socket: &TcpStream) -> bool {
+    const HANDSHAKE: u8 = 0x16;
+    let mut first = [HANDSHAKE];
+    _ = socket.peek(&mut first).await;
+    first == [HANDSHAKE]
+}
+
+/// Answers a call that came in the clear to a port that needs TLS. Hanging up would look like a crash, and be retried.
+async fn demand_tls(request: Request<Incoming>) -> Result<Response, Infallible> {
+    let advice = "this port needs TLS, so write https://; if a token was sent in the clear, have it replaced";
+    let mut response = refusal_for(&request)(Status::unauthenticated(advice));
+    response.headers_mut().insert(epochal_api::NEEDS_TLS_HEADER, HeaderValue::from_static("1"));
+    Ok(response)
 }
 
 /// How to word a failure in the protocol that the caller speaks.

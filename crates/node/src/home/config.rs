@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use epochal_protocol::{BatchVerifier, Hash, PublicKey, is_address};
+use epochal_protocol::{BatchVerifier, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::limits;
+use crate::{Grant, limits};
 
-/// A node's settings. They are read once, at start.
+/// A node's settings. They are read at start. Only `credentials` and `api_tls` are read again while it runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -25,9 +25,9 @@ pub struct Config {
     pub localnet: bool,
     /// The client API's certificate and key. Required unless `localnet` is set.
     pub api_tls: Option<ApiTls>,
-    /// Who may call the client API: a name, and the [`Credential::digest`](crate::Credential::digest).
+    /// Who may call the client API: for each name, the digest of a token and perhaps its expiry.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub credentials: BTreeMap<String, Hash>,
+    pub credentials: BTreeMap<String, Grant>,
     /// Authenticated connections to the client API at once, divided among the credentials.
     #[serde(default = "default_max_clients")]
     pub max_clients: usize,
@@ -290,6 +290,8 @@ mod tests {
             ("admin_listen = '0.0.0.0:7200'", "must differ"),
             ("routes = { 'a:1' = 'b' }", "`b` is not an address"),
             ("credentials = { payroll = 'secret' }", "64 hexadecimal digits"),
+            ("credentials = { a = { digest = 'secret' } }", "64 hexadecimal digits"),
+            ("credentials = { a = { expiry = 1 } }", "unknown field `expiry`"),
         ] {
             let flaw = Config::parse(&format!("{LEAST}{line}")).unwrap_err();
             assert!(flaw.contains(expected), "{flaw}");

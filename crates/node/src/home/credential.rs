@@ -1,9 +1,17 @@
 //! Tokens for the client API. A token grants access only: moving money also takes the account owner's signature.
 
+use std::path::Path;
+use std::time::SystemTime;
+
 use epochal_protocol::Hash;
 use rand::Rng;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
+use toml_edit::{DocumentMut, InlineTable, Value};
 use zeroize::Zeroizing;
+
+use crate::Error;
 
 /// A bearer token. A node's config holds only its digest.
 pub struct Credential(Zeroizing<String>);
@@ -25,4 +33,85 @@ impl Credential {
     pub fn digest(token: &str) -> Hash {
         Hash(Sha256::digest(token).into())
     }
+}
+
+/// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z" }`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The [digest](Credential::digest) of the token.
+    pub digest: Hash,
+    /// From when the token is refused, by the node's own clock.
+    pub expires: Option<SystemTime>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GrantTable {
+    digest: Hash,
+    expires: Option<String>,
+}
+
+impl Grant {
+    /// Whether the token is refused at this time.
+    pub fn has_expired(&self, now: SystemTime) -> bool {
+        self.expires.is_some_and(|expires| now >= expires)
+    }
+
+    /// The expiry as the config has it, in RFC 3339.
+    pub fn expiry_text(&self) -> Option<String> {
+        self.expires.map(|expires| humantime::format_rfc3339_seconds(expires).to_string())
+    }
+
+    /// What follows the `=` on its line.
+    pub fn to_toml(&self) -> Value {
+        let digest = self.digest.to_string();
+        match self.expiry_text() {
+            None => digest.into(),
+            Some(expires) => InlineTable::from_iter([("digest", digest), ("expires", expires)]).into(),
+        }
+    }
+}
+
+/// A grant that never expires.
+impl From<Hash> for Grant {
+    fn from(digest: Hash) -> Self {
+        Self { digest, expires: None }
+    }
+}
+
+impl Serialize for Grant {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.expiry_text() {
+            None => self.digest.serialize(serializer),
+            expires => GrantTable { digest: self.digest, expires }.serialize(serializer),
+        }
+    }
+}
+
+/// It is written by hand because an untagged enum would hide which field is wrong.
+impl<'de> Deserialize<'de> for Grant {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let value = toml::Value::deserialize(deserializer)?;
+        if !value.is_table() {
+            return Hash::deserialize(value).map(Self::from).map_err(D::Error::custom);
+        }
+        let GrantTable { digest, expires } = GrantTable::deserialize(value).map_err(D::Error::custom)?;
+        let expires = expires.map(|text| humantime::parse_rfc3339(&text)).transpose();
+        let expires =
+            expires.map_err(|_| D::Error::custom("write `expires` like \"2027-01-31T00:00:00Z\""))?;
+        Ok(Self { digest, expires })
+    }
+}
+
+/// The text of a config with one credential set, or removed if `grant` is `None`. Its comments are kept.
+pub(crate) fn edit(path: &Path, text: &str, name: &str, grant: Option<Grant>) -> Result<String, Error> {
+    let mut config: DocumentMut = text.parse().map_err(|flaw| Error::bad_file(path, flaw))?;
+    let credentials = config.entry("credentials").or_insert_with(toml_edit::table).as_table_like_mut();
+    let credentials = credentials.ok_or_else(|| Error::bad_file(path, "`credentials` is not a table"))?;
+    match grant {
+        Some(grant) => _ = credentials.insert(name, grant.to_toml().into()),
+        None if credentials.remove(name).is_some() => {}
+        None => return Err(Error::bad_file(path, format!("it lists no credential named {name:?}"))),
+    }
+    Ok(config.to_string())
 }

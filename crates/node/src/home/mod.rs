@@ -1,4 +1,5 @@
-//! A node's directory, called its home: `config.toml`, `node.key`, `trusted.checkpoint`, `keys/`, `data/` and `lock`.
+//! A node's directory, called its home: `config.toml`, `node.key`, `trusted.checkpoint`, `keys/`, `data/`, `lock` and
+//! `config.applied`.
 //!
 //! This module owns the layout. Files are replaced atomically, and whatever changes `data/` or `keys/` holds the lock.
 
@@ -11,7 +12,7 @@ pub mod key_file;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,10 +20,11 @@ use epochal_consensus::Keyring;
 use epochal_ledger::Genesis;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, QuorumSignature, SecretKey, VotingSecret, codec};
 use epochal_storage::{Disk, FsDisk, Store, StoreError};
+use sha2::{Digest, Sha256};
 
 use crate::home::import::Import;
 use crate::home::key_file::sync_folder_of;
-use crate::{Config, Error, Result, read_key, write_key};
+use crate::{Config, Error, Grant, Result, read_key, write_key};
 
 /// The path of a node's directory, with the operations on it.
 #[derive(Clone, Debug)]
@@ -86,10 +88,40 @@ impl Home {
         }
     }
 
-    /// Replaces `config.toml`, and so loses its comments. A running node does not notice.
+    /// Replaces `config.toml`, and so loses its comments.
     pub fn set_config(&self, config: &Config) -> Result<()> {
         let path = self.config_file();
         replace(&path, toml::to_string(config).map_err(|flaw| Error::bad_file(&path, flaw))?.as_bytes())
+    }
+
+    /// Lists a credential in `config.toml`, in place of any with that name, or removes it if `grant` is `None`. It
+    /// keeps the file's comments. A running node [applies](Self::has_applied_config) it within two seconds.
+    pub fn set_credential(&self, name: &str, grant: Option<Grant>) -> Result<()> {
+        self.config()?;
+        // Two edits at once could otherwise undo a revocation.
+        let folder = File::open(&self.path).map_err(Error::file("open", &self.path))?;
+        folder.lock().map_err(Error::file("lock", &self.path))?;
+        let path = self.config_file();
+        let text = fs::read_to_string(&path).map_err(Error::file("read", &path))?;
+        replace(&path, credential::edit(&path, &text, name, grant)?.as_bytes())
+    }
+
+    /// Whether the running node has loaded the credentials of `config.toml` as it is now. It is `None` if no node runs.
+    pub fn has_applied_config(&self) -> Option<bool> {
+        // The lock file is not created here, since this may run as another user than the node.
+        let Err(TryLockError::WouldBlock) = File::open(self.path.join("lock")).ok()?.try_lock_shared() else {
+            return None;
+        };
+        let digest = fs::read(self.config_file()).map(Sha256::digest);
+        Some(
+            digest
+                .is_ok_and(|digest| fs::read(self.applied_file()).is_ok_and(|applied| applied == digest[..])),
+        )
+    }
+
+    /// Holds the SHA-256 of the config whose credentials the node last loaded.
+    pub(crate) fn applied_file(&self) -> PathBuf {
+        self.path.join("config.applied")
     }
 
     /// Reads the trust anchor: the checkpoint that the operator supplied out of band.
@@ -178,6 +210,11 @@ pub(crate) fn replace(path: &Path, content: &[u8]) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
         let mut file = File::create(&draft)?;
+        // When root edits a home, the node's own user must still be able to read the file.
+        if let Ok(old) = fs::metadata(path) {
+            _ = std::os::unix::fs::fchown(&file, Some(old.uid()), Some(old.gid()));
+            file.set_permissions(old.permissions())?;
+        }
         file.write_all(content)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;

@@ -18,7 +18,7 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
     let mut solo = Solo::founded(|config| {
         config.localnet = false;
         config.api_tls = Some(ApiTls { certificate: "api.crt".into(), key: "api.key".into() });
-        config.credentials.insert("payroll".into(), Credential::digest(credential.token()));
+        config.credentials.insert("payroll".into(), Credential::digest(credential.token()).into());
     });
     let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let (pem, key_file) = (issued.cert.pem(), solo.home.path().join("api.key"));
@@ -26,7 +26,8 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
     std::fs::write(&key_file, issued.signing_key.serialize_pem()).unwrap();
     std::fs::set_permissions(&key_file, PermissionsExt::from_mode(0o600)).unwrap();
     solo.start();
-    assert_eq!(http(solo.config.api_listen, "GET /v1/get_status", ""), None);
+    let (status, said) = http(solo.config.api_listen, "GET /v1/get_status", "").unwrap();
+    assert!(status == 401 && said.contains("needs TLS"), "{said}");
 
     let url = format!("https://{}", solo.config.api_listen);
     let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&pem));
@@ -49,8 +50,9 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
 
 #[test]
 fn a_localnet_that_lists_credentials_asks_for_one() {
-    let mut solo =
-        Solo::founded(|config| _ = config.credentials.insert("payroll".into(), Credential::digest("x")));
+    let mut solo = Solo::founded(|config| {
+        _ = config.credentials.insert("payroll".into(), Credential::digest("x").into())
+    });
     solo.start();
     assert_eq!(solo.post("get_status", "").0, 401);
 }

@@ -16,7 +16,7 @@ use crate::solo::Solo;
 fn with_two_credentials(adjust: impl FnOnce(&mut Config)) -> Solo {
     let mut solo = Solo::founded(|config| {
         for token in ["greedy", "modest"] {
-            config.credentials.insert(token.into(), Credential::digest(token));
+            config.credentials.insert(token.into(), Credential::digest(token).into());
         }
         adjust(config);
     });

@@ -1,0 +1,97 @@
+//! `epochal credential`: letting a caller in to a node's client API, and shutting it out.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use epochal_node::{Credential, Grant, Home};
+use epochal_protocol::{Hash, Time};
+use serde_json::json;
+
+use crate::files;
+use crate::output::Output;
+use crate::values::parse_deadline;
+
+/// How long a running node is given to apply an edit. It takes two seconds, unless it is still starting.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("action").required(true))]
+pub struct Args {
+    /// Who it is for
+    name: String,
+    /// Make a token, and write it here. The caller gives it as --token-file
+    #[arg(long, value_name = "FILE", group = "action")]
+    out: Option<PathBuf>,
+    /// List a token that was made elsewhere, by its digest
+    #[arg(long, group = "action")]
+    digest: Option<Hash>,
+    /// Remove the credential, which also closes its connections
+    #[arg(long, group = "action", requires = "home", conflicts_with = "expires")]
+    revoke: bool,
+    /// From when the token is refused: a duration such as 90days, or a date
+    #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
+    expires: Option<Time>,
+    /// Edit this node's config.toml, in place of printing the line for it. A credential with that name is replaced
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
+    home: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self, output: Output) -> Result<()> {
+        let (name, home) = (&self.name, self.home.as_ref().map(Home::at));
+        if let Some(home) = &home {
+            // Fail before a token is written that nothing lists.
+            home.config()?;
+            if self.revoke {
+                set(home, name, None, output)?;
+                return output.show(json!({ "name": name }), format!("Revoked {name:?}."));
+            }
+        }
+        let grant = self.grant()?;
+        let text = match &home {
+            Some(home) => {
+                set(home, name, Some(grant), output)?;
+                format!("Listed {name:?}. Other nodes can list the same token with --digest {}", grant.digest)
+            }
+            None => {
+                output
+                    .remark("Add this to the node's config.toml, or its second line if that table is there:");
+                format!("[credentials]\n{name:?} = {}", grant.to_toml())
+            }
+        };
+        output.show(json!({ "name": name, "digest": grant.digest, "expires": self.expires }), text)
+    }
+
+    fn grant(&self) -> Result<Grant> {
+        const YEAR_10000: Time = Time(253_402_300_800_000_000);
+        ensure!(self.expires.is_none_or(|expires| expires < YEAR_10000), "--expires is too far ahead");
+        let expires = self.expires.map(|time| UNIX_EPOCH + Duration::from_micros(time.0));
+        let digest = match &self.out {
+            Some(path) => new_token(path)?,
+            None => self.digest.context("give --out or --digest")?,
+        };
+        Ok(Grant { digest, expires })
+    }
+}
+
+/// Lists or revokes a credential. If the node is running, it returns once that has taken effect.
+pub fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Result<()> {
+    home.set_credential(name, grant)?;
+    let began = Instant::now();
+    while home.has_applied_config() == Some(false) {
+        if began.elapsed() > PATIENCE {
+            output.remark("The config is written, but the node has not applied it yet; see its log.");
+            break;
+        }
+        std::thread::sleep(PATIENCE / 200);
+    }
+    Ok(())
+}
+
+/// Writes a new token to a file, and returns its digest.
+pub fn new_token(path: &Path) -> Result<Hash> {
+    let credential = Credential::generate();
+    files::write_secret(path, credential.token().as_bytes())?;
+    Ok(Credential::digest(credential.token()))
+}

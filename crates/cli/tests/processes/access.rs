@@ -1,0 +1,179 @@
+//! Tokens and certificates: changing them on running nodes, and what a caller is told when its own are wrong.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
+
+use epochal_client::{Client, Error, Network, Options, Rejection};
+use epochal_node::{ApiTls, Config, Home};
+use epochal_protocol::{AccountId, LightClient};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::command::{self, DEADLINE, until};
+
+const NODES: usize = 2;
+const PAY: &str = "transfer --from 0 --to 1 --amount 1";
+/// Far less than the timeouts that these tests give, which a call that was retried would wait out.
+const AT_ONCE: Duration = Duration::from_secs(20);
+
+/// Gives the nodes a new certificate, and keeps a copy under this name for callers.
+fn issue_certificate(cluster: &Cluster, copy: &str) {
+    let host = cluster.api_address(0).split_once(':').unwrap().0.to_owned();
+    let (issued, key) = (rcgen::generate_simple_self_signed([host]).unwrap(), cluster.path().join("api.key"));
+    for name in [copy, "api.pem"] {
+        fs::write(cluster.path().join(name), issued.cert.pem()).unwrap();
+    }
+    fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
+    fs::set_permissions(key, fs::Permissions::from_mode(0o600)).unwrap();
+}
+
+fn urls(cluster: &Cluster) -> Vec<String> {
+    (0..NODES).map(|node| format!("https://{}", cluster.api_address(node))).collect()
+}
+
+/// Makes `NAME.token`, and lists it at these nodes.
+fn grant(cluster: &Cluster, name: &str, nodes: std::ops::Range<usize>, options: &str) {
+    let digest = cluster.json(&format!("credential {name} --out {name}.token"))["digest"].take();
+    for node in nodes {
+        let digest = digest.as_str().unwrap();
+        cluster.succeeds(&format!("credential {name} --digest {digest} --home node-{node} {options}"));
+    }
+}
+
+/// Two validators behind TLS, and a profile with the token `first` and the certificate `first.pem`.
+fn secured() -> Cluster {
+    let mut cluster = Cluster::found(&[1000; NODES], "");
+    issue_certificate(&cluster, "first.pem");
+    for node in 0..NODES {
+        let home = Home::at(cluster.path().join(format!("node-{node}")));
+        let api_tls = Some(ApiTls { certificate: "../api.pem".into(), key: "../api.key".into() });
+        home.set_config(&Config { localnet: false, api_tls, ..home.config().unwrap() }).unwrap();
+    }
+    grant(&cluster, "first", 0..NODES, "");
+    let profile = format!(
+        "endpoints = {:?}\ndigest = '{}'\nclient = 0\nkey = 'client-0.key'\ntoken_file = 'first.token'\nca_file = 'first.pem'",
+        urls(&cluster),
+        cluster.genesis
+    );
+    fs::write(cluster.path().join("epochal.toml"), profile).unwrap();
+    (0..NODES).for_each(|node| cluster.start(node));
+    until("a transfer settles", || works(&cluster, "balance 0"));
+    cluster.succeeds(PAY);
+    cluster
+}
+
+fn works(cluster: &Cluster, line: &str) -> bool {
+    command::run(cluster.path(), line).0 == 0
+}
+
+/// The JSON error of a command that must fail at once, though it may wait for a minute.
+fn failure(cluster: &Cluster, line: &str) -> Value {
+    let began = Instant::now();
+    let (status, _, said) = command::run(cluster.path(), &format!("{line} --timeout 60s --json"));
+    assert!(status != 0 && began.elapsed() < AT_ONCE, "`{line}` took {:?}: {said}", began.elapsed());
+    serde_json::from_str(said.lines().last().unwrap()).unwrap()
+}
+
+fn sdk(cluster: &Cluster, token: &str) -> Client {
+    let genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
+    let token = Some(fs::read_to_string(cluster.path().join(format!("{token}.token"))).unwrap());
+    let ca_pem = Some(fs::read(cluster.path().join("first.pem")).unwrap());
+    let _entered = cluster.runtime.enter();
+    Client::new(Network::new(LightClient::new(genesis).unwrap()), urls(cluster), Options { token, ca_pem })
+}
+
+fn read(cluster: &Cluster, client: &Client) -> Result<(), Error> {
+    cluster.runtime.block_on(client.balance(AccountId(0), DEADLINE)).map(drop)
+}
+
+#[test]
+fn a_wrong_token_certificate_or_scheme_fails_at_once_and_says_which() {
+    let cluster = secured();
+    fs::write(cluster.path().join("wrong.token"), "guess").unwrap();
+    let stranger = rcgen::generate_simple_self_signed(["stranger".into()]).unwrap();
+    fs::write(cluster.path().join("wrong.pem"), stranger.cert.pem()).unwrap();
+    cluster.succeeds(&format!("{PAY} --sign-to payment.json"));
+
+    let plain = format!("--endpoint {},{}", cluster.endpoint(0), cluster.endpoint(1));
+    let from_digest = format!("balance 0 --digest {}", cluster.genesis);
+    for (mistake, reason, words) in [
+        ("--token-file wrong.token", "token_rejected", "does not know that token"),
+        ("--ca-file wrong.pem", "certificate_rejected", "certificate that is not accepted"),
+        (&plain, "wrong_scheme", "needs TLS"),
+    ] {
+        for line in ["status", "balance 0", &from_digest, "log", PAY, "submit payment.json"] {
+            let error = failure(&cluster, &format!("{line} {mistake}"));
+            assert!(
+                error["reason"] == reason && error["error"].as_str().unwrap().contains(words),
+                "{line}: {error}"
+            );
+            assert_eq!(error["code"], if line.starts_with("submit") { "unknown" } else { "failed" });
+        }
+    }
+
+    let open = Cluster::running(&[1000], "");
+    let error = failure(
+        &open,
+        &format!(
+            "balance 0 --endpoint https://{} --ca-file {}",
+            open.api_address(0),
+            cluster.path().join("first.pem").display()
+        ),
+    );
+    assert_eq!(error["reason"], "wrong_scheme", "{error}");
+    assert_eq!(failure(&open, "transfer --from 0 --to 99 --amount 1")["reason"], "unknown_account");
+    assert_eq!(failure(&open, "transfer --from")["code"], "usage");
+}
+
+#[test]
+fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() {
+    let cluster = secured();
+    let (first, log) =
+        (sdk(&cluster, "first"), || fs::read_to_string(cluster.path().join("node-0.log")).unwrap());
+    read(&cluster, &first).unwrap();
+
+    // One node's rejection does not fail a call that the other would serve.
+    grant(&cluster, "second", 1..NODES, "");
+    let second = sdk(&cluster, "second");
+    read(&cluster, &second).unwrap();
+    cluster.succeeds(&format!("{PAY} --token-file second.token"));
+    cluster.succeeds("credential second --revoke --home node-1");
+    let revoked = read(&cluster, &second);
+    assert!(matches!(revoked, Err(Error::Rejected { why: Rejection::Token, .. })), "{revoked:?}");
+
+    grant(&cluster, "brief", 0..NODES, "--expires 10s");
+    let brief = sdk(&cluster, "brief");
+    read(&cluster, &brief).unwrap();
+    until("it expires", || {
+        read(&cluster, &brief).is_err_and(|error| error.to_string().contains("expired at"))
+    });
+
+    fs::write(cluster.path().join("node-0/config.toml"), "credentials = [").unwrap();
+    cluster.signal(0, Signal::HUP);
+    until("the mistake is logged", || log().contains("cannot reload"));
+    cluster.succeeds("status");
+    read(&cluster, &first).unwrap();
+    assert_eq!(log().matches("started").count(), 1);
+}
+
+#[test]
+fn a_renewed_certificate_serves_new_connections_and_old_ones_go_on() {
+    let cluster = secured();
+    let connected = sdk(&cluster, "first");
+    read(&cluster, &connected).unwrap();
+
+    // A certificate whose key has yet to arrive is not used, and does not hold up a new token.
+    let early = rcgen::generate_simple_self_signed(["early".into()]).unwrap();
+    fs::write(cluster.path().join("api.pem"), early.cert.pem()).unwrap();
+    grant(&cluster, "second", 0..NODES, "");
+    until("the new token works under the old certificate", || {
+        works(&cluster, "status --token-file second.token")
+    });
+
+    issue_certificate(&cluster, "second.pem");
+    until("the new certificate is served", || works(&cluster, "status --ca-file second.pem"));
+    assert_eq!(failure(&cluster, "status")["reason"], "certificate_rejected");
+    read(&cluster, &connected).unwrap();
+}

@@ -1,0 +1,76 @@
+//! Key files. An encrypted one is PKCS#8 with scrypt and AES-256-CBC, which OpenSSL reads and writes too.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use ed25519::KeypairBytes;
+use epochal_protocol::SecretKey;
+use pkcs8::{DecodePrivateKey, EncodePrivateKey, LineEnding};
+use zeroize::Zeroizing;
+
+use crate::{Error, Secret};
+
+const NOT_A_KEY: &str = "a key file holds 64 hexadecimal digits, or an Ed25519 key as PKCS#8 in PEM";
+
+fn flawed(path: &Path, flaw: impl ToString) -> Error {
+    Error::File { path: path.into(), flaw: flaw.to_string() }
+}
+
+/// Reads a key file in any of the formats. One that is not encrypted is refused if other users can read it.
+pub fn read_file(path: &Path, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<SecretKey, Error> {
+    let (mut file, mut text) = (File::open(path).map_err(|error| flawed(path, error))?, Secret::default());
+    let mode = file.metadata().map_err(|error| flawed(path, error))?.permissions().mode();
+    file.read_to_string(&mut text).map_err(|error| flawed(path, error))?;
+    let text = text.trim();
+
+    if text.starts_with("-----BEGIN ENCRYPTED") {
+        let passphrase = ask(&format!("Passphrase of {}: ", path.display())).map_err(Error::Prompt)?;
+        let pair = KeypairBytes::from_pkcs8_encrypted_pem(text, passphrase.as_bytes());
+        return Ok(SecretKey::from_seed(&pair.map_err(|_| Error::WrongPassphrase(path.into()))?.secret_key));
+    }
+    if mode & 0o077 != 0 {
+        return Err(flawed(path, "other users can read this key; run `chmod 600` on it"));
+    }
+    if text.starts_with("-----BEGIN") {
+        let pair = KeypairBytes::from_pkcs8_pem(text).map_err(|_| flawed(path, NOT_A_KEY))?;
+        return Ok(SecretKey::from_seed(&pair.secret_key));
+    }
+    let mut seed = Zeroizing::new([0; 32]);
+    hex::decode_to_slice(text, &mut *seed).map_err(|_| flawed(path, NOT_A_KEY))?;
+    Ok(SecretKey::from_seed(&seed))
+}
+
+/// Writes an encrypted key file durably. It never overwrites a file, which might be the only copy of another key.
+pub fn write_encrypted(path: &Path, key: &SecretKey, passphrase: &str) -> Result<(), Error> {
+    if passphrase.is_empty() {
+        return Err(flawed(path, "the passphrase is empty"));
+    }
+    let pair = KeypairBytes { secret_key: *key.seed(), public_key: None };
+    let pem = pair.to_pkcs8_encrypted_pem(passphrase, LineEnding::LF).map_err(|error| flawed(path, error))?;
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(pem.as_bytes())?;
+        file.sync_all()?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    };
+    write().map_err(|error| flawed(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_encrypted_file_opens_only_with_its_passphrase_and_is_never_overwritten() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, key) = (folder.path().join("operator.key"), SecretKey::from_seed(&[1; 32]));
+        let open = |passphrase: &str| read_file(&path, |_| Ok(passphrase.to_owned().into()));
+        assert!(write_encrypted(&path, &key, "").is_err());
+        write_encrypted(&path, &key, "correct horse").unwrap();
+        assert!(write_encrypted(&path, &SecretKey::from_seed(&[2; 32]), "other").is_err());
+        assert_eq!(open("correct horse").unwrap().public(), key.public());
+        assert!(matches!(open("wrong horse"), Err(Error::WrongPassphrase(_))));
+    }
+}

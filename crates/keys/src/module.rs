@@ -1,0 +1,132 @@
+//! Ed25519 keys in a hardware module, through PKCS#11 3.0's `CKM_EDDSA`.
+
+use std::io;
+
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error as ModuleError, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use cryptoki::types::AuthPin;
+use epochal_client::ExternalKey;
+use epochal_protocol::{PublicKey, Signature};
+use parking_lot::Mutex;
+
+use crate::{Error, Secret, Uri};
+
+/// The DER encoding of Ed25519's object identifier, 1.3.101.112.
+const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// A key pair in a token, with a session that is logged in to it.
+#[derive(Debug)]
+pub struct ModuleKey {
+    /// A session takes one operation at a time.
+    session: Mutex<Session>,
+    private: ObjectHandle,
+    public: PublicKey,
+}
+
+impl ModuleKey {
+    pub fn open(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Self, Error> {
+        let session = log_in(uri, false, ask)?;
+        let private = find_one(&session, uri, ObjectClass::PRIVATE_KEY)?;
+        let public = read_public(&session, find_one(&session, uri, ObjectClass::PUBLIC_KEY)?)?;
+        Ok(Self { session: Mutex::new(session), private, public })
+    }
+}
+
+impl ExternalKey for ModuleKey {
+    fn public(&self) -> PublicKey {
+        self.public
+    }
+
+    fn sign(&self, message: &[u8]) -> Result<Signature, String> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let bytes =
+            self.session.lock().sign(&mechanism, self.private, message).map_err(|error| error.to_string())?;
+        bytes.try_into().map(Signature).map_err(|_| "the module's signature is not of 64 bytes".into())
+    }
+}
+
+pub fn generate(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<PublicKey, Error> {
+    let session = log_in(uri, true, ask)?;
+    let label = Attribute::Label(uri.object.clone().into());
+    if !session.find_objects(std::slice::from_ref(&label))?.is_empty() {
+        return Err(Error::Module(format!("the token already has an object named {:?}", uri.object)));
+    }
+    // Other tools pair the two halves by their id.
+    let mut id = vec![0; 16];
+    getrandom::fill(&mut id).expect("the operating system has randomness");
+    let both = [Attribute::Token(true), label, Attribute::Id(id)];
+    let public = [Attribute::Private(false), Attribute::Verify(true), Attribute::EcParams(ED25519.into())];
+    let private = [
+        Attribute::Private(true),
+        Attribute::Sign(true),
+        Attribute::Sensitive(true),
+        Attribute::Extractable(false),
+    ];
+    let (public, private) = ([&both[..], &public].concat(), [&both[..], &private].concat());
+    let (public, _) = session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+    read_public(&session, public)
+}
+
+fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Session, Error> {
+    let module = Pkcs11::new(&uri.module)
+        .map_err(|error| Error::Module(format!("cannot load {}: {error}", uri.module.display())))?;
+    // A process initialises a module and logs in to a token only once, however many keys it opens.
+    match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+        Ok(()) | Err(ModuleError::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let mut slots = module.get_slots_with_token()?;
+    slots.retain(|slot| module.get_token_info(*slot).is_ok_and(|token| token.label() == uri.token));
+    let [slot] = slots[..] else {
+        return Err(Error::Module(format!(
+            "it has {} tokens named {:?}, and not one",
+            slots.len(),
+            uri.token
+        )));
+    };
+    let session = if writes { module.open_rw_session(slot)? } else { module.open_ro_session(slot)? };
+    let pin = match &uri.pin_file {
+        Some(path) => std::fs::read_to_string(path)
+            .map(Secret::from)
+            .map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?,
+        None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt)?,
+    };
+    match session.login(UserType::User, Some(&AuthPin::from(pin.lines().next().unwrap_or_default()))) {
+        Ok(()) | Err(ModuleError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
+        Err(ModuleError::Pkcs11(RvError::PinIncorrect, _)) => Err(Error::WrongPin(uri.token.clone())),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn find_one(session: &Session, uri: &Uri, class: ObjectClass) -> Result<ObjectHandle, Error> {
+    let template = [
+        Attribute::Class(class),
+        Attribute::KeyType(KeyType::EC_EDWARDS),
+        Attribute::Label(uri.object.clone().into()),
+    ];
+    match session.find_objects(&template)?[..] {
+        [handle] => Ok(handle),
+        ref found => Err(Error::Module(format!(
+            "the token has {} Ed25519 key pairs named {:?}, and not one",
+            found.len(),
+            uri.object
+        ))),
+    }
+}
+
+/// Modules differ on whether the point is bare or wrapped in a DER octet string.
+fn read_public(session: &Session, handle: ObjectHandle) -> Result<PublicKey, Error> {
+    let point = match session.get_attributes(handle, &[AttributeType::EcPoint])?.pop() {
+        Some(Attribute::EcPoint(point)) => point,
+        _ => Vec::new(),
+    };
+    let bare = match &point[..] {
+        [0x04, 32, bare @ ..] if bare.len() == 32 => bare,
+        bare => bare,
+    };
+    bare.try_into().map(PublicKey).map_err(|_| Error::Module("the public key is not an Ed25519 point".into()))
+}
