@@ -12,7 +12,7 @@ use std::sync::Arc;
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
     Block, BlockRef, Committee, Header, Payload, Proposal, Qc, Rank, Request, SeatIndex, SignatureAggregator,
-    Time, Timeout, View, Vote, VotingSecret,
+    Tc, Time, Timeout, View, Vote, VotingSecret,
 };
 use epochal_replica::Message;
 use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
@@ -108,6 +108,22 @@ impl Puppet {
         self.block(root.vote_data.block, &root, requests)
     }
 
+    /// The same block, with a change to its header and signed again.
+    fn altered(&self, block: Block, change: impl FnOnce(&mut Header)) -> Block {
+        let mut header = block.proposal.header;
+        change(&mut header);
+        Block {
+            proposal: Proposal::sign(self.committee.network(), header, &self.key),
+            payload: block.payload,
+        }
+    }
+
+    /// Whether this certificate takes any honest validator out of the attacker's view.
+    fn ends_view(&mut self, certificate: Message) -> Verdict<bool> {
+        self.send(certificate)?;
+        Ok(HONEST.clone().any(|id| self.world.status(id).expect("running").view != self.view))
+    }
+
     /// Sends every honest validator a message, and returns the QC that their votes make, if they make one.
     fn send(&mut self, message: Message) -> Verdict<Option<Qc>> {
         self.overheard.borrow_mut().votes.clear();
@@ -190,6 +206,80 @@ fn a_block_gets_no_vote_on_the_strength_of_another_branchs_qc() -> Verdict {
     let child = puppet.block(stray.header().reference(), &own, &[]);
     assert_eq!(puppet.certify(stray)?, None);
     assert!(puppet.certify(child)?.is_some(), "the voters hold the stray block, and still vote in this view");
+    Ok(())
+}
+
+#[test]
+fn a_views_first_block_gets_no_vote_unless_it_is_the_child_of_its_justify() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let (hidden, _) = puppet.hidden_qc_and_rival()?;
+    let root = puppet.root.clone();
+    let block = puppet.block(hidden.vote_data.block, &root, &[]);
+    assert_eq!(puppet.certify(block)?, None);
+    Ok(())
+}
+
+#[test]
+fn no_block_gets_a_vote_after_the_last_of_its_view() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let first = puppet.first_block(&[]);
+    let qc = puppet.certify(first)?.expect("the block is in order");
+    let second = puppet.block(qc.vote_data.block, &qc, &[]);
+    let last = puppet.altered(second, |header| (header.last, header.confirm) = (true, false));
+    let beyond = puppet.block(last.header().reference(), &qc, &[]);
+    puppet.send(certificate(qc))?;
+    assert!(puppet.certify(last)?.is_some());
+    assert_eq!(puppet.certify(beyond)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_block_that_is_no_later_than_its_parent_gets_no_vote() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let (parents_time, block) = (puppet.block_time, puppet.first_block(&[]));
+    let block = puppet.altered(block, |header| header.time = parents_time);
+    assert_eq!(puppet.certify(block)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_block_with_a_forged_request_gets_no_vote() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let mut bytes = puppet.transfer()?.bytes().to_vec();
+    *bytes.last_mut().expect("it is signed") ^= 1;
+    puppet.await_turn()?;
+    let block = puppet.first_block(&[Request::parse(bytes.into()).expect("it is well formed")]);
+    assert_eq!(puppet.certify(block)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_qc_that_is_altered_to_say_last_does_not_end_the_view() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let block = puppet.first_block(&[]);
+    let mut qc = puppet.certify(block)?.expect("the block is in order");
+    qc.vote_data.last = true;
+    assert!(!puppet.ends_view(certificate(qc))?);
+    Ok(())
+}
+
+#[test]
+fn one_validators_timeout_is_no_tc_however_often_it_is_listed() -> Verdict {
+    for times in [1, 3] {
+        let mut puppet = Puppet::new()?;
+        puppet.await_turn()?;
+        let Puppet { committee, key, view, root, .. } = &puppet;
+        let own = Timeout::sign(committee, SeatIndex(ATTACKER as u16), key, *view, root.rank());
+        let tc = Tc {
+            view: *view,
+            timeouts: vec![(own.seat, own.high, own.signature); times],
+            high_qc: root.clone(),
+        };
+        assert!(!puppet.ends_view(Message::Certificate(ViewCertificate::Tc(Arc::new(tc))))?);
+    }
     Ok(())
 }
 
