@@ -12,7 +12,7 @@ use crate::StateSyncTuning;
 pub struct Tuning {
     /// How long validators wait for a new QC before they time out. It grows with distance and with QC latency.
     pub timeout_ms: u64,
-    /// A leader's tenure: how long it proposes before it hands over. It grows with distance.
+    /// A leader's term: how long it proposes before it hands over. It grows with distance.
     pub term_ms: u64,
     /// The time between empty blocks on an idle network.
     pub heartbeat_ms: u64,

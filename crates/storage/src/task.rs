@@ -49,7 +49,7 @@ pub enum Lane {
 /// One piece of work for the store.
 #[derive(Debug)]
 pub enum Task<T: Tags> {
-    /// Keeps a valid block at least until a seal at or above its height is on disk.
+    /// Keeps a valid block at least until a commit proof at or above its height is on disk.
     Append(BlockId, Block),
     /// Logs what committed. After a crash it is there whole or not at all.
     Commit(Committed),
@@ -66,7 +66,7 @@ pub enum Task<T: Tags> {
         requester: T::Receipt,
         /// The request to look for.
         id: RequestId,
-        /// The seal to prove it under. Its position must have been written.
+        /// The commit proof to prove it under. Its position must have been written.
         commit_proof: CommitProof,
     },
     /// Reads at least one entry, and proves what it read. The page may be cut short of both limits if its entries
@@ -121,7 +121,7 @@ pub struct Committed {
     /// Each with the appended block that holds its requests, or `None` if it was replayed from entries.
     /// Executions without entries are left out, so there may be none at all.
     pub executions: Vec<(Option<BlockId>, Execution)>,
-    /// The seal on the statement that they lead to, or `None` in the middle of a replay. Its time and epoch
+    /// The commit proof of the ledger head that they lead to, or `None` in the middle of a replay. Its time and epoch
     /// may be later than the last execution's.
     pub commit_proof: Option<CommitProof>,
 }
@@ -206,7 +206,7 @@ pub enum StateSyncTask<T: Tags> {
     Finish {
         /// The ledger that the result must match.
         tip: Tip,
-        /// The seal on that tip.
+        /// The commit proof of that tip.
         commit_proof: CommitProof,
     },
     /// Reads the pages that a chunk for a peer still lacks. The tag comes back in [`StateSyncResult::Served`].
@@ -334,9 +334,9 @@ pub struct Recovered {
 pub struct RecoveredState {
     /// As of the last [`Task::Commit`].
     pub ledger: Ledger,
-    /// That task's seal; at genesis, the genesis checkpoint's.
+    /// That task's commit proof; at genesis, the genesis checkpoint's.
     pub commit_proof: Option<CommitProof>,
-    /// The appended blocks above the last seal, in the order that they were appended.
+    /// The appended blocks above the last commit proof, in the order that they were appended.
     pub blocks: Vec<Block>,
 }
 

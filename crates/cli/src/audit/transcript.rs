@@ -24,7 +24,7 @@ pub enum Item {
     CommitProof(CommitProof),
 }
 
-/// Whether the entry closes an epoch whose checkpoint the seal builds on.
+/// Whether the entry closes an epoch whose checkpoint the commit proof builds on.
 fn needs_checkpoint(entry: &Entry, commit_proof: &CommitProof) -> bool {
     let is_past = commit_proof.ledger_head().is_some_and(|head| entry.epoch < head.epoch);
     matches!(entry.content, Content::Close { .. })
@@ -40,7 +40,7 @@ pub async fn fetch(
     let Session { client, timeout, .. } = session;
     client.has_seen(after);
     let commit_proof = client.commit_proof(*timeout).await?;
-    let head = *commit_proof.ledger_head().context("the seal has no statement")?;
+    let head = *commit_proof.ledger_head().context("the commit proof has no ledger head")?;
     let (mut next, mut checkpoints) = (after.next(), VecDeque::new());
     while next <= head.position {
         let entries = client.log(next, 0, *timeout).await?;
@@ -86,7 +86,7 @@ pub fn read_archive(
 ) -> Result<()> {
     let commit_proof =
         archive.commit_proof()?.context("the archive has no sealed segment with a certificate yet")?;
-    let head = commit_proof.ledger_head().context("the seal has no statement")?.position;
+    let head = commit_proof.ledger_head().context("the commit proof has no ledger head")?.position;
     ensure!(head >= after, "the archive ends at position {head}, before the audit begins");
     let mut next = after.next();
     while next <= head {

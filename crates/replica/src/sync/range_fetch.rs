@@ -27,7 +27,7 @@ const MAX_BACKOFF: f64 = 4.0;
 
 #[derive(Debug)]
 pub(crate) struct RangeFetch {
-    /// The positions still wanted, and the statement under which to prove them.
+    /// The positions still wanted, and the ledger head under which to prove them.
     from: Position,
     through: Position,
     under: LedgerHead,
@@ -44,7 +44,7 @@ pub(crate) struct RangeFetch {
     /// The pages that are being verified: who gave each, and how long it took.
     verifying: VecDeque<(PublicKey, Duration)>,
     backoff: f64,
-    /// The peers that have reached the statement and yet lack the next page, and when the first said so.
+    /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
     lacking: BTreeSet<PublicKey>,
     lacking_since: Option<Time>,
 }

@@ -177,7 +177,9 @@ impl History {
         if let CommitProof::Commit(qc) = commit_proof {
             self.weigh(qc.vote_data.epoch, qc.quorum.signers().map(|seat| seat.0))?;
         }
-        self.stated(commit_proof.ledger_head().ok_or_else(|| broken!(Saved, "a seal commits nothing"))?)
+        self.stated(
+            commit_proof.ledger_head().ok_or_else(|| broken!(Saved, "a commit proof commits nothing"))?,
+        )
     }
 
     fn certified(&mut self, certified: &Arc<CertifiedCheckpoint>) -> Verdict {

@@ -422,7 +422,7 @@ impl World {
                 self.try_again(number, ms(20));
             }
             Err(trust_error) => {
-                return Err(broken!(Saved, "a client refuses the seal on {call:?}: {trust_error}"));
+                return Err(broken!(Saved, "a client refuses the commit proof on {call:?}: {trust_error}"));
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use crate::task::{EffectsMark, EffectsRun};
 
 /// A search gives up after reading this much without finding a block that changed the state.
 const MAX_FRUITLESS_BYTES: u64 = 16 << 20;
-/// A commit record also holds a seal, which can outweigh the effects of a light load. So a run also ends once this
+/// A commit record also holds a proof, which can outweigh the effects of a light load. So a run also ends once this
 /// many times its limit has been read.
 const MAX_READ_AMPLIFICATION: u64 = 4;
 

@@ -59,9 +59,9 @@ impl LogRecord {
 pub struct Head {
     /// The ledger's statement, and the frontier of its log tree.
     pub tip: Tip,
-    /// The seal on that statement, or `None` in the middle of a replay.
+    /// The commit proof of that ledger head, or `None` in the middle of a replay.
     pub commit_proof: Option<CommitProof>,
-    /// The highest block that any seal has committed.
+    /// The highest block that is known to be committed.
     pub floor: (Epoch, Height),
 }
 

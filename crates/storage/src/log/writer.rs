@@ -113,7 +113,7 @@ impl Log {
         }
         if let Some(&sealed) = commit_proof.as_ref().and_then(CommitProof::ledger_head) {
             if sealed != (LedgerHead { epoch: sealed.epoch, time: sealed.time, ..tip.ledger_head }) {
-                return Err(StoreError::Misuse("commit under a seal on another ledger"));
+                return Err(StoreError::Misuse("commit under the commit proof of another ledger"));
             }
             tip.ledger_head = sealed;
         }

@@ -136,7 +136,7 @@ mod tests {
 
     /// A lying leader can show each validator a QC of its own, which lacks just that one's vote.
     #[test]
-    fn liars_who_tell_everyone_that_it_is_late_still_lead_less_than_half_the_time() {
+    fn attackers_who_tell_everyone_that_it_is_late_still_lead_less_than_half_the_time() {
         let (mut health, mut by_liars, mut by_others) = (LeaderHealth::default(), 0, 0);
         for view in 0..3000 {
             if view % 3 == 0 {

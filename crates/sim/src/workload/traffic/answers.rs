@@ -8,7 +8,7 @@ use super::polite::Outcome;
 use super::state::{OpenCall, Purpose};
 use crate::{Verdict, World};
 
-/// How many verified seals are remembered.
+/// How many verified commit proofs are remembered.
 const KNOWN_SEALS: usize = 64;
 
 impl World {

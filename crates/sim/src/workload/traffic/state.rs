@@ -76,7 +76,7 @@ pub(crate) struct Traffic {
     /// Every validator that they have ever heard of.
     pub(super) endpoints: BTreeMap<MachineId, Endpoint>,
     pub(super) committees: BTreeMap<Epoch, Committee>,
-    /// The latest seals that were verified. As in the lab, the clients share that work.
+    /// The latest commit proofs that were verified. As in the lab, the clients share that work.
     pub(super) verified: VecDeque<CommitProof>,
     /// The latest polite request, which a rude client may copy.
     pub(super) latest: Option<Request>,
