@@ -127,8 +127,11 @@ a transfer's. The files and types that they name may have moved.
 | 058 | [The checks, and toy signatures](058-the-checks.md) | |
 | 059 | [A simulator that sees load](059-a-simulator-that-sees-load.md) | |
 | 063 | [An adversary that searches](063-an-adversary-that-searches.md) | |
+| 082 | [Each fault that the attacks found, and its test](082-each-fault-and-its-test.md) | |
+| 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 
 ## Older results
 
 - [Performance](performance-history.md), with every run that the performance page once listed.
+- [Sizing](sizing-history.md), with the earlier runs of large states and of the soak.
 - [Assurance](assurance-history.md), with the audits' seeds.
