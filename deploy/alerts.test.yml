@@ -78,3 +78,48 @@ tests:
         exp_samples:
           - {labels: '{alertname="EpochalHistoryUnderHeld", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalPublicArchiveUnsound", instance="ill"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'epochal_wire_version{instance="well"}', values: 6x1500}
+      - {series: 'epochal_wire_version{instance="ill"}', values: 6x1500}
+      - {series: 'epochal_member_wire_version{member="1", instance="well"}', values: 5x1000 6x499}
+      - {series: 'epochal_member_wire_version{member="1", instance="ill"}', values: 5x1500}
+      - {series: 'epochal_transfers_total{instance="well"}', values: 0+6000x1500}
+      - {series: 'epochal_transfers_total{instance="ill"}', values: 0+6000x1500}
+      - {series: 'epochal_transfers_total{instance="idle"}', values: 7x1500}
+      - {series: 'epochal_transfers_total{instance="stopped"}', values: 0+6000x1490 8940000x9}
+      - {series: 'epochal_refusals_total{reason="late", instance="well"}', values: 0+400x1500}
+      - {series: 'epochal_refusals_total{reason="late", instance="idle"}', values: 0+1x1500}
+      - {series: 'epochal_refusals_total{reason="late", instance="ill"}', values: 0+400x1500}
+      - {series: 'epochal_refusals_total{reason="not_owner", instance="ill"}', values: 0+400x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="0.008", instance="well"}', values: 0+100x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="0.008", instance="ill"}', values: 0+90x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="0.128", instance="well"}', values: 0+100x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="0.128", instance="ill"}', values: 0+90x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="+Inf", instance="well"}', values: 0+100x1500}
+      - {series: 'epochal_disk_sync_seconds_bucket{le="+Inf", instance="ill"}', values: 0+100x1500}
+      - {series: 'epochal_disk_size_bytes{instance="well"}', values: 100000x1500}
+      - {series: 'epochal_disk_size_bytes{instance="ill"}', values: 100000x1500}
+      - {series: 'epochal_disk_size_bytes{instance="filling"}', values: 100000x1500}
+      - {series: 'epochal_disk_free_bytes{instance="well"}', values: 90000-1x1500}
+      - {series: 'epochal_disk_free_bytes{instance="ill"}', values: 4000x1500}
+      - {series: 'epochal_disk_free_bytes{instance="filling"}', values: 90000-20x1500}
+      - {series: 'epochal_archive_lag_entries{instance="well"}', values: 0x1490 900x9}
+      - {series: 'epochal_archive_lag_entries{instance="ill"}', values: 900x1500}
+      - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="well"}', values: 9000000x1500}
+      - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="ageing"}', values: 900000x1500}
+      - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="ill"}', values: 100000x1500}
+    promql_expr_test:
+      - eval_time: 1500m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="EpochalWireVersionsDiffer", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalTransfersStopped", instance="stopped"}', value: 1}
+          - {labels: '{alertname="EpochalRefusals", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalDiskSlow", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalDiskFilling", instance="filling"}', value: 1}
+          - {labels: '{alertname="EpochalDiskNearlyFull", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalArchiveBehind", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalCertificateExpiring", instance="ageing"}', value: 1}
+          - {labels: '{alertname="EpochalCertificateExpiring", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalCertificateNearlyExpired", instance="ill"}', value: 1}

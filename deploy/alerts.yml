@@ -90,3 +90,54 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Clients are being told to retry because the queues are full."}
+
+      - alert: EpochalWireVersionsDiffer
+        expr: epochal_member_wire_version != on (instance) group_left epochal_wire_version
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.name }} and this node are a wire version apart. Two apart, they could not connect."}
+
+      - alert: EpochalTransfersStopped
+        expr: rate(epochal_transfers_total[5m]) == 0 and rate(epochal_transfers_total[1h]) > 1
+        labels: {severity: ticket}
+        annotations: {summary: "The network was busy, and has made no transfer for five minutes."}
+
+      - alert: EpochalRefusals
+        expr: sum without (reason) (rate(epochal_refusals_total[5m])) > 1 + 0.1 * rate(epochal_transfers_total[5m])
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The ledger refuses more than one for every ten transfers that it makes."}
+
+      - alert: EpochalDiskSlow
+        expr: histogram_quantile(0.99, rate(epochal_disk_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The slowest 1% of fsyncs in {{ $labels.folder }}/ take over 100 ms, and votes wait for them."}
+
+      - alert: EpochalDiskFilling
+        expr: predict_linear(epochal_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "At this rate the disk of {{ $labels.folder }}/ is full within three days."}
+
+      - alert: EpochalDiskNearlyFull
+        expr: epochal_disk_free_bytes / epochal_disk_size_bytes < 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.folder }}/ is over 95% full. The node stops when a write fails."}
+
+      - alert: EpochalArchiveBehind
+        expr: epochal_archive_lag_entries > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive has not caught up for half an hour. What it lacks cannot be pruned."}
+
+      - alert: EpochalCertificateExpiring
+        expr: epochal_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The client API's certificate expires within three weeks."}
+
+      - alert: EpochalCertificateNearlyExpired
+        expr: epochal_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations: {summary: "The client API's certificate expires within two days, and clients will then refuse it."}

@@ -33,15 +33,17 @@ impl Args {
                 }
                 other => anyhow::Error::from(other),
             })?;
-        let understood = serde_json::from_str::<Value>(&answer.detail)
-            .and_then(|detail| Ok((describe(&serde_json::from_str(&answer.detail)?, &endpoint), detail)));
+        let understood = serde_json::from_str::<Value>(&answer.detail).and_then(|detail| {
+            Ok((describe(&serde_json::from_str(&answer.detail)?, &detail["builds"], &endpoint), detail))
+        });
         let (text, detail) =
             understood.context("cannot understand the node's status; is it of another version?")?;
         output.show(detail, text)
     }
 }
 
-fn describe(status: &Status, endpoint: &str) -> String {
+/// `builds` says, by member, what each validator ran when it last connected.
+fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
     let Status { network, epoch, checkpoint, view, leader, position, role, quorum, committee, .. } = status;
     let who =
         status.member.map_or("an observer".into(), |id| format!("{} (member {id})", status.name_of(id)));
@@ -101,18 +103,22 @@ fn describe(status: &Status, endpoint: &str) -> String {
 
     let name_width = status.members.iter().map(|member| member.name.chars().count()).fold(4, usize::max);
     lines.push(format!(
-        "\nmember  {:name_width$}  {:>12}  {:>12}  {:22}  {:>10}  notes",
-        "name", "stake", "ceiling", "address", "last voted"
+        "\nmember  {:name_width$}  {:>12}  {:>12}  {:22}  {:>10}  {:26}  notes",
+        "name", "stake", "ceiling", "address", "last voted", "release"
     ));
     for member in &status.members {
         let MemberStatus { id, name, address, ceiling, .. } = member;
         let stake = member.stake.map_or("-".into(), |stake| stake.to_string());
         let seat = committee.iter().find(|seat| seat.member == *id);
         let voted = seat.map_or("-".into(), last_voted);
+        let build = &builds[id.to_string()];
+        let release = build["software"]
+            .as_str()
+            .map_or("-".into(), |software| format!("{software}, wire {}", build["wire"]));
         let notes = notes(member, seat).join("; ");
         lines.push(
             format!(
-                "{id:>6}  {name:name_width$}  {stake:>12}  {ceiling:>12}  {address:22}  {voted:>10}  {notes}"
+                "{id:>6}  {name:name_width$}  {stake:>12}  {ceiling:>12}  {address:22}  {voted:>10}  {release:26}  {notes}"
             )
             .trim_end()
             .into(),

@@ -1,8 +1,13 @@
 // Shows /status once a second. Names and addresses come from other members, so they are only ever text.
 
 import { plot } from "./plot.js";
+import { runbook } from "./runbook.js";
 
 const PLOTTED_SECONDS = 300, PAST_EPOCHS = 20;
+// Even an idle network commits several times a second, and this leaves room for the skew of clocks.
+const HALTED_SECONDS = 6;
+// The colour of each activity, in the order of the stake bar.
+const TONES = { voting: "good", waiting: "warn", silent: "bad" };
 
 const $ = (id) => document.getElementById(id);
 const whole = (number) => Math.round(number).toLocaleString("en");
@@ -11,6 +16,18 @@ const weigh = (seats) => seats.reduce((sum, seat) => sum + seat.stake, 0);
 const isVoting = (seat) => seat.activity === "voting";
 const words = (name) => name.replaceAll("_", " ");
 const utc = (micros) => `${new Date(Number(micros) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+// Seconds, in the two largest units.
+function duration(seconds) {
+  const [days, hours, minutes] = [seconds / 86400, (seconds / 3600) % 24, (seconds / 60) % 60].map(Math.floor);
+  if (days) return `${days} d ${hours} h`;
+  if (hours) return `${hours} h ${minutes} min`;
+  return `${minutes ? `${minutes} min ` : ""}${Math.floor(seconds % 60)} s`;
+}
+
+function list(names) {
+  return names.slice(0, 8).join(", ") + (names.length > 8 ? ` and ${names.length - 8} more` : "");
+}
 
 function make(name, className, ...children) {
   const node = Object.assign(document.createElement(name), { className });
@@ -21,12 +38,15 @@ function make(name, className, ...children) {
 const tag = (tone, text) => make("span", `tag ${tone}`, text);
 const cell = (...children) => make("td", "", ...children);
 const figure = (text) => make("td", "number", text);
+// A cell that a phone leaves out.
+const extra = (node) => (node.classList.add("extra"), node);
 const note = (text) => make("p", "faint", text);
 
-async function get(path, revive) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(8000) });
+async function get(path, { revive, token } = {}) {
+  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(8000) });
   const text = await response.text();
-  if (!response.ok) throw new Error(text || "There is no such thing.");
+  if (!response.ok) throw new Error(text || "There is no such thing.", { cause: response.status });
   return JSON.parse(text, revive);
 }
 
@@ -37,9 +57,8 @@ function secondsOf({ pulse, now }) {
   if (!last) return [];
   last = pulse.findLast((beat) => beat.at < now - PLOTTED_SECONDS) ?? last;
   for (let at = Math.max(last.at + 1, now - PLOTTED_SECONDS); at < now; at++) {
-    const beat = beats.get(at) ?? { epoch: last.epoch, position: last.position };
-    seconds.push({ ...beat, rate: beat.position - last.position });
-    last = beat;
+    last = beats.get(at) ?? { epoch: last.epoch, transfers: 0 };
+    seconds.push(last);
   }
   return seconds;
 }
@@ -47,14 +66,13 @@ function secondsOf({ pulse, now }) {
 function showFlow(overview) {
   const seconds = secondsOf(overview), recent = seconds.slice(-5);
   const slowest = Math.max(0, ...seconds.slice(-10).map((second) => second.p99_ms ?? 0));
-  $("rate").textContent = whole(recent.reduce((sum, second) => sum + second.rate / recent.length, 0));
+  $("rate").textContent = whole(recent.reduce((sum, second) => sum + second.transfers / recent.length, 0));
   $("wait").textContent = slowest ? `${whole(slowest)} ms` : "–";
-  plot($("position-plot"), seconds, { first: "position" }, { fromZero: false });
-  plot($("rate-plot"), seconds, { first: "rate" });
+  plot($("rate-plot"), seconds, { first: "transfers" });
   plot($("wait-plot"), seconds, { first: "p50_ms", second: "p99_ms" });
 }
 
-function showNode({ status }, nameOf) {
+function showNode({ status, now }, nameOf) {
   $("node").textContent = status.member === null ? `node ${status.node_key.slice(0, 8)}` : nameOf(status.member);
   const runs = (key) => (member) => member.node_key === key || member.observers.includes(key);
   const rivals = status.rivals.map((key) => status.members.find(runs(key))?.name ?? key.slice(0, 8));
@@ -66,9 +84,37 @@ function showNode({ status }, nameOf) {
   $("position").textContent = whole(status.position);
   $("history").textContent = status.history_gap
     ? `filling in history from ${whole(status.history_gap.start)}`
-    : `${whole(status.held_requests)} requests waiting here`;
-  $("epoch").textContent = whole(status.epoch);
-  $("leader").textContent = `view ${whole(status.view)}, led by ${nameOf(status.leader)}`;
+    : `requests waiting here: ${whole(status.held_requests)}`;
+  $("epoch").textContent = `now epoch ${whole(status.epoch)}, view ${whole(status.view)}`;
+  $("next-epoch").textContent = nextEpoch(status, now);
+}
+
+function nextEpoch({ governance, roll_call }, now) {
+  if (!governance) return "–";
+  if (roll_call) return "roll call";
+  const seconds = governance.next_roll_call / 1e6 - now;
+  return seconds > 0 ? `in ${duration(seconds)}` : "due";
+}
+
+// The age of the last commit is by the ledger's time, so that a restart in the middle of an outage does not hide it.
+function showHalt({ status, now, margin }, nameOf) {
+  const age = now - status.time / 1e6, isCatchingUp = ["copying", "replaying"].includes(status.role);
+  $("halt").hidden = isCatchingUp || status.ready || age < HALTED_SECONDS;
+  $("halt-title").textContent = status.time ? `No commit for ${duration(age)}` : "No commit since this node started";
+  const silent = status.committee.filter((seat) => seat.activity === "silent");
+  const names = silent.map((seat) => nameOf(seat.member) + (seat.connected ? "" : " (not connected)"));
+  $("halt-cause").textContent = silent.length
+    ? `This node hears nothing from ${percent(weigh(silent) / margin.total)} of the stake: ${list(names)}.`
+    : "This node hears from every member. Check its clock, its disk and its log.";
+}
+
+function showMotions({ status, now }) {
+  const rows = (status.governance?.motions ?? []).flatMap(({ number, summary, approved_by, needed, expires }) => {
+    const left = duration(Math.max(0, expires / 1e6 - now));
+    const state = make("div", "faint", `${approved_by.length} of ${needed} approvals; lapses in ${left}`);
+    return [make("div", "", make("b", "", `Motion ${number}: `), summary), ...progress(state, approved_by.length, needed)];
+  });
+  $("motions").replaceChildren(...(rows.length ? rows : [note("None.")]));
 }
 
 function showMargin({ status, margin }) {
@@ -82,16 +128,21 @@ function showMargin({ status, margin }) {
   const losses = stakes.sort((a, b) => b - a).filter((stake) => (left -= stake) >= 0).length;
   $("margin").textContent = spare < 0 ? "No quorum" : percent(spare / margin.total);
   $("margin").className = spare < 0 ? "bad" : losses ? "good" : "warn";
+  // Those that are timing out will vote as soon as enough others come back.
+  const missing = margin.quorum - weigh(status.committee.filter((seat) => seat.activity !== "silent"));
   $("margin-note").textContent =
-    spare < 0 ? `${percent(-spare / margin.total)} of the stake short`
+    missing > 0 ? `${percent(missing / margin.total)} of the stake must come back`
+    : spare < 0 ? "enough stake is up, but views time out"
     : losses ? `of the stake; any ${losses} more can fail`
     : "of the stake; one more failure may stop it";
 }
 
 function notesOn(id, member, status) {
   const [change, stake] = typeof member?.asked === "string" ? [member.asked] : Object.entries(member?.asked ?? {}).flat();
+  const wire = status.builds[id]?.wire ?? status.wire;
   return [
     id === status.leader && tag("", "leader"),
+    wire !== status.wire && tag("warn", wire < status.wire ? "older wire version" : "newer wire version"),
     change && tag("warn", change === "leave" ? "leaving" : `asks for ${whole(stake)}`),
     status.roll_call?.answered.includes(id) && tag("good", "answered"),
     member?.absences > 0 && tag("warn", `missed ${member.absences} roll call${member.absences > 1 ? "s" : ""}`),
@@ -107,29 +158,30 @@ function activityOf(seat) {
 }
 
 function lastVoted({ voted_ms_ago }) {
-  if (voted_ms_ago === null) return "not seen";
-  const seconds = Math.floor(voted_ms_ago / 1000);
-  return seconds < 120 ? `${seconds} s ago` : `${whole(seconds / 60)} min ago`;
+  return voted_ms_ago === null ? "not seen" : `${duration(voted_ms_ago / 1000)} ago`;
 }
 
 function showCommittee({ status, margin }, members, nameOf) {
   const seats = status.committee.toSorted((a, b) => b.stake - a.stake);
   $("committee-note").textContent =
     `${seats.filter(isVoting).length} of ${seats.length} voting, with ${percent(margin.voting / margin.total)} of the stake`;
-  const slices = seats.toSorted((a, b) => isVoting(b) - isVoting(a)).map((seat) => {
-    const slice = Object.assign(make("i", isVoting(seat) ? "good" : "bad"), { title: nameOf(seat.member) });
+  const rank = (seat) => Object.keys(TONES).indexOf(seat.activity);
+  const slices = seats.toSorted((a, b) => rank(a) - rank(b)).map((seat) => {
+    const slice = Object.assign(make("i", TONES[seat.activity]), { title: nameOf(seat.member) });
     slice.style.flexGrow = seat.stake;
     return slice;
   });
   $("stake").replaceChildren(...slices, make("span", "", "quorum"));
+  const notes = (seat) => notesOn(seat.member, members.get(seat.member), status);
   $("committee").replaceChildren(...seats.map((seat) => make("tr", "",
-    cell(nameOf(seat.member)),
+    cell(nameOf(seat.member), make("div", "narrow", ...notes(seat))),
     cell(activityOf(seat)),
     figure(lastVoted(seat)),
-    make("td", "faint", seat.address),
-    figure(whole(seat.stake)),
-    figure(percent(seat.stake / margin.total)),
-    cell(...notesOn(seat.member, members.get(seat.member), status)),
+    make("td", "faint extra", status.builds[seat.member]?.software ?? "–"),
+    make("td", "faint extra", seat.address),
+    extra(figure(whole(seat.stake))),
+    extra(figure(percent(seat.stake / margin.total))),
+    extra(cell(...notes(seat))),
   )));
 }
 
@@ -139,14 +191,13 @@ function progress(label, value, max) {
 
 function showRollCall({ status, margin }, nameOf) {
   const call = status.roll_call;
-  if (!call) return $("roll-call").replaceChildren(note("None is open. One opens when the epoch's time is up."));
+  if (!call) return $("roll-call").replaceChildren(note("None is open."));
   const closing = weigh(status.committee.filter((seat) => call.said_close.includes(seat.member)));
   const awaited = call.called.filter((id) => !call.answered.includes(id)).map(nameOf);
-  const more = awaited.length > 8 ? ` and ${awaited.length - 8} more` : "";
   $("roll-call").replaceChildren(
     ...progress(`${call.answered.length} of ${call.called.length} have answered`, call.answered.length, call.called.length),
     ...progress(`${percent(closing / margin.total)} of the stake has said close`, closing, margin.quorum),
-    note(awaited.length ? `Waiting for ${awaited.slice(0, 8).join(", ")}${more}.` : "All have answered."),
+    note(awaited.length ? `Waiting for ${list(awaited)}.` : "All have answered."),
   );
 }
 
@@ -186,13 +237,13 @@ async function showEpochs({ status }, nameOf) {
     return make("tr", "",
       cell(epoch ? whole(epoch) : "genesis"),
       make("td", "faint", utc(statement.time)),
-      figure(whole(statement.position)),
-      figure(whole(next.length)),
+      extra(figure(whole(statement.position))),
+      extra(figure(whole(next.length))),
       cell(
         ...change("good", "joined", next.filter((id) => !before.includes(id))),
         ...change("warn", "left", before.filter((id) => !next.includes(id))),
       ),
-      cell(Object.assign(make("code", "", digest.slice(0, 16)), { title: digest })),
+      extra(cell(Object.assign(make("code", "", digest.slice(0, 16)), { title: digest }))),
     );
   });
   $("epochs").replaceChildren(...rows);
@@ -204,7 +255,7 @@ function facts(value, name = "") {
     const text = name === "time" ? utc(value) : String(value);
     return [make("dt", "", words(name)), Object.assign(make("dd", "", text), { title: text })];
   }
-  const within = (key) => (Array.isArray(value) || name === "outcome" || name === "sender" ? `${name} ${key}` : key);
+  const within = (key) => (Array.isArray(value) || ["outcome", "sender", "frozen"].includes(name) ? `${name} ${key}` : key);
   return Object.entries(value).flatMap(([key, inner]) => facts(inner, within(key)));
 }
 
@@ -218,8 +269,11 @@ async function lookUp() {
   // Amounts have 64 bits, which a JavaScript number would round.
   const exactly = (_, value, context) => (typeof value === "number" ? context?.source ?? value : value);
   try {
-    $("found").replaceChildren(...facts(await get([kind, ...parts.map(encodeURIComponent)].join("/"), exactly)));
+    const path = [kind, ...parts.map(encodeURIComponent)].join("/");
+    $("found").replaceChildren(...facts(await get(path, { revive: exactly, token: form.token.value.trim() })));
   } catch (error) {
+    // The token stays in its field, and is stored nowhere.
+    if (error.cause === 401) form.token.hidden = false;
     $("found").replaceChildren(make("p", "bad", error.message));
   }
 }
@@ -242,6 +296,8 @@ async function refresh() {
   const members = new Map(overview.status.members.map((member) => [member.id, member]));
   const nameOf = (id) => members.get(id)?.name ?? `member ${id}`;
   showNode(overview, nameOf);
+  showHalt(overview, nameOf);
+  showMotions(overview);
   showFlow(overview);
   showMargin(overview);
   showCommittee(overview, members, nameOf);
@@ -249,6 +305,10 @@ async function refresh() {
   showNewcomers(overview);
   await showEpochs(overview, nameOf);
 }
+
+// On a phone the steps would push the committee off the screen.
+$("runbook").open = matchMedia("(min-width: 601px)").matches;
+runbook("A lost quorum").then((steps) => $("runbook-steps").replaceChildren(...steps));
 
 for (;;) {
   await refresh();

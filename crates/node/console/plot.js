@@ -17,7 +17,7 @@ function stepFor(span) {
 }
 
 // `seconds` are consecutive, and `lines` maps a colour's class to the field that it shows.
-export function plot(svg, seconds, lines, { fromZero = true } = {}) {
+export function plot(svg, seconds, lines) {
   const { width, height } = svg.getBoundingClientRect();
   const values = seconds.flatMap((second) => Object.values(lines).map((field) => second[field]));
   const known = values.filter((value) => value != null);
@@ -25,16 +25,15 @@ export function plot(svg, seconds, lines, { fromZero = true } = {}) {
     const middle = { x: width / 2, y: height / 2, "text-anchor": "middle" };
     return svg.replaceChildren(shape("text", middle, "Nothing yet"));
   }
-  const least = fromZero ? 0 : Math.min(...known), most = Math.max(...known), step = stepFor(most - least);
-  const low = Math.floor(least / step) * step, high = Math.max(low + step, Math.ceil(most / step) * step);
+  const most = Math.max(...known), step = stepFor(most), high = Math.max(step, Math.ceil(most / step) * step);
   const x = (index) => LEFT + ((width - LEFT) * index) / Math.max(1, seconds.length - 1);
-  const y = (value) => TOP + ((height - TOP - BOTTOM) * (high - value)) / (high - low);
+  const y = (value) => TOP + ((height - TOP - BOTTOM) * (high - value)) / high;
 
   const shapes = [
     shape("text", { x: LEFT, y: height }, `${seconds.length} s ago`),
     shape("text", { x: width, y: height, "text-anchor": "end" }, "now"),
   ];
-  for (let value = low; value <= high; value += step) {
+  for (let value = 0; value <= high; value += step) {
     shapes.push(
       shape("line", { class: "grid", x1: LEFT, x2: width, y1: y(value), y2: y(value) }),
       shape("text", { x: LEFT - 6, y: y(value) + 4, "text-anchor": "end" }, short.format(value)),
@@ -43,7 +42,7 @@ export function plot(svg, seconds, lines, { fromZero = true } = {}) {
   let labelled = -Infinity;
   seconds.forEach(({ epoch }, index) => {
     if (!index || epoch === seconds[index - 1].epoch) return;
-    shapes.push(shape("line", { class: "epoch", x1: x(index), x2: x(index), y1: TOP, y2: y(low) }));
+    shapes.push(shape("line", { class: "epoch", x1: x(index), x2: x(index), y1: TOP, y2: y(0) }));
     if (x(index) - labelled < 60) return;
     labelled = x(index);
     shapes.push(shape("text", { x: x(index), y: TOP - 5, "text-anchor": "middle" }, `epoch ${epoch}`));

@@ -23,6 +23,7 @@ use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
 use crate::runtime::moderation;
 use crate::runtime::threads::Threads;
+use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health};
 use crate::{Error, Home, LogFormat, Result, api, limits};
@@ -58,7 +59,8 @@ pub fn run_with<M: Machine>(
         .map_err(Error::System)?;
     let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
     let hangups = within(&peer_runtime, || signal(SignalKind::hangup())).map_err(Error::System)?;
-    let (data, keys) = home.disks()?;
+    let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
+    let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
     let options = Options {
         cache_bytes: config.cache_mib << 20,
         redo_threads: config.cores(),
@@ -72,6 +74,8 @@ pub fn run_with<M: Machine>(
         ..Options::default()
     };
     let (store, recovered) = Store::open(data, keys, options)?;
+    let store = Arc::new(store);
+    disks.watch(&store);
     let ledger_head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
     let (epoch, position) =
         ledger_head.map(|ledger_head| (ledger_head.epoch, ledger_head.position)).unwrap_or_default();
@@ -79,7 +83,7 @@ pub fn run_with<M: Machine>(
     let epoch = epoch.max(trusted.checkpoint.epoch().next());
 
     let (inbox, metrics, network) =
-        (Inbox::default(), Arc::new(Metrics::new(epoch, position)), trusted.checkpoint.network);
+        (Inbox::default(), Arc::new(Metrics::new(epoch, position, disks)), trusted.checkpoint.network);
     let client_runtime = runtime("clients", config.cores().div_ceil(4))
         .on_thread_park(moderation::rest)
         .build()
@@ -106,9 +110,17 @@ pub fn run_with<M: Machine>(
     }
     client_runtime.spawn(health::watch(dispatcher.caller()));
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
-    client_runtime.spawn(api::serve(within(&client_runtime, || api_port.open())?, auth, dispatcher.clone()));
+    client_runtime.spawn(api::serve(
+        within(&client_runtime, || api_port.open())?,
+        auth.clone(),
+        dispatcher.clone(),
+    ));
     if let Some(port) = admin_port {
-        client_runtime.spawn(admin::serve(within(&client_runtime, || port.open())?, dispatcher.clone()));
+        client_runtime.spawn(admin::serve(
+            within(&client_runtime, || port.open())?,
+            auth,
+            dispatcher.clone(),
+        ));
     }
     peer_runtime.spawn(resign(signalled, inbox.clone(), metrics.clone()));
     let verifier = config.batch_verifier();

@@ -39,6 +39,7 @@ pub struct Request {
     id: RequestId,
     costly: bool,
     has_deadline: bool,
+    transfer_count: u32,
     bytes: Bytes,
 }
 
@@ -114,7 +115,11 @@ impl Request {
             return Err(Malformed("a node's requests have sequence 0, and no deadline".into()));
         }
         let costly = matches!(operation, Operation::Answer { .. } | Operation::Accuse(_));
-        Ok(Self { id, costly, has_deadline, bytes })
+        let transfer_count = match &operation {
+            Operation::Transfers { transfers, .. } => transfers.len() as u32,
+            _ => 0,
+        };
+        Ok(Self { id, costly, has_deadline, transfer_count, bytes })
     }
 
     /// The request's sender and sequence.
@@ -161,6 +166,11 @@ impl Request {
     /// Decodes the operation.
     pub fn operation(&self) -> Operation {
         <(RequestId, Operation) as BorshDeserialize>::deserialize(&mut self.body()).expect("parsed").1
+    }
+
+    /// How many transfers it asks for, which is none unless its operation is [`Operation::Transfers`].
+    pub fn transfer_count(&self) -> usize {
+        self.transfer_count as usize
     }
 
     /// The time from which the ledger refuses the request as late, if it has one.

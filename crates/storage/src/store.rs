@@ -196,6 +196,11 @@ impl Store {
         self.dir.options().archive.is_some()
     }
 
+    /// How many entries of closed segments the archive has yet to take. It is zero if there is no archive.
+    pub fn archive_lag(&self) -> u64 {
+        if self.has_archive() { self.dir.catalog().unarchived_entries() } else { 0 }
+    }
+
     /// Does one round of the archive's work, and says whether to call again at once; otherwise call in a second.
     ///
     /// A round prunes, looks for and uploads at most one segment each. If there is nothing of that to do, it checks

@@ -32,15 +32,21 @@ impl Folder {
         self.0.join("genesis.json")
     }
 
-    pub fn governor_key(&self) -> PathBuf {
-        self.0.join("governor.key")
+    pub fn governor_key(&self, governor: u8) -> PathBuf {
+        self.0.join(if governor == 0 { "governor.key".into() } else { format!("governor-{governor}.key") })
     }
 
     pub fn home(&self, validator: usize) -> Home {
         Home::at(self.0.join(format!("validator-{validator}")))
     }
 
-    pub fn found(&self, validators: usize, epoch_length: Duration, first: SocketAddr) -> Result<()> {
+    pub fn found(
+        &self,
+        validators: usize,
+        governors: u8,
+        epoch_length: Duration,
+        first: SocketAddr,
+    ) -> Result<()> {
         let is_empty = fs::read_dir(&self.0).map_or(true, |mut files| files.next().is_none());
         ensure!(
             is_empty,
@@ -89,8 +95,8 @@ impl Folder {
             name: "localnet".into(),
             time: epochal_client::now(),
             rules,
-            governors: vec![new_key(&self.governor_key())?],
-            governor_threshold: 1,
+            governors: (0..governors).map(|nth| new_key(&self.governor_key(nth))).collect::<Result<_>>()?,
+            governor_threshold: (governors / 2 + 1).into(),
             currencies: CURRENCIES.map(issued_by_client_0).into(),
             founders,
             clients: vec![GenesisClient { member: MemberId(0), key: new_key(&self.0.join("client.key"))? }],

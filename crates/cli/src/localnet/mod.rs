@@ -32,6 +32,9 @@ pub struct Args {
     /// How many validators [default: 4]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     validators: Option<u8>,
+    /// How many governors a new network has. A motion needs a majority of them
+    #[arg(long, default_value_t = 1, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=9))]
+    governors: u8,
     /// Where it keeps everything. If a localnet is there already, it resumes
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -98,7 +101,7 @@ impl Args {
         let dir = self.dir.display();
         if !folder.profile().exists() {
             let count = self.validators.unwrap_or(DEFAULT_VALIDATORS).into();
-            folder.found(count, self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.listen)?;
+            folder.found(count, self.governors, self.epoch_length.unwrap_or(DEFAULT_EPOCH), self.listen)?;
             output.remark(format_args!("Founded a network of {count} validators in {dir}.\n"));
             return Ok(count);
         }
@@ -133,7 +136,7 @@ impl Args {
             format!(
                 "governor close {} --as 0 --key {}",
                 saved.entry.position,
-                folder.governor_key().display()
+                folder.governor_key(0).display()
             ),
             format!("audit {}", folder.genesis().display()),
         ] {

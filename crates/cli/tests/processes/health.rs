@@ -22,6 +22,8 @@ fn a_validator_without_its_key_is_no_margin_and_a_lost_quorum_is_logged_with_nam
     cluster.await_role(1, Role::Observing);
     until("it is connected", || cluster.status(0).committee[1].connected);
     let status = cluster.succeeds("status");
+    let release = format!("{}, wire {}", epochal_node::SOFTWARE, epochal_node::WIRE_VERSION);
+    assert_eq!(status.matches(&release).count(), 4, "{status}");
     for words in ["3000 of 4000 voting", "do NOT stop this node", "connected, but not voting"] {
         assert!(status.contains(words), "{status}");
     }

@@ -43,6 +43,8 @@ pub struct Auth {
 struct Current {
     /// Absent only on a localnet.
     tls: Option<TlsAcceptor>,
+    /// When its certificate chain expires, in seconds since 1970.
+    certificate_expiry: Option<i64>,
     /// By the digest of the token.
     credentials: BTreeMap<Hash, Listing>,
     /// If anyone may call, they all count as this one credential.
@@ -113,8 +115,9 @@ impl Auth {
     /// Uses the config's certificate for new connections. After an error the old one stays. TLS is never switched off.
     pub fn load_certificate(&self, home: &Home, config: &Config) -> Result<()> {
         if let Some(files) = &config.api_tls {
-            let tls = acceptor(home, files)?;
-            self.current.write().tls = Some(tls);
+            let (tls, expiry) = acceptor(home, files)?;
+            let mut current = self.current.write();
+            (current.tls, current.certificate_expiry) = (Some(tls), expiry);
         }
         Ok(())
     }
@@ -181,6 +184,11 @@ impl Auth {
         self.current.read().tls.clone()
     }
 
+    /// When the certificate chain that is being served expires, in seconds since 1970.
+    pub fn certificate_expiry(&self) -> Option<i64> {
+        self.current.read().certificate_expiry
+    }
+
     /// The budgets of every caller, if no credential is asked for.
     pub fn anyone(&self) -> Option<Arc<Budgets>> {
         self.current.read().anyone.clone()
@@ -211,11 +219,18 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
-fn acceptor(home: &Home, files: &ApiTls) -> Result<TlsAcceptor> {
+/// When the chain stops being valid, which is when any of its certificates does.
+fn expiry_of(chain: &[CertificateDer]) -> Option<i64> {
+    let parsed = chain.iter().filter_map(|certificate| x509_parser::parse_x509_certificate(certificate).ok());
+    parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min()
+}
+
+fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<i64>)> {
     let (chain_file, key_file) = (home.path().join(&files.certificate), home.path().join(&files.key));
     let chain = std::fs::read(&chain_file).map_err(Error::file("read", &chain_file))?;
-    let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<_, _>>();
+    let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();
     let chain = chain.map_err(|flaw| Error::bad_file(&chain_file, flaw))?;
+    let expiry = expiry_of(&chain);
     let key = PrivateKeyDer::from_pem_slice(&read_secret(&key_file)?)
         .map_err(|_| Error::bad_file(&key_file, "expected a private key in PEM"))?;
     let mut config =
@@ -224,5 +239,5 @@ fn acceptor(home: &Home, files: &ApiTls) -> Result<TlsAcceptor> {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|flaw| Error::bad_file(&chain_file, format!("it does not go with its key: {flaw}")))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), expiry))
 }

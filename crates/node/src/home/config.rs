@@ -18,7 +18,7 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Where clients connect, with gRPC or JSON.
     pub api_listen: SocketAddr,
-    /// Metrics, health and the console. It asks for no credential, so keep it off public networks.
+    /// Metrics, health and the console. It has no TLS, and only the console's look-ups ask for a credential.
     pub admin_listen: Option<SocketAddr>,
     /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
     #[serde(default)]

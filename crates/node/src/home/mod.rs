@@ -181,9 +181,15 @@ impl Home {
 
     /// Opens `data/` and `keys/`, in that order. Either is created empty if it has been lost.
     pub(crate) fn disks(&self) -> Result<(Arc<dyn Disk>, Arc<dyn Disk>)> {
-        let open = |path: PathBuf| -> Result<Arc<dyn Disk>> {
+        let (data, keys) = self.folders()?;
+        Ok((Arc::new(data), Arc::new(keys)))
+    }
+
+    /// Like [`Self::disks`], for a caller that has more to set on them.
+    pub(crate) fn folders(&self) -> Result<(FsDisk, FsDisk)> {
+        let open = |path: PathBuf| -> Result<FsDisk> {
             create_private(&path)?;
-            Ok(Arc::new(FsDisk::open(&path).map_err(Error::file("open", &path))?))
+            FsDisk::open(&path).map_err(Error::file("open", &path))
         };
         Ok((open(self.data())?, open(self.keys())?))
     }

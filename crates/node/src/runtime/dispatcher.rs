@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::account_index::Index;
 use crate::limits;
-use crate::p2p::{Build, Peers, SOFTWARE, Traffic};
+use crate::p2p::{Build, Peers, SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
 use crate::runtime::inbox::Inbox;
 use crate::runtime::waiters::{Replies, ReplyTo, Waiter, Waiters};
@@ -53,6 +53,7 @@ pub struct Detail<'a> {
     status: &'a Status,
     traffic: &'a Traffic,
     software: &'static str,
+    wire: u16,
     builds: BTreeMap<MemberId, Build>,
     /// How far account statements reach, if it keeps them.
     statements: Option<Position>,
@@ -86,7 +87,14 @@ impl Dispatcher {
     pub fn detail<'a>(&'a self, status: &'a Status) -> Detail<'a> {
         let statements = self.statements.as_ref().and_then(|index| index.position());
         let builds = self.builds(status);
-        Detail { status, traffic: &self.peers.traffic, software: SOFTWARE, builds, statements }
+        Detail {
+            status,
+            traffic: &self.peers.traffic,
+            software: SOFTWARE,
+            wire: WIRE_VERSION,
+            builds,
+            statements,
+        }
     }
 
     /// What each member's validator said that it ran when it last connected, if it has since this node started.

@@ -100,7 +100,12 @@ impl Driver {
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::Work(job) => self.threads.work(job),
                 Action::Execute(command) => commands.push(command),
-                Action::Store(task) => tasks.push(task),
+                Action::Store(task) => {
+                    if let Task::Commit(committed) = &task {
+                        self.metrics.committed(now, committed);
+                    }
+                    tasks.push(task);
+                }
                 Action::Reply { call_id, reply } => replies.push((call_id, reply)),
                 Action::Credit(credit) => {
                     self.dispatcher.credit.of(Class::Writes).set_capacity(credit.capacity());
@@ -108,7 +113,7 @@ impl Driver {
                 }
                 Action::Reached(milestone) => {
                     log(milestone);
-                    self.metrics.reached(now, milestone);
+                    self.metrics.reached(milestone);
                 }
                 Action::Halt(reason) => halt = Some(Error::Halted(reason)),
                 Action::Conflict(conflict) => halt = Some(Error::Conflict(conflict)),

@@ -39,7 +39,7 @@ pub struct Threads {
 
 impl Threads {
     /// Starts the threads.
-    pub fn start(workers: usize, verifier: BatchVerifier, store: Store, inbox: Inbox) -> Result<Self> {
+    pub fn start(workers: usize, verifier: BatchVerifier, store: Arc<Store>, inbox: Inbox) -> Result<Self> {
         let mut threads = Self {
             inbox,
             jobs: Arc::default(),
@@ -73,7 +73,6 @@ impl Threads {
                 Ok(())
             })?;
         }
-        let store = Arc::new(store);
         for lane in [Lane::Log, Lane::Read, Lane::Background] {
             let (store, tasks) = (store.clone(), threads.lanes.entry(lane).or_default().clone());
             let name = format!("{lane:?}").to_lowercase();

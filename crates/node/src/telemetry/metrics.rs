@@ -3,17 +3,21 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, Position, Time};
+use epochal_protocol::{Epoch, Outcome, Position, Time};
 use epochal_replica::{CallError, Credit, Milestone, Reply};
+use epochal_storage::Committed;
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::api::codes::code_of;
+use crate::api::outcome_name;
+use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::series::RecentSeries;
+use crate::telemetry::tally::Tally;
 
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -34,6 +38,8 @@ pub struct Metrics {
     pub unauthorized: Counter,
     /// Connections and calls that their credential had no room for.
     pub over_quota: Counter,
+    tally: Mutex<Tally>,
+    disks: DiskMetrics,
     waits: Histogram,
     turns: Histogram,
     problems: Labelled,
@@ -42,7 +48,7 @@ pub struct Metrics {
 
 impl Metrics {
     /// Starts from the epoch and position that the node has on disk.
-    pub fn new(epoch: Epoch, position: Position) -> Self {
+    pub fn new(epoch: Epoch, position: Position, disks: DiskMetrics) -> Self {
         let metrics = Self {
             epoch: epoch.0.into(),
             position: position.0.into(),
@@ -53,6 +59,8 @@ impl Metrics {
             clients: Gauge::default(),
             unauthorized: Counter::default(),
             over_quota: Counter::default(),
+            tally: Mutex::default(),
+            disks,
             waits: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
             turns: Histogram::new(exponential_buckets(0.000_25, 4.0, 7)),
             problems: Labelled::default(),
@@ -89,16 +97,23 @@ impl Metrics {
     }
 
     /// Counts a milestone.
-    pub fn reached(&self, now: Time, milestone: Milestone) {
+    pub fn reached(&self, milestone: Milestone) {
         self.milestones.get_or_create(&[("milestone", milestone_name(milestone))]).inc();
         match milestone {
             Milestone::EnteredEpoch(epoch) => _ = self.epoch.fetch_max(epoch.0, Relaxed),
-            Milestone::Committed(position) => {
-                self.position.fetch_max(position.0, Relaxed);
-                self.series.lock().committed(now, self.epoch_and_position().0, position);
-            }
+            Milestone::Committed(position) => _ = self.position.fetch_max(position.0, Relaxed),
             _ => {}
         }
+    }
+
+    /// Counts the transfers and refusals of a commit.
+    pub fn committed(&self, now: Time, committed: &Committed) {
+        let mut tally = self.tally.lock();
+        let before = tally.transfers;
+        for (_, execution) in &committed.executions {
+            execution.entries.iter().for_each(|entry| tally.add(entry));
+        }
+        self.series.lock().committed(now, self.epoch_and_position().0, tally.transfers - before);
     }
 
     /// Counts a reply. `wait` is the latency of a submission, and `None` for other calls.
@@ -148,6 +163,20 @@ impl Metrics {
         registry.register("unauthorized", "Calls without a known credential", self.unauthorized.clone());
         let help = "Connections and new calls refused because their credential had used its quota";
         registry.register("over_quota", help, self.over_quota.clone());
+
+        let (tally, refusals) =
+            (self.tally.lock().clone(), Family::<[(&str, String); 1], Counter>::default());
+        for (reason, count) in tally.refusals {
+            refusals.get_or_create(&[("reason", outcome_name(&Outcome::Refused(reason)))]).inc_by(count);
+        }
+        let help = "Transfers that the whole network has made, alone or in batches";
+        registry.register("transfers", help, ConstCounter::new(tally.transfers));
+        registry.register(
+            "refusals",
+            "Requests, and transfers in batches, that the ledger refused",
+            refusals,
+        );
+        self.disks.register(registry);
     }
 }
 

@@ -3,6 +3,8 @@
 //! Nothing here is proved, and nothing here can change the ledger.
 
 pub mod admin;
+pub mod disks;
 pub mod health;
 pub mod metrics;
 pub mod series;
+pub mod tally;

@@ -1,9 +1,9 @@
-//! The position and latency of each second in the last few minutes, so that the console can plot them as soon as it opens.
+//! The transfers and the latency of each second in the last few minutes, so that the console can plot them as soon as it opens.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, Position, Time};
+use epochal_protocol::{Epoch, Time};
 use serde::Serialize;
 
 use crate::limits;
@@ -21,7 +21,7 @@ pub struct RecentSeries {
 struct Second {
     at: u64,
     epoch: Epoch,
-    position: Position,
+    transfers: u64,
     waits: [u32; STEPS],
 }
 
@@ -31,16 +31,17 @@ pub struct Sample {
     /// Seconds since 1970.
     at: u64,
     epoch: Epoch,
-    position: Position,
+    transfers: u64,
     p50_ms: Option<u32>,
     p99_ms: Option<u32>,
 }
 
 impl RecentSeries {
-    /// Records a commit.
-    pub fn committed(&mut self, now: Time, epoch: Epoch, position: Position) {
+    /// Records a commit that made so many transfers.
+    pub fn committed(&mut self, now: Time, epoch: Epoch, transfers: u64) {
         let second = self.second(now);
-        (second.epoch, second.position) = (epoch, position);
+        second.epoch = epoch;
+        second.transfers += transfers;
     }
 
     /// Records the latency of a submission.
@@ -54,8 +55,8 @@ impl RecentSeries {
     /// The seconds that are kept, oldest first.
     pub fn samples(&self) -> Vec<Sample> {
         let sample = |second: &Second| {
-            let Second { at, epoch, position, .. } = *second;
-            Sample { at, epoch, position, p50_ms: second.wait_ms(50), p99_ms: second.wait_ms(99) }
+            let Second { at, epoch, transfers, .. } = *second;
+            Sample { at, epoch, transfers, p50_ms: second.wait_ms(50), p99_ms: second.wait_ms(99) }
         };
         self.seconds.iter().map(sample).collect()
     }
@@ -64,9 +65,9 @@ impl RecentSeries {
         let at = (now - Time(0)).as_secs();
         let last = self.seconds.back();
         if last.is_none_or(|last| last.at < at) {
-            let (epoch, position) = last.map(|last| (last.epoch, last.position)).unwrap_or_default();
+            let epoch = last.map(|last| last.epoch).unwrap_or_default();
             self.seconds.retain(|second| second.at + limits::SERIES_SECONDS >= at);
-            self.seconds.push_back(Second { at, epoch, position, waits: [0; STEPS] });
+            self.seconds.push_back(Second { at, epoch, transfers: 0, waits: [0; STEPS] });
         }
         self.seconds.back_mut().expect("there is one now")
     }
@@ -93,20 +94,18 @@ mod tests {
     fn it_keeps_percentiles_by_the_second_and_forgets_old_seconds() {
         let (mut series, at) = (RecentSeries::default(), |second| Time(0) + Duration::from_secs(second));
         for second in 0..1000 {
-            series.committed(at(second), Epoch(1), Position(second));
+            series.committed(at(second), Epoch(1), 3);
+            series.committed(at(second), Epoch(1), 4);
         }
         for millis in [16; 98].into_iter().chain([512; 2]) {
             series.waited(at(1000), Duration::from_millis(millis));
         }
         let samples = series.samples();
-        assert_eq!((samples[0].at, samples[0].p50_ms), (1000 - limits::SERIES_SECONDS, None));
-        let last = Sample {
-            at: 1000,
-            epoch: Epoch(1),
-            position: Position(999),
-            p50_ms: Some(16),
-            p99_ms: Some(512),
-        };
+        assert_eq!(
+            (samples[0].at, samples[0].transfers, samples[0].p50_ms),
+            (1000 - limits::SERIES_SECONDS, 7, None)
+        );
+        let last = Sample { at: 1000, epoch: Epoch(1), transfers: 0, p50_ms: Some(16), p99_ms: Some(512) };
         assert_eq!(samples.last(), Some(&last));
     }
 }

@@ -28,6 +28,10 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
     solo.start();
     let (status, said) = http(solo.config.api_listen, "GET /v1/get_status", "").unwrap();
     assert!(status == 401 && said.contains("needs TLS"), "{said}");
+    // That is the year 4096, until which rcgen's certificates last.
+    assert!(
+        solo.admin("/metrics").1.contains("\nepochal_certificate_expiry_timestamp_seconds 67090118400\n")
+    );
 
     let url = format!("https://{}", solo.config.api_listen);
     let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&pem));

@@ -192,9 +192,14 @@ impl Drop for Solo {
 
 /// The status and the body; nothing if the other end does not speak plain HTTP.
 pub fn http(address: SocketAddr, line: &str, body: &str) -> Option<(u16, String)> {
+    http_with(address, line, "", body)
+}
+
+/// Each line of `headers` ends with CR LF.
+pub fn http_with(address: SocketAddr, line: &str, headers: &str, body: &str) -> Option<(u16, String)> {
     let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, Vec::new());
     stream.set_read_timeout(Some(Duration::from_secs(60))).ok()?;
-    let request = format!("{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let request = format!("{line} HTTP/1.0\r\n{headers}content-length: {}\r\n\r\n{body}", body.len());
     // A node that refuses a long body hangs up before it has read it all.
     _ = stream.write_all(request.as_bytes());
     _ = stream.read_to_end(&mut answer);

@@ -5,12 +5,17 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crate::{Disk, DiskFile};
+
+/// Is told how long a file's sync took.
+type SyncObserver = Arc<dyn Fn(Duration) + Send + Sync>;
 
 /// A folder of the file system, whose files only their owner can read.
 pub struct FsDisk {
     path: PathBuf,
+    on_sync: SyncObserver,
 }
 
 impl FsDisk {
@@ -21,7 +26,12 @@ impl FsDisk {
             DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(at(&path))?;
             File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(at(&path))?;
         }
-        Ok(Self { path })
+        Ok(Self { path, on_sync: Arc::new(drop) })
+    }
+
+    /// Has each sync of the files that it opens from now on timed.
+    pub fn reporting_syncs(self, on_sync: SyncObserver) -> Self {
+        Self { on_sync, ..self }
     }
 }
 
@@ -35,13 +45,13 @@ impl Disk for FsDisk {
         self.remove(name)?;
         let path = self.path.join(name);
         let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&path);
-        Ok(Arc::new(FsFile { file: file.map_err(at(&path))?, path }))
+        Ok(Arc::new(FsFile { file: file.map_err(at(&path))?, path, on_sync: self.on_sync.clone() }))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
         let path = self.path.join(name);
         match OpenOptions::new().read(true).write(true).open(&path) {
-            Ok(file) => Ok(Some(Arc::new(FsFile { file, path }))),
+            Ok(file) => Ok(Some(Arc::new(FsFile { file, path, on_sync: self.on_sync.clone() }))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(at(&path)(error)),
         }
@@ -78,6 +88,7 @@ impl Disk for FsDisk {
 struct FsFile {
     file: File,
     path: PathBuf,
+    on_sync: SyncObserver,
 }
 
 impl DiskFile for FsFile {
@@ -110,7 +121,10 @@ impl DiskFile for FsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(at(&self.path))
+        let began = Instant::now();
+        self.file.sync_data().map_err(at(&self.path))?;
+        (self.on_sync)(began.elapsed());
+        Ok(())
     }
 
     #[cfg(target_os = "linux")]

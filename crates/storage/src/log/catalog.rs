@@ -274,6 +274,12 @@ impl Catalog {
         self.segments.get(self.sealed.difference(&self.suspects).next()?).cloned()
     }
 
+    /// How many entries the sealed segments that are waiting for upload hold.
+    pub fn unarchived_entries(&self) -> u64 {
+        let waiting = self.sealed.iter().filter_map(|start| self.segments.get(start));
+        waiting.map(|segment| segment.leaves.end - segment.leaves.start).sum()
+    }
+
     /// The oldest segment that is both here and in the archive, if more than `keep` are.
     pub fn oldest_archived_but(&self, keep: usize) -> Option<Segment> {
         self.segments.get(self.archived.first().filter(|_| self.archived.len() > keep)?).cloned()

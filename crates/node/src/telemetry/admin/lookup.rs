@@ -1,14 +1,17 @@
 //! The console's look-ups of accounts, entries, receipts and checkpoints. The answers carry no proofs.
 
-use axum::extract::{Path, State};
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::routing::get;
 use axum::{Json, Router};
 use epochal_protocol::{AccountId, Checkpoint, Epoch, Position, RequestId, Sequence};
 use epochal_replica::{Call, CallError, Response};
 use serde_json::{Value, json};
 
-use crate::api::account_in;
+use crate::api::{Auth, account_in};
 use crate::runtime::dispatcher::Caller;
 
 /// An HTTP status, and a reason for a person to read.
@@ -24,7 +27,26 @@ pub fn routes() -> Router<Caller> {
         .route("/checkpoints/{from}", get(checkpoints))
 }
 
-async fn account(State(caller): State<Caller>, Path(account): Path<AccountId>) -> Found {
+/// Proof that the caller could read the ledger through the client API.
+struct MayRead;
+
+impl FromRequestParts<Caller> for MayRead {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, caller: &Caller) -> Result<Self, Failure> {
+        let auth = parts.extensions.get::<Arc<Auth>>().expect("the admin port adds it to every request");
+        if auth.authenticate(&parts.headers).is_err() {
+            caller.dispatcher.metrics.unauthorized.inc();
+            return Err((
+                StatusCode::UNAUTHORIZED,
+                "a look-up needs a token for this node's client API".into(),
+            ));
+        }
+        Ok(Self)
+    }
+}
+
+async fn account(_: MayRead, State(caller): State<Caller>, Path(account): Path<AccountId>) -> Found {
     let reply = caller.ask(Call::Balance { account, min_position: Position(0) }).await;
     let Ok(Response::Balance(balance)) = &reply.answer else { return Err(missing(reply.answer)) };
     let found = account_in(&balance.proof, account);
@@ -33,14 +55,18 @@ async fn account(State(caller): State<Caller>, Path(account): Path<AccountId>) -
     Ok(Json(json!({ "account": found, "as_of_position": position })))
 }
 
-async fn entry(State(caller): State<Caller>, Path(from): Path<Position>) -> Found {
+async fn entry(_: MayRead, State(caller): State<Caller>, Path(from): Path<Position>) -> Found {
     match caller.ask(Call::Log { from, limit: 1 }).await.answer {
         Ok(Response::Log(page)) => Ok(Json(json!(page.proved.entries.first()))),
         other => Err(missing(other)),
     }
 }
 
-async fn receipt(State(caller): State<Caller>, Path((sender, sequence)): Path<(String, Sequence)>) -> Found {
+async fn receipt(
+    _: MayRead,
+    State(caller): State<Caller>,
+    Path((sender, sequence)): Path<(String, Sequence)>,
+) -> Found {
     let sender = sender.parse().map_err(|flaw| (StatusCode::BAD_REQUEST, flaw))?;
     let id = RequestId { sender, sequence };
     match caller.ask(Call::Receipt { id, min_position: Position(0) }).await.answer {

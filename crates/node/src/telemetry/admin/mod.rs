@@ -1,4 +1,7 @@
-//! The admin port: health checks, metrics and the console. It asks for no credential, and can change nothing.
+//! The admin port: health checks, metrics and the console. It can change nothing.
+//!
+//! Only the look-ups show accounts or entries, and they ask for a credential of the client API. The rest is open to whoever
+//! can reach the port, such as a metrics scraper.
 
 mod lookup;
 mod prometheus;
@@ -11,7 +14,7 @@ use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use epochal_protocol::PublicKey;
 use epochal_replica::Status;
 use serde::Serialize;
@@ -20,23 +23,30 @@ use tokio::sync::Semaphore;
 use tower::ServiceExt;
 
 use self::lookup::Failure;
+use crate::api::Auth;
 use crate::limits;
 use crate::runtime::dispatcher::{Caller, Detail, Dispatcher};
 use crate::runtime::{http, listen};
 use crate::telemetry::series::Sample;
 
 /// Serves the admin port for as long as the node runs.
-pub async fn serve(listener: TcpListener, dispatcher: Arc<Dispatcher>) {
+pub async fn serve(listener: TcpListener, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
     let routes = Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("../../../console/index.html")))
         .route("/console.css", file("text/css", include_str!("../../../console/console.css")))
         .route("/console.js", file("text/javascript", include_str!("../../../console/console.js")))
         .route("/plot.js", file("text/javascript", include_str!("../../../console/plot.js")))
+        .route("/runbook.js", file("text/javascript", include_str!("../../../console/runbook.js")))
+        .route(
+            "/runbooks.md",
+            file("text/plain; charset=utf-8", include_str!("../../../../../docs/runbooks.md")),
+        )
         .route("/live", get(live))
         .route("/ready", get(ready))
         .route("/metrics", get(metrics))
         .route("/status", get(overview))
-        .merge(lookup::routes());
+        .merge(lookup::routes())
+        .layer(Extension(auth));
     let places = Arc::new(Semaphore::new(limits::ADMIN_CONNECTIONS));
     loop {
         let (socket, _) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
@@ -75,8 +85,11 @@ async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
     Err((StatusCode::SERVICE_UNAVAILABLE, format!("not ready ({}): {why}\n", status.role)))
 }
 
-async fn metrics(State(caller): State<Caller>) -> Result<Response, Failure> {
-    let text = prometheus::render(&caller.dispatcher, &*status(&caller).await?);
+async fn metrics(
+    State(caller): State<Caller>,
+    Extension(auth): Extension<Arc<Auth>>,
+) -> Result<Response, Failure> {
+    let text = prometheus::render(&caller.dispatcher, &auth, &*status(&caller).await?);
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use epochal_protocol::MemberId;
 use epochal_replica::{Activity, Role, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -9,15 +10,17 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use crate::p2p::Traffic;
+use crate::api::Auth;
+use crate::p2p::{SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{Class, Pools};
 use crate::runtime::dispatcher::Dispatcher;
 
 /// The page in the OpenMetrics text format.
-pub fn render(dispatcher: &Dispatcher, status: &Status) -> String {
+pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
     let mut registry = Registry::with_prefix("epochal");
     let seated = status.committee.iter().any(|seat| Some(seat.member) == status.member);
     let uncopied = status.copy.as_ref().map_or(0, |copy| copy.total_bytes.saturating_sub(copy.done_bytes));
+    let copy_seconds = status.copy.as_ref().and_then(|copy| copy.seconds_left).unwrap_or(0);
     let least_held = status.history.least_held.map_or(status.total_stake(), |range| range.stake);
     for (name, help, value) in [
         ("epoch", "The current epoch", status.epoch.0 as f64),
@@ -49,6 +52,7 @@ pub fn render(dispatcher: &Dispatcher, status: &Status) -> String {
             status.history.archives.sound as f64,
         ),
         ("copy_left_bytes", "What is still to be copied of the state", uncopied as f64),
+        ("copy_left_seconds", "How long that should take", copy_seconds as f64),
         ("held_requests", "Requests of clients that wait for an entry", status.held_requests as f64),
         ("round_trip_seconds", "To the farther validators", status.round_trip_us as f64 / 1e6),
         ("roll_call_open", "1 during a roll call", status.roll_call.is_some().into()),
@@ -57,15 +61,26 @@ pub fn render(dispatcher: &Dispatcher, status: &Status) -> String {
         ("stake", "The stake of the committee", status.total_stake() as f64),
         ("stake_quorum", "The stake that decides", status.quorum as f64),
         ("stake_voting", "The stake that this node sees voting", status.voting_stake() as f64),
+        ("wire_version", "The newest wire version that this node speaks", WIRE_VERSION.into()),
+        ("protocol_version", "The protocol version of this epoch", status.version.into()),
         ("rival_peers", "Peers whose checkpoint contradicts this node's", status.rivals.len() as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
-    let about = [("version", env!("CARGO_PKG_VERSION").into()), ("network", status.network.to_string())];
+    if let Some(expiry) = auth.certificate_expiry() {
+        let help = "When the certificate chain that the client API serves expires";
+        registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry));
+    }
+    if let Some(position) = dispatcher.statements.as_ref().and_then(|index| index.position()) {
+        let lag = ConstGauge::new(status.position.0.saturating_sub(position.0) as i64);
+        registry.register("statements_lag_entries", "Entries that account statements have yet to reach", lag);
+    }
+    let about = [("version", SOFTWARE.into()), ("network", status.network.to_string())];
     registry.register("build", "The software and its network", Info::new(about));
     dispatcher.metrics.register(&mut registry);
     register_credit(&mut registry, &dispatcher.credit);
     register_seats(&mut registry, status);
+    register_versions(&mut registry, dispatcher, status);
     register_traffic(&mut registry, &dispatcher.peers.traffic);
 
     let mut text = String::new();
@@ -83,12 +98,36 @@ fn register_credit(registry: &mut Registry, pools: &Pools) {
     registry.register("credit_used", "The credit that their unanswered calls hold", used);
 }
 
+fn labels_of(member: MemberId, status: &Status) -> [(&'static str, String); 2] {
+    // The encoder does not escape label values, and a name is chosen by another party.
+    let name = status.name_of(member).replace('\\', "\\\\").replace('"', "\\\"");
+    [("member", member.to_string()), ("name", name)]
+}
+
+/// What the seated members say that they run.
+fn register_versions(registry: &mut Registry, dispatcher: &Dispatcher, status: &Status) {
+    let [software, wire, protocol] = [(); 3].map(|()| Family::<Vec<(&str, String)>, Gauge>::default());
+    let builds = dispatcher.builds(status);
+    for member in status.members.iter().filter(|member| member.stake.is_some()) {
+        let mut labels = labels_of(member.id, status).to_vec();
+        if let Some(version) = member.newest_version {
+            protocol.get_or_create(&labels).set(version.into());
+        }
+        if let Some(build) = builds.get(&member.id) {
+            wire.get_or_create(&labels).set(build.wire.into());
+            labels.push(("version", build.software()));
+            software.get_or_create(&labels).set(1);
+        }
+    }
+    registry.register("member_software", "1 for the release that the member last connected with", software);
+    registry.register("member_wire_version", "The newest wire version that it speaks", wire);
+    registry.register("member_protocol_version", "The newest protocol version that it can run", protocol);
+}
+
 fn register_seats(registry: &mut Registry, status: &Status) {
     let [voting, last_vote] = [(); 2].map(|()| Family::<[(&str, String); 2], Gauge>::default());
     for seat in &status.committee {
-        // The encoder does not escape label values, and a name is chosen by another party.
-        let name = status.name_of(seat.member).replace('\\', "\\\\").replace('"', "\\\"");
-        let labels = [("member", seat.member.to_string()), ("name", name)];
+        let labels = labels_of(seat.member, status);
         voting.get_or_create(&labels).set((seat.activity == Activity::Voting).into());
         if let Some(millis) = seat.voted_ms_ago {
             last_vote.get_or_create(&labels).set((millis / 1000) as i64);
