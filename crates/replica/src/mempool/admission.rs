@@ -95,6 +95,7 @@ impl Mempool {
                 requests.push(request);
                 taken += cost;
             }
+            assert!(taken > 0, "the count of unchecked units follows the queue");
             self.unchecked_units -= taken;
             self.next_check = now + pace / 3;
             self.jobs_begun += 1;

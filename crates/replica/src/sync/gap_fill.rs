@@ -100,6 +100,7 @@ impl GapFill {
             self.ranges.push_back((range, VecDeque::new()));
             self.unassigned = end;
         }
+        assert!(self.ranges.len() <= MAX_RANGES, "the window bounds the pages that wait");
         let bytes_per_second = self.headroom.share() * cx.tuning.backfill_bytes_per_s.max(1) as f64;
         for (range, _) in self.ranges.iter_mut().filter(|(_, pages)| pages.len() < MAX_WAITING_PAGES) {
             if out.poll(self.next_request) && range.poll(cx, peers, timeout, out).is_some() {

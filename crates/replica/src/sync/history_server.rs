@@ -94,6 +94,7 @@ impl HistoryServer {
             self.reading_since = now;
         }
         self.reading.push_back((peer, flow));
+        assert!(self.reading.len() <= MAX_READS, "the queue forms here, and not on the disk's lane");
         self.waiting.charge(flow, OVERHEAD_BYTES);
         self.limiter.charge(now, OVERHEAD_BYTES);
         Some((peer, request))

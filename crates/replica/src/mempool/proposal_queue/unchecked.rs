@@ -96,6 +96,7 @@ impl Unchecked {
             slices.push(slice);
         }
         self.requests -= count;
+        assert_eq!(self.requests == 0, self.queue.is_empty(), "the count follows the queue");
         slices
     }
 }
