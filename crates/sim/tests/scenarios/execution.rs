@@ -56,6 +56,21 @@ fn a_validator_whose_executor_lags_follows_handovers() -> Verdict {
 }
 
 #[test]
+fn an_epoch_ends_while_replayed_entries_are_with_the_executor() -> Verdict {
+    for delay_ms in [20, 50, 100, 200] {
+        let mut world = four_equals()?;
+        world.partition(&[0], true);
+        hand_over(&mut world)?;
+        world.delay_execution(0, ms(delay_ms));
+        world.heal_network();
+        wait(&mut world, "m0 replays", |world| world.coverage.count("ReplayBegan") > 0)?;
+        (0..2).try_for_each(|_| hand_over(&mut world))?;
+        recovers(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_validator_loses_power_while_its_executor_lags() -> Verdict {
     let mut world = one_lagging()?;
     world.crash(0, Crash::PowerLoss);

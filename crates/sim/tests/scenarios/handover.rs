@@ -282,6 +282,20 @@ fn the_first_receipts_are_served_after_every_founder_has_left_and_is_wiped() -> 
 }
 
 #[test]
+fn a_validator_that_missed_the_close_gets_it_from_those_who_wait_for_its_signature() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.lose_messages(Box::new(|from, to, message| {
+        from == 0 || to == 0 || matches!(message, Message::CheckpointShare { .. })
+    }));
+    world.call_close();
+    wait(&mut world, "the others see the close", |world| world.coverage.count("CloseCommitted") == 3)?;
+    world.run_for(ms(50))?;
+    world.crash(3, Crash::Kill);
+    world.heal_network();
+    wait_for_epoch(&mut world, Epoch(2))
+}
+
+#[test]
 fn requests_reach_the_next_epochs_leader_while_the_checkpoint_is_being_signed() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[20, 25, 25, 30]) })?;
     world.lose_messages(Box::new(|_, _, message| matches!(message, Message::CheckpointShare { .. })));

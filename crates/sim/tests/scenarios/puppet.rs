@@ -235,6 +235,34 @@ fn no_block_gets_a_vote_after_the_last_of_its_view() -> Verdict {
 }
 
 #[test]
+fn a_confirmation_is_of_the_certified_block_and_not_of_a_later_one() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let first = puppet.first_block(&[]);
+    let qc = puppet.certify(first)?.expect("the block is in order");
+    let (certified, root) = (qc.vote_data.block, puppet.root.clone());
+    let later = puppet.block(certified, &root, &[]);
+    puppet.certify(later)?;
+    let commit = puppet.send(certificate(qc))?.and_then(|qc| qc.vote_data.commits);
+    assert_eq!(commit.map(|commit| commit.block), Some(certified));
+    Ok(())
+}
+
+#[test]
+fn the_late_result_of_an_abandoned_block_is_not_taken_for_its_rivals() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let (hidden, rival) = puppet.hidden_qc_and_rival()?;
+    puppet.world.delay_execution(HONEST.start, ms(40));
+    puppet.certify(rival)?;
+    let above_hidden = puppet.block(hidden.vote_data.block, &hidden, &[]);
+    puppet.certify(above_hidden)?;
+
+    let Puppet { mut world, .. } = puppet;
+    world.heal_network();
+    settle(&mut world, Some(HONEST.start)).map(drop)
+}
+
+#[test]
 fn a_block_that_is_no_later_than_its_parent_gets_no_vote() -> Verdict {
     let mut puppet = Puppet::new()?;
     puppet.await_turn()?;

@@ -84,3 +84,15 @@ fn a_lagging_node_does_not_deny_a_receipt_that_the_client_holds() -> Verdict {
     world.heal_network();
     wait(&mut world, "m0 finds the receipt", |world| world.is_finished(op))
 }
+
+#[test]
+fn a_lagging_node_serves_no_balance_from_before_a_receipt_that_the_client_holds() -> Verdict {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
+    world.partition(&[0], true);
+    settle(&mut world, Some(1))?;
+    let read = world.read(0, 0, 0);
+    world.run_for(ms(1000))?;
+    assert!(world.coverage.count("client told NotYet") > 0);
+    world.heal_network();
+    wait(&mut world, "m0 serves the balance", |world| world.is_finished(read))
+}
