@@ -41,11 +41,11 @@ fn a_replay_of_more_than_may_be_held_in_memory_ends() -> Verdict {
 /// With the default settings, half a million entries are the most that a node with a small state replays.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn a_node_that_is_too_far_behind_for_a_replay_syncs_the_state() -> Verdict {
+fn a_node_that_is_too_far_behind_for_a_replay_syncs_the_state_and_backfills() -> Verdict {
     let mut world = laggard_behind_by(510_000, "")?;
     laggard_is_needed(&mut world)?;
     assert_eq!(world.coverage.count("StateSyncEnded"), 1);
-    Ok(())
+    wait(&mut world, "it has the history too", |world| world.coverage.count("HistoryComplete") > 0)
 }
 
 /// The only other validator at the laggard's site is slower than those far away, even with the round trips that they cost.
@@ -79,5 +79,17 @@ fn a_repair_under_load_ends() -> Verdict {
         world.corrupt_at(LAGGARD, "accounts.pages", page);
     }
     wait(&mut world, "it has repaired itself", |world| world.coverage.count("StateSyncEnded") > 0)?;
+    laggard_is_needed(&mut world)
+}
+
+/// The head moves on by several answers' worth of effects in each round trip, so the last answer is never the newest.
+#[test]
+fn a_state_sync_stops_chasing_a_head_that_keeps_moving() -> Verdict {
+    let mut plan = Plan { accounts: 1 << 16, load: Some(ms(1)), audit: 0, ..Plan::calm(&[10; 4]) };
+    plan.tuning.copy.served_effects_bytes = 2 << 10;
+    let mut world = running(plan)?;
+    world.delay_link(LAGGARD, ms(30));
+    world.wipe(LAGGARD);
+    world.start(LAGGARD)?;
     laggard_is_needed(&mut world)
 }

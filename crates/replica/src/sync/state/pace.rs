@@ -55,7 +55,8 @@ impl Pace {
     pub fn window(&self, latency: Duration) -> usize {
         let bytes_per_second = self.share() * f64::from(self.full_mib_per_second) * f64::from(1 << 20);
         let chunks = WINDOW_HEADROOM * bytes_per_second * latency.as_secs_f64() / CHUNK_BYTES as f64;
-        (chunks as usize).clamp(MIN_WINDOW, MAX_WINDOW)
+        let wanted = MIN_WINDOW.max(chunks as usize);
+        wanted.min(MAX_WINDOW)
     }
 
     pub fn share(&self) -> f64 {
