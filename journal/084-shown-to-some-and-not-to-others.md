@@ -73,3 +73,8 @@ and Byzantine ones can always seem nearer. Each cost only one wait, but a commit
 
 The wait also no longer includes the QC latency, which Byzantine leaders can raise. Over 40 seeds of that strategy the median of the longest waits
 went from 13.9 to 5.1 s, and the worst from 18.4 to 8.9.
+
+The search after that broke no bound, but its two best strategies came near, and both slowed the fetching of blocks in the same way. They raised
+the QC latency to seconds, which was the wait for each server, and silent voters were asked first. So voters too are now drawn by stake after the first,
+and a block of which nothing has come is allowed 100 ms of that latency, doubled at each attempt. Over 30 seeds of the worse one, the median went from 7.2 to
+5.1 s and the worst from 20.2 to 14.4. What remains is Byzantine leaders' own turns, and the luck of the draws.

@@ -13,6 +13,9 @@ use crate::{Message, Milestone};
 
 /// What a peer may take to answer, beside the round trip.
 const SERVICE_TIME: Duration = Duration::from_millis(30);
+/// How much of the QC latency is allowed for at first, while not even a header has come. It doubles with each attempt.
+/// A Byzantine leader can raise that latency to seconds, and a block of which nothing has come is seldom just slow.
+const UNSEEN_ALLOWANCE: Duration = Duration::from_millis(100);
 
 /// The fetch that is under way, if any.
 #[derive(Debug, Default)]
@@ -65,8 +68,14 @@ impl BlockFetcher {
         qc_latency: Duration,
         out: &mut Outbox,
     ) -> bool {
-        let interval = SERVICE_TIME + cx.round_trip + qc_latency;
         let arrival_times = pending.arrival_times(missing);
+        let attempts =
+            self.fetch.as_ref().filter(|fetch| fetch.block == missing).map_or(0, |fetch| fetch.attempts);
+        let allowance = match arrival_times {
+            Some(_) => qc_latency,
+            None => qc_latency.min(UNSEEN_ALLOWANCE.saturating_mul(2u32.saturating_pow(attempts))),
+        };
+        let interval = SERVICE_TIME + cx.round_trip + allowance;
         let first_seen = arrival_times.map_or(cx.now, |(first_seen, _)| first_seen);
         let mut fetch = match self.fetch.take() {
             Some(fetch) if fetch.block == missing => fetch,
@@ -143,6 +152,10 @@ impl Fetch {
         }
         let voters = high_qc.quorum.signers().map(|seat| cx.committee[seat].node_key);
         let voters: Vec<_> = voters.filter(|key| peers.is_connected(key)).collect();
-        peers.quickest(Service::Blocks, &voters, &mut out.rng).or(Some(leader))
+        let voter = match self.attempts {
+            1 => peers.quickest(Service::Blocks, &voters, &mut out.rng),
+            _ => peers.draw_by_stake(cx, Service::Blocks, &voters, &mut out.rng),
+        };
+        voter.or(Some(leader))
     }
 }

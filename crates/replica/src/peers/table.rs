@@ -347,20 +347,30 @@ impl Peers {
         self.quickest(service, &self.servers(cx, rng), rng)
     }
 
-    /// Whom to ask once others have kept us waiting: one of the same peers, drawn by stake, that has not. Byzantine peers
-    /// can all seem nearer than any honest one, and asking the quickest would then cost a wait for each of them.
+    /// One of the same peers, [drawn by stake](Self::draw_by_stake).
     pub fn pick_fallback_server(
         &self,
         cx: &Context,
         service: Service,
         rng: &mut SeededRng,
     ) -> Option<PublicKey> {
+        self.draw_by_stake(cx, service, &self.servers(cx, rng), rng)
+    }
+
+    /// Whom to ask once another peer has kept us waiting: one of these, drawn by stake, that has not. Byzantine peers can all
+    /// seem nearer than any honest one, and asking the quickest would then cost a wait for each of them.
+    pub fn draw_by_stake(
+        &self,
+        cx: &Context,
+        service: Service,
+        peers: &[PublicKey],
+        rng: &mut SeededRng,
+    ) -> Option<PublicKey> {
         let lightest = cx.committee.seats().iter().map(|seat| seat.stake).min()?;
         let stake =
             |peer: &PublicKey| cx.committee.seat_of(peer).map_or(lightest, |seat| cx.committee[seat].stake);
-        let servers = self.servers(cx, rng);
         let drawn =
-            (0..DRAWS).filter_map(|_| servers.choose_weighted(rng, |peer| u128::from(stake(peer).0)).ok());
+            (0..DRAWS).filter_map(|_| peers.choose_weighted(rng, |peer| u128::from(stake(peer).0)).ok());
         drawn.copied().min_by_key(|peer| self.waited_for(peer, service).max(PROMPT + cx.round_trip))
     }
 

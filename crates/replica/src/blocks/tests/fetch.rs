@@ -82,6 +82,22 @@ fn so_is_one_on_whose_leader_we_have_timed_out_unless_it_has_begun_to_arrive() {
 }
 
 #[test]
+fn a_long_qc_latency_is_allowed_for_only_by_degrees_while_nothing_of_the_block_has_come() {
+    let (mut scene, mut fetcher) = (Scene::new(), BlockFetcher::default());
+    let block = scene.first_block(1);
+    let Fixture { cx, safety, out, .. } = &mut scene.fixture;
+    let (began, mut asked_at) = (cx.now, Vec::new());
+    while asked_at.len() < 7 {
+        out.begin_step(cx.now);
+        if fetcher.poll(cx, safety, &scene.pending, at(&block), millis(1000), out) {
+            asked_at.push((cx.now - began).as_millis());
+        }
+        cx.now = cx.now + millis(10);
+    }
+    assert_eq!(asked_at, [130, 260, 490, 920, 1750, 2780, 3810]);
+}
+
+#[test]
 fn shards_that_trickle_in_put_off_the_fetch_for_three_intervals_at_most() {
     for (shard_after, due_after) in [(INTERVAL / 2, INTERVAL), (5 * INTERVAL / 2, INTERVAL / 2)] {
         let (mut scene, mut fetcher) = (Scene::new(), BlockFetcher::default());
