@@ -48,8 +48,9 @@ a transfer's. The files and types that they name may have moved.
 | 007 | [Stale keys: erase them, only move forward, and cross-check](007-stale-keys.md) | |
 | 008 | [The signing record lives with the key](008-lost-disks.md) | |
 | 009 | [Checking handover and restart, for progress as well as safety](009-handover-model.md) | |
-| 029 | [Replacing a lost key](029-lost-keys.md) | |
+| 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
+| 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
 
 ## The ledger and its state
 
@@ -113,6 +114,8 @@ a transfer's. The files and types that they name may have moved.
 | 040 | [The creep](040-the-creep.md) | The trim is superseded by [043](043-the-allocator.md) |
 | 043 | [The allocator](043-the-allocator.md) | |
 | 053 | [Counting the stake that votes](053-counting-the-stake-that-votes.md) | |
+| 098 | [Reloading, rejections, and fewer steps](098-reloading-and-rejections.md) | |
+| 099 | [Keys in hardware modules and encrypted files](099-keys-in-modules.md) | |
 | 100 | [Two wire versions at once](100-two-wire-versions.md) | |
 
 ## Testing

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use epochal_node::{Credential, Grant, Home};
-use epochal_protocol::{Hash, Time};
+use epochal_protocol::{Hash, PublicKey, Time};
 use serde_json::json;
 
 use crate::files;
@@ -87,6 +87,12 @@ pub fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Res
         std::thread::sleep(PATIENCE / 200);
     }
     Ok(())
+}
+
+/// The name under which another bank's token is listed. A bank chooses its own name, so that alone could displace
+/// someone else's credential.
+pub fn name_of_bank(name: &str, node_key: PublicKey) -> String {
+    format!("{name} ({node_key:.16})")
 }
 
 /// Writes a new token to a file, and returns its digest.

@@ -19,7 +19,10 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let text = serde_json::to_string_pretty(value)? + "\n";
+    write_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
     write(File::create(path), text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
 }
 

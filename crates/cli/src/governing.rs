@@ -1,5 +1,6 @@
 //! `epochal governor`: making motions, listing the open ones, and approving them.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -9,6 +10,8 @@ use epochal_protocol::{
 };
 use humantime::parse_duration;
 
+use crate::applying::Application;
+use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
@@ -32,15 +35,11 @@ pub enum Command {
     },
     /// Admit a bank as a member
     Admit {
-        #[arg(long)]
-        name: String,
-        #[arg(long, value_name = "PUBLIC_KEY")]
-        operator_key: PublicKey,
-        #[arg(long, value_name = "PUBLIC_KEY")]
-        node_key: PublicKey,
-        /// Where peers will reach its validator, as host:port
-        #[arg(long)]
-        address: String,
+        /// Its application, from `epochal apply`
+        #[arg(required_unless_present = "name", conflicts_with = "name")]
+        application: Option<PathBuf>,
+        #[command(flatten)]
+        details: Option<Applicant>,
         /// The most stake that it may ask for [default: the smallest stake in genesis]
         #[arg(long, value_name = "STAKE")]
         ceiling: Option<Stake>,
@@ -134,7 +133,11 @@ impl Command {
             Self::Uphold { member, replaces, public_key: key, signing } => {
                 (Motion::UpholdKeyChange { member, replaces, key }, signing)
             }
-            Self::Admit { name, operator_key, node_key, address, ceiling, signing } => {
+            Self::Admit { application, details, ceiling, signing } => {
+                let Applicant { name, operator_key, node_key, address } = match application {
+                    Some(path) => files::read_json::<Application>(&path)?.into(),
+                    None => details.context("give an application, or the bank's details")?,
+                };
                 (Motion::Admit { name, operator_key, node_key, address, ceiling }, signing)
             }
             Self::SetCeiling { member, ceiling, signing } => {
@@ -160,6 +163,27 @@ impl Command {
             }
         };
         signing.send(|id| Sender::Governor(GovernorId(id)), Operation::Approve(motion), output).await
+    }
+}
+
+/// A bank's details, for one that has sent no application.
+#[derive(clap::Args)]
+#[group(requires_all = ["name", "operator_key", "node_key", "address"])]
+pub struct Applicant {
+    #[arg(long, required = false)]
+    name: String,
+    #[arg(long, required = false, value_name = "PUBLIC_KEY")]
+    operator_key: PublicKey,
+    #[arg(long, required = false, value_name = "PUBLIC_KEY")]
+    node_key: PublicKey,
+    /// Where peers will reach its validator, as host:port
+    #[arg(long, required = false)]
+    address: String,
+}
+
+impl From<Application> for Applicant {
+    fn from(Application { name, operator_key, node_key, address, .. }: Application) -> Self {
+        Self { name, operator_key, node_key, address }
     }
 }
 

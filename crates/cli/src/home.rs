@@ -3,10 +3,18 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{self, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use epochal_node::{ApiTls, Config, Home};
+use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
+use zeroize::Zeroizing;
+
+use crate::{credentials, files};
+
+/// The file in a home with the token of its own profile.
+pub const OWN_TOKEN: &str = "own.token";
 
 /// What goes into a new home's `config.toml`.
 #[derive(clap::Args)]
@@ -19,10 +27,13 @@ pub struct ConfigArgs {
     /// Where to listen for clients
     #[arg(long, default_value = "0.0.0.0:7200", value_name = "IP:PORT")]
     api_listen: SocketAddr,
+    /// Where clients will reach that [default: the host of the node's address, with the port of --api-listen]
+    #[arg(long, value_name = "URL")]
+    api_url: Option<String>,
     /// Where to serve metrics, health and the console. Keep it off public networks
     #[arg(long, value_name = "IP:PORT")]
     admin_listen: Option<SocketAddr>,
-    /// The client API's PEM certificate chain
+    /// The client API's PEM certificate chain [default: a new, self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// Its PEM key
@@ -34,15 +45,57 @@ pub struct ConfigArgs {
 }
 
 impl ConfigArgs {
-    pub fn config(&self) -> Result<Config> {
+    /// Makes a home whose API is ready for use: it has a certificate, and lists a token of its own. `host` is the name
+    /// by which others reach the machine, if that is known.
+    pub fn create(&self, home: &Home, node_key: &SecretKey, host: Option<&str>) -> Result<()> {
         let mut config = Config::new(self.peer_listen, self.api_listen);
         (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
-        if let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) {
-            config.api_tls =
-                Some(ApiTls { certificate: path::absolute(certificate)?, key: path::absolute(key)? });
+        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host));
+        // This fails if there is a home already, before anything of it is overwritten.
+        home.create(&config, node_key)?;
+        if self.localnet {
+            return Ok(());
         }
-        Ok(config)
+        config.api_tls = Some(match (&self.tls_certificate, &self.tls_key) {
+            (Some(certificate), Some(key)) => {
+                ApiTls { certificate: path::absolute(certificate)?, key: path::absolute(key)? }
+            }
+            _ => self_signed(home, config.api_url.as_deref().map_or("localhost", host_of))?,
+        });
+        config.credentials.insert("own".into(), credentials::new_token(&home.path().join(OWN_TOKEN))?.into());
+        Ok(home.set_config(&config)?)
     }
+
+    fn usual_url(&self, host: Option<&str>) -> Option<String> {
+        let (scheme, listen) = (if self.localnet { "http" } else { "https" }, self.api_listen);
+        match host {
+            Some(host) => Some(format!("{scheme}://{host}:{}", listen.port())),
+            // There is no telling which name the certificate is for.
+            None if self.tls_certificate.is_some() => None,
+            None if listen.ip().is_unspecified() => Some(format!("{scheme}://localhost:{}", listen.port())),
+            None => Some(format!("{scheme}://{listen}")),
+        }
+    }
+}
+
+/// The host of a URL or of `host:port`. An IPv6 address keeps its brackets.
+pub fn host_of(address: &str) -> &str {
+    let authority = address.split_once("://").map_or(address, |(_, rest)| rest).trim_end_matches('/');
+    authority.rsplit_once(':').filter(|(_, port)| !port.ends_with(']')).map_or(authority, |(host, _)| host)
+}
+
+/// Writes a certificate that callers pin, as they would an SSH host key. Replacing it means telling every one of them,
+/// so it lasts for years.
+fn self_signed(home: &Home, host: &str) -> Result<ApiTls> {
+    const LIFETIME: Duration = Duration::from_secs(5 * 365 * 24 * 60 * 60);
+    let (host, key) = (host.trim_matches(['[', ']']), rcgen::KeyPair::generate()?);
+    let mut params = rcgen::CertificateParams::new([host.to_owned()])?;
+    params.distinguished_name.push(rcgen::DnType::CommonName, host);
+    params.not_after = (SystemTime::now() + LIFETIME).into();
+    let tls = ApiTls { certificate: "api.pem".into(), key: "api.key".into() };
+    files::write_secret(&home.path().join(&tls.key), Zeroizing::new(key.serialize_pem()).as_bytes())?;
+    files::write_text(&home.path().join(&tls.certificate), &params.self_signed(&key)?.pem())?;
+    Ok(tls)
 }
 
 #[derive(clap::Args)]

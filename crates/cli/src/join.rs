@@ -1,30 +1,51 @@
-//! `epochal join`: fetch the trusted checkpoint from a peer, and run a node that starts from it.
+//! `epochal join`: fetch the trusted checkpoint from a peer, write a profile, and run a node that starts from it.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use epochal_node::{Home, Seed};
-use epochal_protocol::Seat;
+use anyhow::{Context, Result, ensure};
+use epochal_client::Options;
+use epochal_node::{Credential, Home, Seed};
+use epochal_protocol::{Hash, LightClient, Seat};
 
-use crate::home::{ConfigArgs, NodeArgs};
+use crate::applying::Invitation;
+use crate::contact::{self, Endpoint};
+use crate::home::{ConfigArgs, NodeArgs, OWN_TOKEN};
 use crate::output::Output;
-use crate::profile::NetworkArgs;
-use crate::{keygen, trust};
+use crate::profile::{FILE_NAME, NetworkArgs};
+use crate::{files, keygen, trust};
+
+/// The file in a home with a copy of the token that was given as `--token-file`.
+const GIVEN_TOKEN: &str = "joining.token";
 
 #[derive(clap::Args)]
 #[group(skip)]
-#[command(after_help = "Give --peer and --digest. Run it again, or `epochal node`, to resume.")]
+#[command(
+    after_help = "Give invitations, or else --peer and --digest. Run it again, or `epochal node`, to resume."
+)]
 pub struct Args {
+    /// From `epochal invite`, for the home that `epochal apply` made. Give two banks', so that neither alone can lead
+    /// you onto a false history
+    #[arg(value_name = "INVITATION", conflicts_with_all = ["endpoints", "digest", "token_file", "ca_file"])]
+    invitations: Vec<PathBuf>,
     #[command(flatten)]
     node: NodeArgs,
-    /// The secret key that was admitted as a member's node key, or added as an observer's [default: a new
-    /// one, and the node waits until that is done]
+    /// For a new home: the secret key that was admitted as a member's node key, or added as an observer's [default: a
+    /// new one, and the node waits until that is done]
     #[arg(long, value_name = "FILE")]
     node_key: Option<PathBuf>,
     #[command(flatten)]
     config: ConfigArgs,
     #[command(flatten)]
     network: NetworkArgs,
+}
+
+/// Whom a new node asks for its first checkpoint.
+struct Sponsors {
+    endpoints: Vec<Endpoint>,
+    token: Option<String>,
+    /// Where trust starts.
+    digest: Hash,
 }
 
 impl Args {
@@ -34,34 +55,101 @@ impl Args {
             output.remark(format_args!("{} has its checkpoint already; resuming.", self.node.home.display()));
             return Ok(self.node);
         }
-        let profile = self.network.profile()?;
-        let digest = profile
-            .digest
-            .context("give --digest: that of a recent checkpoint, from a source that you trust")?;
-        let (checkpoint, light_client) = trust::fetch(digest, profile, self.network.timeout).await?;
+        let invitations: Vec<Invitation> =
+            self.invitations.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
+        let sponsors = match invitations.iter().min_by_key(|invitation| invitation.epoch) {
+            Some(oldest) => Sponsors::invited(&home, &invitations, oldest.digest)?,
+            None => Sponsors::given(&self.network)?,
+        };
+        let urls = sponsors.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
+        let (checkpoint, light_client) =
+            trust::fetch(sponsors.digest, urls, sponsors.options(), self.network.timeout).await?;
+        for (Invitation { epoch, digest, .. }, path) in invitations.iter().zip(&self.invitations) {
+            ensure!(
+                light_client.known(*epoch).is_some_and(|known| known.digest() == *digest),
+                "{} names a checkpoint that is not in the history of the other invitations; do not join until the banks \
+                 have explained that",
+                path.display()
+            );
+        }
 
-        let mut config = if home.config_file().exists() { home.config()? } else { self.config.config()? };
-        // Those whom the trusted checkpoint seated may all have left since.
-        let seed = |seat: &Seat| Seed { key: seat.node_key, address: seat.address.clone() };
-        let successors = light_client.latest().next.iter().map(seed);
-        let named: Vec<_> = light_client.pinned().next.iter().map(seed).chain(config.seeds.clone()).collect();
-        config.seeds.extend(successors.filter(|seed| !named.contains(seed)));
-        if home.config_file().exists() {
-            home.set_config(&config)?;
-        } else {
-            home.create(
-                &config,
-                &self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?,
-            )?;
+        if !home.config_file().exists() {
+            let node_key =
+                self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?;
+            self.config.create(&home, &node_key, None)?;
+        }
+        add_seeds(&home, &light_client)?;
+        if !home.path().join(FILE_NAME).exists() {
+            sponsors.write_profile(&home, invitations.is_empty())?;
         }
         home.trust(&checkpoint)?;
 
         output.remark(format_args!(
-            "Trusting the checkpoint of epoch {}. Validators let this node in once its key is a member's \
-             (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}",
+            "Trusting the checkpoint of epoch {}, and wrote the profile {}. Validators let this node in once its key is \
+             a member's (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}",
             checkpoint.checkpoint.epoch(),
+            home.path().join(FILE_NAME).display(),
             home.node_key()?.public(),
         ));
         Ok(self.node)
     }
+}
+
+impl Sponsors {
+    fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {
+        home.config().context("invitations are for the home that `epochal apply` made")?;
+        let endpoints = invitations.iter().map(|invitation| invitation.endpoint.clone()).collect();
+        Ok(Self { endpoints, token: fs::read_to_string(home.path().join(OWN_TOKEN)).ok(), digest })
+    }
+
+    fn given(network: &NetworkArgs) -> Result<Self> {
+        let profile = network.profile()?;
+        let digest = profile.digest.context(
+            "give invitations, or --digest: that of a recent checkpoint, from a source that you trust",
+        )?;
+        let Options { token, ca_pem } = profile.options()?;
+        let certificates = ca_pem.as_deref().map(contact::certificates_in);
+        let endpoint = |url| Endpoint { url, certificates: certificates.clone() };
+        Ok(Self { endpoints: profile.endpoints()?.into_iter().map(endpoint).collect(), token, digest })
+    }
+
+    fn options(&self) -> Options {
+        let pem: String =
+            self.endpoints.iter().filter_map(|endpoint| endpoint.certificates.as_deref()).collect();
+        Options { token: self.token.clone(), ca_pem: (!pem.is_empty()).then(|| pem.into()) }
+    }
+
+    /// A profile shows one token to all its endpoints. So if the token was `given` by a sponsor, this node lists it too.
+    fn write_profile(mut self, home: &Home, given: bool) -> Result<()> {
+        let mut token_file = Path::new(OWN_TOKEN);
+        if let Some(token) = self.token.as_deref().filter(|_| given) {
+            token_file = Path::new(GIVEN_TOKEN);
+            // An earlier run may have been cut short.
+            _ = fs::remove_file(home.path().join(token_file));
+            files::write_secret(&home.path().join(token_file), token.as_bytes())?;
+            if !home.config()?.localnet {
+                home.set_credential("joining", Some(Credential::digest(token).into()))?;
+            }
+        }
+        // A profile accepts either the system's authorities or its own list, and the sponsors' need comes first.
+        let needs_system = self.endpoints.iter().any(Endpoint::uses_system_authorities);
+        match Endpoint::of(home)? {
+            Some(own) if needs_system && own.certificates.is_some() => {
+                self.endpoints.push(Endpoint { certificates: None, ..own })
+            }
+            Some(own) => self.endpoints.insert(0, own),
+            None => {}
+        }
+        contact::write_profile(home, &self.endpoints, self.digest, token_file, None)
+    }
+}
+
+/// Adds the latest committee to the config, since those whom the trusted checkpoint seated may all have left.
+fn add_seeds(home: &Home, light_client: &LightClient) -> Result<()> {
+    let mut config = home.config()?;
+    let seed = |seat: &Seat| Seed { key: seat.node_key, address: seat.address.clone() };
+    let successors = light_client.latest().next.iter().map(seed);
+    let named: Vec<_> = light_client.pinned().next.iter().map(seed).chain(config.seeds.clone()).collect();
+    config.seeds.extend(successors.filter(|seed| !named.contains(seed)));
+    Ok(home.set_config(&config)?)
 }

@@ -1,10 +1,13 @@
 //! The `epochal` command. Each subcommand's options stand beside its code.
 
 mod accounts;
+mod applying;
 mod audit;
+mod contact;
 mod credentials;
 mod currencies;
 mod data;
+mod enrolling;
 mod evidence;
 mod exit;
 mod files;
@@ -124,6 +127,10 @@ enum Command {
     Genesis(founding::Command),
     /// Run a validator or an observer
     Node(home::NodeArgs),
+    /// Make a new bank's home, and its application to join a network
+    Apply(applying::ApplyArgs),
+    /// Let an applicant use your node's API, and tell it which checkpoint to trust
+    Invite(applying::InviteArgs),
     /// Turn an empty folder into a running observer
     Join(join::Args),
     /// Let a caller use a node's client API, or revoke that
@@ -199,6 +206,8 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Keygen(args) => args.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Node(args) => args.run(),
+        Command::Apply(args) => args.run(output),
+        Command::Invite(args) => block_on(args.run(output)),
         Command::Join(args) => block_on(args.prepare(output))?.run(),
         Command::Credential(args) => args.run(output),
         Command::Verify(args) => args.run(output),

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use epochal_protocol::{AccountId, ClientId, MemberId, Operation, PublicKey, Sender, Stake};
 
+use crate::enrolling;
 use crate::output::Output;
 use crate::sending::SigningArgs;
 
@@ -84,6 +85,8 @@ impl MemberCommand {
 /// Signed with the member's operator key.
 #[derive(clap::Subcommand)]
 pub enum ValidatorCommand {
+    /// For a new member: register a client, open an account, wait for the stake to be paid in, and ask for a seat
+    Enrol(enrolling::Args),
     /// Ask for a seat with this stake from the next close: to join, or to raise or cut a stake. It must be within the
     /// member's ceiling
     Stake {
@@ -137,6 +140,7 @@ pub enum ValidatorCommand {
 impl ValidatorCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let (operation, signing) = match self {
+            Self::Enrol(args) => return args.run(output).await,
             Self::Stake { stake, from, signing } => (Operation::SetStake { stake, account: from }, signing),
             Self::Leave { signing } => (Operation::Leave, signing),
             Self::Withdraw { to, signing } => (Operation::Withdraw { account: to }, signing),

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
+use epochal_ledger::Rules;
 use epochal_protocol::{
     AccountId, Content, CounterTransfer, Entry, Operation, Outcome, Request, Time, Transfer,
 };
@@ -53,6 +54,12 @@ pub fn date(time: Time) -> String {
     const END_OF_YEAR_9999: u64 = 253_402_300_799_000_000;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(time.0.min(END_OF_YEAR_9999)))
         .to_string()
+}
+
+pub fn rules(rules: &Rules) -> String {
+    let [epoch, trusting, unbonding] = [rules.epoch_seconds, rules.trusting_seconds, rules.unbonding_seconds]
+        .map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
+    format!("epoch {epoch}, trusting {trusting}, unbonding {unbonding}, minimum stake {}", rules.min_stake)
 }
 
 pub fn entry_line(entry: &Entry) -> String {

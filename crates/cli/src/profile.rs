@@ -12,14 +12,15 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 pub const FILE_NAME: &str = "epochal.toml";
-/// Where a profile is looked for, in order.
+/// Where a profile is looked for, in order, before the node's home.
 const FOLDERS: [&str; 2] = [".", "localnet"];
+const USUAL_HOME: &str = "/var/lib/epochal";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
 #[group(skip)]
 pub struct NetworkArgs {
-    /// A file with these options [default: epochal.toml, or else localnet/epochal.toml]
+    /// A file with these options [default: epochal.toml here, in localnet/, or in $EPOCHAL_HOME or /var/lib/epochal]
     #[arg(long, env = "EPOCHAL_PROFILE", value_name = "FILE")]
     profile: Option<PathBuf>,
     /// A node's client API, as http://host:port or https://host:port. Give several: the first is preferred
@@ -59,10 +60,23 @@ pub struct Profile {
 }
 
 impl NetworkArgs {
+    /// Prefers the profile in this home to the usual ones.
+    pub fn or_home(mut self, home: &Path) -> Self {
+        self.profile = self.profile.or_else(|| Some(home.join(FILE_NAME)).filter(|path| path.exists()));
+        self
+    }
+
+    /// The profile that is used, if there is one.
+    pub fn profile_path(&self) -> Option<PathBuf> {
+        let home = std::env::var_os("EPOCHAL_HOME").map_or(USUAL_HOME.into(), PathBuf::from);
+        let folders = FOLDERS.map(PathBuf::from).into_iter().chain([home]);
+        self.profile
+            .clone()
+            .or_else(|| folders.map(|folder| folder.join(FILE_NAME)).find(|path| path.exists()))
+    }
+
     pub fn profile(&self) -> Result<Profile> {
-        let usual =
-            || FOLDERS.iter().map(|folder| Path::new(folder).join(FILE_NAME)).find(|path| path.exists());
-        let mut profile = match self.profile.clone().or_else(usual) {
+        let mut profile = match self.profile_path() {
             Some(path) => Profile::read(&path)?,
             None => Profile::default(),
         };

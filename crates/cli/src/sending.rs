@@ -25,7 +25,7 @@ const MAX_RACES: usize = 16;
 #[command(next_help_heading = "Signing")]
 #[group(skip)]
 pub struct SigningArgs {
-    /// The number of the client, member or governor that signs [default for a client: the profile's]
+    /// The number of the client, member or governor that signs [default: for a client the profile's, and otherwise the key's]
     #[arg(long = "as", value_name = "NUMBER")]
     signer: Option<u32>,
     /// Its secret key: a file, or a pkcs11: URI [default for a client: the profile's]
@@ -73,8 +73,11 @@ impl SigningArgs {
     }
 
     pub async fn send(self, kind: fn(u32) -> Sender, operation: Operation, output: Output) -> Result<()> {
-        let sender = kind(self.signer.context("say who signs, with --as NUMBER")?);
         let key = keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)?;
+        let sender = kind(match self.signer {
+            Some(number) => number,
+            None => self.network.session(async |session| session.number_of(kind, key.public()).await).await?,
+        });
         let draft = Draft {
             deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),
@@ -135,6 +138,11 @@ pub struct Draft {
 impl Draft {
     pub fn new(sender: Sender, key: SigningKey, operation: Operation) -> Self {
         Self { sender, key, operation, deadline: None, idempotency_key: None }
+    }
+
+    /// The same, to be executed once however often it is settled under this name.
+    pub fn once(self, idempotency_key: String) -> Self {
+        Self { idempotency_key: Some(idempotency_key), ..self }
     }
 
     /// Signs again only when a receipt shows that the sequence went to something else.
@@ -237,8 +245,12 @@ fn read_request(path: &Path) -> Result<Request> {
         .context("nothing was sent")
 }
 
-fn report(saved: &VerifiedReceipt, output: Output) -> Result<()> {
+pub fn report(saved: &VerifiedReceipt, output: Output) -> Result<()> {
     receipt::show(&saved.receipt(), output)?;
+    if saved.outcome() == &Outcome::Approvals(1) {
+        output
+            .remark(format_args!("The others can run `epochal governor approve {}`.", saved.entry.position));
+    }
     if saved.is_done() {
         return Ok(());
     }

@@ -5,9 +5,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use epochal_client::{Client, Network, trust_file};
-use epochal_protocol::{LightClient, NetworkId, Position, Time, TrustError};
+use anyhow::{Context, Result, bail};
+use epochal_client::{Client, Network, Options, trust_file};
+use epochal_protocol::{Hash, LightClient, NetworkId, Position, PublicKey, Sender, Time, TrustError};
 use epochal_replica::Status;
 
 use crate::exit::{self, Unsettled};
@@ -45,6 +45,35 @@ impl Session {
         };
         session.client.has_seen(session.seen_before());
         Ok(session)
+    }
+
+    /// A session that starts from a checkpoint, and keeps nothing.
+    pub async fn from_digest(
+        digest: Hash,
+        endpoints: Vec<String>,
+        options: Options,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let network = Network::discover_with(digest, &endpoints, &options).await?;
+        Ok(Self { client: Client::new(network, endpoints, options), timeout, trust_file: None })
+    }
+
+    /// The number under which the ledger has this key, for a sender of this kind. It is a node's word, but under any
+    /// other number the request would only be declined.
+    pub async fn number_of(&self, kind: fn(u32) -> Sender, key: PublicKey) -> Result<u32> {
+        let Status { members, governance, .. } = self.node_status().await?;
+        let keys: Vec<_> = match kind(0) {
+            Sender::Operator(_) => members.iter().map(|member| Some(member.operator_key)).collect(),
+            Sender::Recovery(_) => members.iter().map(|member| member.recovery_key).collect(),
+            Sender::Governor(_) => governance.into_iter().flat_map(|it| it.governors).map(Some).collect(),
+            Sender::Client(_) | Sender::Node(_) => Vec::new(),
+        };
+        let holders: Vec<u32> =
+            (0..).zip(keys).filter(|(_, held)| *held == Some(key)).map(|(id, _)| id).collect();
+        match holders[..] {
+            [number] => Ok(number),
+            _ => bail!("the key does not tell who signs; say that with --as NUMBER"),
+        }
     }
 
     /// What some node says of the network, once it has reached every position that this client has seen. None of it

@@ -1,14 +1,12 @@
 //! `epochal status`.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
-use epochal_ledger::{Governance, KeyChange, MemberStatus, Rules};
+use epochal_ledger::{Governance, KeyChange, MemberStatus};
 use epochal_replica::{Activity, SeatStatus, Status};
 use serde_json::Value;
 
 use crate::exit::NoStatus;
-use crate::output::{Output, date};
+use crate::output::{self, Output, date};
 use crate::profile::NetworkArgs;
 
 #[derive(clap::Args)]
@@ -128,20 +126,11 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
 }
 
 fn governance(governance: &Governance) -> Vec<String> {
-    let describe = |rules: &Rules| {
-        let [epoch, trusting, unbonding] =
-            [rules.epoch_seconds, rules.trusting_seconds, rules.unbonding_seconds]
-                .map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
-        format!(
-            "epoch {epoch}, trusting {trusting}, unbonding {unbonding}, minimum stake {}",
-            rules.min_stake
-        )
-    };
     let mut lines = vec![
-        format!("rules       {}", describe(&governance.rules)),
+        format!("rules       {}", output::rules(&governance.rules)),
         format!("next close  from {}", date(governance.next_roll_call)),
     ];
-    lines.extend(governance.next_rules.iter().map(|rules| format!("next rules  {}", describe(rules))));
+    lines.extend(governance.next_rules.iter().map(|rules| format!("next rules  {}", output::rules(rules))));
     if !governance.motions.is_empty() {
         let numbers: Vec<_> = governance.motions.iter().map(|open| open.number.0).collect();
         lines.push(format!("motions     {numbers:?} are open"));

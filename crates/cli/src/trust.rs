@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::trust_file;
+use epochal_client::{Options, trust_file};
 use epochal_node::Home;
 use epochal_protocol::{CertifiedCheckpoint, Hash, LightClient};
 use serde_json::json;
 
 use crate::output::{Output, date};
-use crate::profile::{NetworkArgs, Profile};
+use crate::profile::NetworkArgs;
 use crate::session::{Session, saved_light_client, seen_file};
 
 #[derive(clap::Subcommand)]
@@ -46,7 +46,9 @@ impl Command {
             Self::Renew { recent, home: Some(path), network } => {
                 let home = Home::at(path);
                 home.config()?;
-                let (checkpoint, light_client) = fetch(recent, network.profile()?, network.timeout).await?;
+                let profile = network.profile()?;
+                let (checkpoint, light_client) =
+                    fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;
                 home.trust(&checkpoint)?;
                 light_client
             }
@@ -57,7 +59,8 @@ impl Command {
                     .clone()
                     .context("say where to keep it, with --trust-file or --profile")?;
                 let old = saved_light_client(&profile).ok().flatten();
-                let (_, light_client) = fetch(recent, profile, network.timeout).await?;
+                let (_, light_client) =
+                    fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;
                 let is_same = old.is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
                 trust_file::save(&light_client, &path)
@@ -74,11 +77,11 @@ impl Command {
 /// The checkpoint with this digest, and the trust that follows from it, up to date.
 pub async fn fetch(
     digest: Hash,
-    profile: Profile,
+    endpoints: Vec<String>,
+    options: Options,
     timeout: Duration,
 ) -> Result<(CertifiedCheckpoint, LightClient)> {
-    let session =
-        Session::open(Profile { digest: Some(digest), trust_file: None, ..profile }, timeout).await?;
+    let session = Session::from_digest(digest, endpoints, options, timeout).await?;
     let fetch = async {
         let client = &session.client;
         client.refresh(timeout).await?;

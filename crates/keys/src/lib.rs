@@ -19,6 +19,7 @@
 mod error;
 mod file;
 mod module;
+mod secret;
 mod uri;
 
 use std::path::PathBuf;
@@ -27,15 +28,12 @@ use std::sync::Arc;
 
 use epochal_client::SigningKey;
 use epochal_protocol::PublicKey;
-use zeroize::Zeroizing;
 
 pub use self::error::Error;
 pub use self::file::{read_file, write_encrypted};
 use self::module::ModuleKey;
+pub use self::secret::Secret;
 pub use self::uri::Uri;
-
-/// A passphrase or a PIN. It is wiped when dropped.
-pub type Secret = Zeroizing<String>;
 
 /// Where a key is kept.
 #[derive(Clone, Debug)]

@@ -6,7 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{Currency, Quota, Refusal, RuleChange, Stake, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::context::require;
 use crate::limits::MAX_UNBONDING_SECONDS;
 
 const MICROS: u64 = 1_000_000;
@@ -82,8 +81,7 @@ impl Rules {
             && (self.trusting_seconds..new.unbonding_seconds).contains(&new.trusting_seconds)
             && (self.unbonding_seconds..=longest_unbonding).contains(&new.unbonding_seconds)
             && new.min_stake > Stake(0);
-        require(is_valid, Refusal::InvalidRules)?;
-        Ok(new)
+        if is_valid { Ok(new) } else { Err(Refusal::InvalidRules) }
     }
 
     /// [`Self::epoch_seconds`] as a duration.

@@ -43,7 +43,7 @@ impl Desk {
     }
 
     fn json(&self, script: &str) -> Value {
-        serde_json::from_str(self.run(&format!("{script} --json 2>&1")).lines().last().unwrap()).unwrap()
+        serde_json::from_str(self.run(&format!("{script} --json 2>&1")).lines().next().unwrap()).unwrap()
     }
 
     fn with_token() -> Self {

@@ -15,6 +15,7 @@ mod localnet;
 mod lying;
 mod manual;
 mod membership;
+mod onboarding;
 mod proxy;
 mod runbooks;
 mod s3;

@@ -196,3 +196,23 @@ fn an_observer_is_let_in_once_a_member_adds_it_and_serves_clients() {
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_001);
 }
+
+#[test]
+fn a_validator_that_lost_its_voting_key_gets_a_new_one_by_itself_while_payments_go_on() {
+    let mut cluster = Cluster::running(&[1000; 4], "--rekey-interval 1s");
+    cluster.as_operator(3, "validator leave");
+    cluster.kill(1);
+    std::fs::remove_dir_all(cluster.path().join("node-1/keys")).unwrap();
+    cluster.start(1);
+    crate::command::until("it votes again", || {
+        cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+        cluster.status(1).role == Role::Voting
+    });
+
+    // The leave is still to come, and the quorum now needs the new key.
+    let status = cluster.status(1);
+    assert_eq!((status.epoch.0, status.committee.len()), (2, 4));
+    cluster.kill(2);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    cluster.succeeds("audit genesis.json");
+}

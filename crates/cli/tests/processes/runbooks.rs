@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::command::{Child, eventually, own_address, until};
 use crate::manual::{Blanks, Manual, blocks, fill};
-use crate::{auditing, s3, shell};
+use crate::{auditing, onboarding, s3, shell};
 
 const A: u16 = 0;
 const E: u16 = 1;
@@ -42,6 +42,7 @@ fn every_command_that_the_documents_show_works() {
     banks.change_the_rules();
     banks.leave();
     banks.audit();
+    onboarding::found_and_join(&banks.manual);
     assert_eq!(banks.manual.untaken(), [""; 0], "the documents show these, and nothing runs them");
 }
 
@@ -55,24 +56,26 @@ impl Banks {
         let complete = "COMP_WORDS=(epochal validator le) COMP_CWORD=2; _epochal epochal le validator";
         assert_eq!(self.run(&format!(". completions; {complete}; echo $COMPREPLY")), "leave");
 
-        let [operator, client] = ["keygen operator", "keygen payments"].map(|it| self.step(it, &[]));
+        let keys = self.step("keygen operator.key payments", &[]);
+        let (operator, client) = keys.split_once('\n').unwrap();
+        self.step("keygen payments", &[("payments", "unused")]);
         let [g0, g1, g2] = ["g0", "g1", "g2"].map(|name| self.keygen(name));
-        let (address, admin) = (self.address(A), self.listeners(A));
-        let place = [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin), ETC, ETC];
-        self.step("genesis founder", &[&place[..], &[("PUBLIC_KEY", &operator)]].concat());
-        let rules = ("--name", "--absences-to-remove 1 --recovery-delay 2s --name");
+        let (address, admin) =
+            (self.address(A), self.listeners(A) + " --tls-certificate api.pem --tls-key api.key");
+        let place = [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin)];
         self.step(
-            "genesis assemble",
-            &[("PUBLIC_KEY", &client), ("KEY", &g0), ("KEY", &g1), ("KEY", &g2), rules],
+            "genesis founder --home",
+            &[&place[..], &[("PUBLIC_KEY", operator), ("PUBLIC_KEY", client)]].concat(),
         );
+        let rules = ("--name", "--absences-to-remove 1 --recovery-delay 2s --name");
+        self.step("genesis assemble bank", &[("KEY", &g0), ("KEY", &g1), ("KEY", &g2), rules]);
         let digest = self.field(&self.manual.take("genesis digest", &[]), "digest");
-        self.step("genesis install", &[(HOME, "node-0"), ("DIGEST", &digest)]);
+        self.step("genesis install genesis", &[(HOME, "node-0"), ("DIGEST", &digest), (" --start", "")]);
 
-        let credential = self.step("credential NAME --out", &[("NAME", "all"), ("FILE", "api.token")]);
-        self.write("credentials", &format!("{credential}\n"));
+        self.run("epochal credential all --out api.token --home node-0");
         let history = fill(&blocks("docs/storage.md", "toml"), &[BUCKET]) + "segment_kib = 32\n";
         self.write("settings", &(blocks("docs/operating.md", "toml") + &history));
-        self.run("cat credentials settings >> node-0/config.toml && cp genesis.json node-0/");
+        self.run("cat settings >> node-0/config.toml && cp genesis.json node-0/");
         self.start(A, &self.manual.take("node --home /var", &[(HOME, "node-0")]));
 
         let (a, e) = (self.api(A), self.api(E));
@@ -94,7 +97,7 @@ impl Banks {
     fn join(&mut self) {
         let [operator, node, treasury] = ["operator-e", "node-1", "treasury"].map(|name| self.keygen(name));
         self.governors(
-            "governor admit",
+            "governor admit --name",
             &[("KEY", &operator), ("KEY", &node), ("e.example:7100", &self.address(E))],
         );
         self.start_empty(E);
@@ -362,7 +365,7 @@ impl Banks {
         assert!(eventually("it stops", || child.0.try_wait().unwrap()).success());
     }
 
-    /// Joins, lets callers in, and resumes with the same command.
+    /// Joins, and resumes with the same command. The profile that it leaves must work.
     fn start_empty(&mut self, node: u16) {
         let (home, key) = (format!("node-{node}"), format!("node-{node}.key"));
         let (peer, admin, digest) = (self.api(A), self.listeners(node), self.trusted("digest"));
@@ -372,8 +375,8 @@ impl Banks {
         self.start(node, &join);
         until("it has a home", || self.folder.path().join(&home).join("trusted.checkpoint").exists());
         self.nodes.remove(&node);
-        self.run(&format!("cat credentials >> {home}/config.toml"));
         self.start(node, &join);
+        self.run(&format!("epochal balance 0 --profile {home}/epochal.toml"));
     }
 
     fn restart_after(&mut self, role: &str, work: impl FnOnce(&Self)) {

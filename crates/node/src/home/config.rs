@@ -18,6 +18,8 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Where clients connect, with gRPC or JSON.
     pub api_listen: SocketAddr,
+    /// The URL at which clients reach `api_listen`. The node does not use it, but `epochal invite` passes it on.
+    pub api_url: Option<String>,
     /// Metrics, health and the console. It has no TLS, and only the console's look-ups ask for a credential.
     pub admin_listen: Option<SocketAddr>,
     /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
@@ -175,6 +177,7 @@ impl Config {
         Self {
             peer_listen,
             api_listen,
+            api_url: None,
             admin_listen: None,
             localnet: false,
             api_tls: None,

@@ -1,0 +1,104 @@
+//! `epochal validator enrol`: all that a new member signs on its way to a seat.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use epochal_keys::Location;
+use epochal_protocol::{AccountId, ClientId, MemberId, Operation, Outcome, Sender, Stake};
+
+use crate::output::Output;
+use crate::profile::{NetworkArgs, Profile};
+use crate::sending::{self, Draft};
+use crate::session::Session;
+use crate::{files, keygen};
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It waits for as long as it takes. If it is stopped, run it again: nothing is done twice."
+)]
+pub struct Args {
+    stake: Stake,
+    /// The operator key: a file, or a pkcs11: URI
+    #[arg(long)]
+    key: Location,
+    /// The key of the member's first client, which will own the account
+    #[arg(long, value_name = "KEY")]
+    client_key: String,
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+impl Args {
+    pub async fn run(self, output: Output) -> Result<()> {
+        self.network.session(async |session| self.enrol(session, output).await).await
+    }
+
+    async fn enrol(&self, session: &Session, output: Output) -> Result<()> {
+        let (operator_key, client_key) = (keygen::open(&self.key)?, keygen::open(&self.client_key.parse()?)?);
+        let operator = |id| Sender::Operator(MemberId(id));
+        let member = session
+            .number_of(operator, operator_key.public())
+            .await
+            .context("is the member admitted yet?")?;
+        let (governance, name) =
+            (session.node_status().await?.governance, format!("enrol {}", client_key.public()));
+        let currency = governance.context("the node that answered has no ledger yet")?.rules.stake_currency;
+
+        let register = Operation::RegisterClient { key: client_key.public() };
+        let draft = Draft::new(operator(member), operator_key.clone(), register).once(name.clone());
+        let client = ClientId(create(session, draft).await?.try_into()?);
+        let draft =
+            Draft::new(Sender::Client(client), client_key, Operation::OpenAccount { currency }).once(name);
+        let account = AccountId(create(session, draft).await?);
+        self.remember(client)?;
+
+        output.remark(format_args!(
+            "Member {member} has client {client}. Waiting for {} minor units of {currency} in account {}, and for your \
+             node to be ready.",
+            self.stake,
+            account.printed()
+        ));
+        while !self.is_prepared(session, MemberId(member), account).await? {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        let ask =
+            Draft::new(operator(member), operator_key, Operation::SetStake { stake: self.stake, account });
+        sending::report(&ask.settle(session).await?, output)
+    }
+
+    /// Whether the money is there, and the node that answers is the member's own and is ready. A seat that its node
+    /// could not fill would hold up other members' changes.
+    async fn is_prepared(&self, session: &Session, member: MemberId, account: AccountId) -> Result<bool> {
+        let balance = session.account(account).await?.balance;
+        let status = session.node_status().await?;
+        let bond = status.members.iter().find(|known| known.id == member).map_or(0, |known| known.bond);
+        Ok(balance.saturating_add(bond) >= self.stake.0 && status.member == Some(member) && status.ready)
+    }
+
+    /// Makes the new client the profile's, unless that has one.
+    fn remember(&self, client: ClientId) -> Result<()> {
+        let Some(path) = self.network.profile_path() else { return Ok(()) };
+        let Profile { client: None, key: None, .. } = Profile::read(&path)? else { return Ok(()) };
+        let key = match self.client_key.parse()? {
+            Location::File(file) => std::path::absolute(file)?.display().to_string(),
+            Location::Module(_) => self.client_key.clone(),
+        };
+        let old = String::from_utf8(files::read(&path)?)?;
+        files::write_text(
+            &path,
+            &format!("{}\nclient = {client}\nkey = {}\n", old.trim_end(), toml::Value::from(key)),
+        )
+    }
+}
+
+async fn create(session: &Session, draft: Draft) -> Result<u64> {
+    match draft.settle(session).await?.outcome() {
+        Outcome::Created(number) => Ok(*number),
+        Outcome::Refused(refusal) => {
+            bail!("the ledger refused: {refusal}; mend that, and enrol with a new client key")
+        }
+        other => bail!("the ledger created nothing: {other:?}"),
+    }
+}

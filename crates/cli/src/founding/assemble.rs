@@ -1,0 +1,181 @@
+//! `epochal genesis assemble`: the founders' files and the rules become `genesis.json`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, Rules};
+use epochal_protocol::{Currency, MemberId, PublicKey, Quota, Stake};
+use humantime::parse_duration;
+
+use super::founder::FounderFile;
+use super::genesis_files::GenesisFiles;
+use crate::files;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct AssembleArgs {
+    /// The founders' public files. They become members 0, 1 and so on, in this order
+    #[arg(required = true, value_name = "FOUNDER_FILE")]
+    founders: Vec<PathBuf>,
+    /// The network's name
+    #[arg(long)]
+    name: String,
+    /// A governor's key. Repeat it for governors 0, 1 and so on
+    #[arg(long = "governor", required = true, value_name = "PUBLIC_KEY")]
+    governors: Vec<PublicKey>,
+    /// How many governors must approve a motion [default: a majority]
+    #[arg(long)]
+    threshold: Option<u32>,
+    /// A client and the member that it belongs to. They are numbered in order, after those in the founders' files
+    #[arg(long = "client", value_name = "MEMBER:PUBLIC_KEY", value_parser = parse_client)]
+    clients: Vec<GenesisClient>,
+    /// Accounts that open alike, numbered in order. For many unlike ones, see --accounts-csv
+    #[arg(long, value_name = "CLIENT:CURRENCY:BALANCE:COUNT", value_parser = parse_accounts)]
+    accounts: Vec<AccountRun>,
+    /// More opening accounts: a CSV file with the columns owner, currency and balance. Every bank needs a copy
+    #[arg(long, value_name = "FILE")]
+    accounts_csv: Option<PathBuf>,
+    #[arg(long, default_value = "1day", value_parser = parse_duration)]
+    epoch_length: Duration,
+    /// For how long a checkpoint may be relied on. Longer than an epoch
+    #[arg(long, default_value = "14days", value_parser = parse_duration)]
+    trusting_period: Duration,
+    /// For how long stake can be forfeited after its seat ends. Longer than the trusting period
+    #[arg(long, default_value = "21days", value_parser = parse_duration)]
+    unbonding_period: Duration,
+    /// How long a member's recovery key must wait to replace its operator key. Keep it below the unbonding period
+    #[arg(long, default_value = "7days", value_parser = parse_duration)]
+    recovery_delay: Duration,
+    /// The least time between two early closes that validators ask for because they have lost their voting keys
+    #[arg(long, default_value = "1hour", value_parser = parse_duration)]
+    rekey_interval: Duration,
+    #[arg(long, default_value_t = Rules::default().stake_currency)]
+    stake_currency: Currency,
+    #[arg(long, default_value_t = Rules::default().min_stake)]
+    min_stake: Stake,
+    /// How many roll calls in a row a member must miss before the governors can remove it
+    #[arg(long, default_value_t = Rules::default().absences_to_remove)]
+    absences_to_remove: u32,
+    /// The most stake that a founder may ask for, until the governors raise it [default: its founding stake]
+    #[arg(long = "ceiling", value_name = "MEMBER:STAKE", value_parser = parse_ceiling)]
+    ceilings: Vec<(MemberId, Stake)>,
+    /// How many clients each member may register, until the governors raise it
+    #[arg(long, value_name = "COUNT", default_value_t = Quota::default().clients)]
+    quota_clients: u64,
+    /// How many accounts each member's clients may open, until the governors raise it
+    #[arg(long, value_name = "COUNT", default_value_t = Quota::default().accounts)]
+    quota_accounts: u64,
+    /// How many of each member's clients may at once be 64 or more sequences ahead, until the governors raise it
+    #[arg(long, value_name = "COUNT", default_value_t = Quota::default().windows)]
+    quota_windows: u64,
+    /// How many holds each member's clients may have open at once, until the governors raise it
+    #[arg(long, value_name = "COUNT", default_value_t = Quota::default().holds)]
+    quota_holds: u64,
+    /// A currency with its decimals and, if it has one, the client that issues it. One that is in use and not listed
+    /// gets two decimals and no issuer
+    #[arg(long = "currency", value_name = "CURRENCY:DECIMALS[:CLIENT]", value_parser = parse_currency)]
+    currencies: Vec<GenesisCurrency>,
+    /// How long after midnight UTC each business day ends, such as 17h
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    cutoff: Duration,
+    #[arg(long, default_value = "genesis.json", value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl AssembleArgs {
+    /// The founders, with the ceilings given here, and their clients. Each founder writes its own file, so a ceiling there is refused.
+    fn read_founders(&self) -> Result<(Vec<Founder>, Vec<GenesisClient>)> {
+        let (mut founders, mut clients) = (Vec::new(), Vec::new());
+        for (member, path) in (0..).map(MemberId).zip(&self.founders) {
+            let FounderFile { founder, client_key, .. } = files::read_json(path)?;
+            clients.extend(client_key.map(|key| GenesisClient { member, key }));
+            ensure!(founder.ceiling.is_none(), "{} sets its own ceiling; use --ceiling", path.display());
+            founders.push(founder);
+        }
+        for &(member, ceiling) in &self.ceilings {
+            let founder = founders.get_mut(member.0 as usize);
+            founder
+                .with_context(|| format!("--ceiling names member {member}, which is no founder"))?
+                .ceiling = Some(ceiling);
+        }
+        Ok((founders, clients))
+    }
+
+    pub fn run(self, output: Output) -> Result<()> {
+        let (founders, clients) = self.read_founders()?;
+        let genesis = Genesis {
+            name: self.name,
+            time: epochal_client::now(),
+            rules: Rules {
+                epoch_seconds: self.epoch_length.as_secs(),
+                trusting_seconds: self.trusting_period.as_secs(),
+                unbonding_seconds: self.unbonding_period.as_secs(),
+                recovery_seconds: self.recovery_delay.as_secs(),
+                rekey_seconds: self.rekey_interval.as_secs(),
+                stake_currency: self.stake_currency,
+                min_stake: self.min_stake,
+                absences_to_remove: self.absences_to_remove,
+                quota: Quota {
+                    clients: self.quota_clients,
+                    accounts: self.quota_accounts,
+                    windows: self.quota_windows,
+                    holds: self.quota_holds,
+                },
+                cutoff_seconds: self.cutoff.as_secs(),
+                ..Rules::default()
+            },
+            governor_threshold: self.threshold.unwrap_or(self.governors.len() as u32 / 2 + 1),
+            currencies: self.currencies,
+            governors: self.governors,
+            founders,
+            clients: [clients, self.clients].concat(),
+            accounts: self.accounts,
+        };
+        genesis.validate()?;
+        files::write_json(&self.out, &genesis)?;
+        let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv };
+        files.show(&files.build(None, output)?, output)?;
+        output.remark(format_args!(
+            "Send {} to every bank to read. Agree on the digest where all of you hear the same one.",
+            files.genesis.display()
+        ));
+        Ok(())
+    }
+}
+
+fn parse_ceiling(text: &str) -> Result<(MemberId, Stake)> {
+    let (member, ceiling) = text.split_once(':').context("write MEMBER:STAKE")?;
+    Ok((member.parse()?, ceiling.parse()?))
+}
+
+fn parse_currency(text: &str) -> Result<GenesisCurrency> {
+    let (currency, rest) =
+        text.split_once(':').context("write CURRENCY:DECIMALS[:CLIENT], such as EUR:2:0")?;
+    let (decimals, issuer) =
+        rest.split_once(':').map_or((rest, None), |(decimals, issuer)| (decimals, Some(issuer)));
+    Ok(GenesisCurrency {
+        currency: currency.parse().map_err(anyhow::Error::msg)?,
+        decimals: decimals.parse()?,
+        issuer: issuer.map(str::parse).transpose()?,
+    })
+}
+
+fn parse_client(text: &str) -> Result<GenesisClient> {
+    let (member, key) = text.split_once(':').context("write MEMBER:PUBLIC_KEY")?;
+    Ok(GenesisClient { member: member.parse()?, key: key.parse().map_err(anyhow::Error::msg)? })
+}
+
+fn parse_accounts(text: &str) -> Result<AccountRun> {
+    let parts: Option<[&str; 4]> = text.split(':').collect::<Vec<_>>().try_into().ok();
+    let [owner, currency, balance, count] =
+        parts.context("write CLIENT:CURRENCY:BALANCE:COUNT, such as 0:EUR:5000:10")?;
+    let currency = currency.parse().map_err(anyhow::Error::msg)?;
+    Ok(AccountRun {
+        count: count.parse()?,
+        balance: balance.parse()?,
+        currency,
+        first_owner: owner.parse()?,
+        owners: 1,
+    })
+}

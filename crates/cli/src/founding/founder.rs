@@ -1,0 +1,96 @@
+//! `epochal genesis founder`: a bank makes its home, and the public file that it hands over.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use epochal_ledger::Founder;
+use epochal_node::Home;
+use epochal_protocol::{
+    Epoch, Hash, MemberId, NetworkId, PublicKey, Stake, VotingSecret, is_address, is_name,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::contact::{self, Endpoint};
+use crate::home::{ConfigArgs, host_of};
+use crate::output::Output;
+use crate::{files, keygen};
+
+/// In a founder's home until `install` moves it to `keys/`, beside its signing record.
+pub const FOUNDING_KEY: &str = "founding.key";
+
+/// What a founder hands over. Only `founder` and `client_key` go into the genesis, and so into its digest.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FounderFile {
+    pub founder: Founder,
+    pub client_key: Option<PublicKey>,
+    /// Where its client API is, for the other founders' profiles.
+    pub endpoint: Option<Endpoint>,
+    /// The token of its own profile, for the other founders to list.
+    pub token_digest: Option<Hash>,
+}
+
+#[derive(clap::Args)]
+pub struct FounderArgs {
+    /// A new folder for the node
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// The bank's name
+    #[arg(long)]
+    name: String,
+    /// Where other nodes will reach this one, as host:port
+    #[arg(long)]
+    address: String,
+    /// Its voting weight, in minor units of the stake currency
+    #[arg(long)]
+    stake: Stake,
+    /// From `epochal keygen`, run on a machine that stays offline
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    operator_key: PublicKey,
+    /// The key of the bank's first client, which can own opening accounts
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    client_key: Option<PublicKey>,
+    /// Where to write the public file
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgs,
+}
+
+impl FounderArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        let Self { name, address, stake, operator_key, .. } = self;
+        ensure!(is_name(&name), "a name is 1 to 64 printable bytes");
+        ensure!(is_address(&address), "`{address}` is not an address; write host:port");
+        let (node_key, voting) = (keygen::generate(), VotingSecret::generate(&mut keygen::rng()));
+        let home = Home::at(&self.home);
+        self.config.create(&home, &node_key, Some(host_of(&address)))?;
+        files::write_secret(&self.home.join(FOUNDING_KEY), voting.seed())?;
+        let founder = founder(name, address, stake, operator_key, node_key.public(), &voting);
+        let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
+        let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
+        files::write_json(&self.out, &file)?;
+        output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))
+    }
+}
+
+pub fn founder(
+    name: String,
+    address: String,
+    stake: Stake,
+    operator_key: PublicKey,
+    node_key: PublicKey,
+    voting: &VotingSecret,
+) -> Founder {
+    let possession = voting.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0));
+    Founder {
+        name,
+        operator_key,
+        node_key,
+        voting_key: voting.public(),
+        possession,
+        address,
+        stake,
+        ceiling: None,
+    }
+}

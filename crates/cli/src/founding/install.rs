@@ -1,0 +1,101 @@
+//! `epochal genesis install`: a founder checks the genesis, and prepares its home to run from it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochal_ledger::{Founder, Genesis};
+use epochal_node::Home;
+use epochal_protocol::{ClientId, Hash, VotingSecret};
+use zeroize::Zeroizing;
+
+use super::founder::{FOUNDING_KEY, FounderFile};
+use super::genesis_files::GenesisFiles;
+use crate::contact::{self, Endpoint};
+use crate::home::{NodeArgs, OWN_TOKEN};
+use crate::output::Output;
+use crate::{credentials, files, profile};
+
+#[derive(clap::Args)]
+pub struct InstallArgs {
+    #[command(flatten)]
+    files: GenesisFiles,
+    /// The founders' public files, as each sent its own. Their nodes go into the profile, and their tokens are let in
+    #[arg(value_name = "FOUNDER_FILE")]
+    founders: Vec<PathBuf>,
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Then run the validator, as `epochal node` does
+    #[arg(long)]
+    start: bool,
+    /// The digest that all the banks agreed on
+    #[arg(long)]
+    digest: Hash,
+}
+
+impl InstallArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        let digest = self.files.build(None, output)?.digest();
+        ensure!(digest == self.digest, "these files have the digest {digest}, which is not the agreed one");
+        let (home, key_file) = (Home::at(&self.node.home), self.node.home.join(FOUNDING_KEY));
+        let genesis = files::read_json(&self.files.genesis)?;
+        let founders = self.read_founders(&genesis)?;
+        let checkpoint = match home.trusted() {
+            // An earlier run got this far, and may have left the key.
+            Ok(trusted) if trusted.checkpoint.digest() == digest => trusted.checkpoint,
+            _ => home.found(&genesis, self.files.import(&genesis, output)?, read_founding_key(&key_file)?)?,
+        };
+        if key_file.exists() {
+            files::erase(&key_file)?;
+        }
+        // A rerun must not undo what the operator has changed since, such as a revocation.
+        if !home.path().join(profile::FILE_NAME).exists() {
+            connect(&home, &genesis, founders, digest)?;
+        }
+        self.files.show(&checkpoint, output)?;
+        if self.start {
+            return self.node.run();
+        }
+        output.remark(format_args!(
+            "Start the validator with `epochal node --home {}`.",
+            home.path().display()
+        ));
+        Ok(())
+    }
+
+    fn read_founders(&self, genesis: &Genesis) -> Result<Vec<FounderFile>> {
+        let read = |path: &PathBuf| {
+            let file: FounderFile = files::read_json(path)?;
+            let is_same = |founder: &Founder| file.founder == Founder { ceiling: None, ..founder.clone() };
+            ensure!(
+                genesis.founders.iter().any(is_same),
+                "{} is not a founder in this genesis",
+                path.display()
+            );
+            Ok(file)
+        };
+        self.founders.iter().map(read).collect()
+    }
+}
+
+/// Lets the other founders' tokens in, and writes a profile that fails over to their nodes.
+fn connect(home: &Home, genesis: &Genesis, founders: Vec<FounderFile>, digest: Hash) -> Result<()> {
+    let (own_key, is_localnet) = (home.node_key()?.public(), home.config()?.localnet);
+    let mut endpoints = Vec::from_iter(Endpoint::of(home)?);
+    for file in founders.into_iter().filter(|file| file.founder.node_key != own_key) {
+        if let Some(digest) = file.token_digest.filter(|_| !is_localnet) {
+            let name = credentials::name_of_bank(&file.founder.name, file.founder.node_key);
+            home.set_credential(&name, Some(digest.into()))?;
+        }
+        endpoints.extend(file.endpoint);
+    }
+    let member = genesis.founders.iter().position(|founder| founder.node_key == own_key);
+    let client = genesis.clients.iter().position(|client| Some(client.member.0 as usize) == member);
+    contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), client.map(|id| ClientId(id as u32)))
+}
+
+fn read_founding_key(path: &Path) -> Result<VotingSecret> {
+    let seed = Zeroizing::new(files::read(path).context("run `epochal genesis founder` first")?);
+    Ok(VotingSecret::from_seed(
+        seed[..].try_into().with_context(|| format!("{} is damaged", path.display()))?,
+    ))
+}

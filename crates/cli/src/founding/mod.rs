@@ -1,0 +1,39 @@
+//! `epochal genesis`: each bank makes its own keys, someone assembles the public files, and each bank checks
+//! the result for itself. No secret leaves its machine.
+
+mod assemble;
+mod founder;
+mod genesis_files;
+mod install;
+
+use anyhow::Result;
+
+use self::assemble::AssembleArgs;
+use self::founder::FounderArgs;
+pub use self::founder::founder;
+pub use self::genesis_files::GenesisFiles;
+use self::install::InstallArgs;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// First, at each bank: make a home with its keys, and a public file to hand over
+    Founder(FounderArgs),
+    /// Then, by anyone: assemble genesis.json from the public files
+    Assemble(AssembleArgs),
+    /// Print what a genesis says, and its digest
+    Digest(GenesisFiles),
+    /// Last, at each bank: check the genesis against the agreed digest, and build the first state and a profile in the home
+    Install(InstallArgs),
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Founder(args) => args.run(output),
+            Self::Assemble(args) => args.run(output),
+            Self::Digest(files) => files.show(&files.build(None, output)?, output),
+            Self::Install(args) => args.run(output),
+        }
+    }
+}
