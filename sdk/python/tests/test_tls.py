@@ -47,8 +47,7 @@ def profile(tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profil
     run(f"genesis assemble bank.json --name n --governor {governor} --client 0:{client} --accounts 0:EUR:9:2")
     digest = json.loads(run("genesis digest genesis.json --json"))["digest"]
     run(f"genesis install genesis.json --home home --digest {digest}")
-    with (folder / "home/config.toml").open("a") as config:
-        config.write(run("credential payroll --out payroll.token"))
+    run("credential payroll --out payroll.token --home home")
     (folder / "epochal.toml").write_text(
         f"endpoints = ['https://{api}']\ndigest = '{digest}'\n"
         "token_file = 'payroll.token'\nca_file = 'api.pem'\nkey = 'client.key'"
@@ -80,5 +79,11 @@ def test_a_caller_without_a_credential_is_told_so(profile: epochal.Profile, toke
 def test_a_certificate_from_anyone_else_is_refused(profile: epochal.Profile, tmp_path: Path) -> None:
     issue_certificate(tmp_path, "other")
     for ca_file in [tmp_path / "other.pem", None]:
-        with pytest.raises(epochal.OutcomeUnknown, match="CERTIFICATE_VERIFY_FAILED"):
+        with pytest.raises(epochal.Declined, match="CERTIFICATE_VERIFY_FAILED"):
             epochal.Client(dataclasses.replace(profile, ca_file=ca_file), deadline=3)
+
+
+def test_a_wrong_scheme_is_named(profile: epochal.Profile) -> None:
+    plain = [url.replace("https:", "http:") for url in profile.endpoints]
+    with pytest.raises(epochal.Declined, match="needs TLS"):
+        epochal.Client(dataclasses.replace(profile, endpoints=plain))

@@ -17,7 +17,8 @@ SETBACKS = (Unreachable, TimeoutError, Problem, Behind, Retired, *LIES)
 """What another validator, or the same one later, may do better than."""
 
 _NOT_YET_KNOWN = {"UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND"}
-_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", "UNAUTHENTICATED", "NO_STATEMENTS"}
+_OF_ONE_ENDPOINT = {"UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "NO_STATEMENTS"}
+_HOPELESS = {"MALFORMED", "BAD_SIGNATURE", *_OF_ONE_ENDPOINT}
 
 
 class Asking(Generic[T]):
@@ -98,13 +99,13 @@ class Asking(Generic[T]):
     def _is_declined(self) -> bool:
         """One validator's word is not enough, unless there is no other to ask."""
         count = len(self._declined)
-        if self._seeks_statements():
+        if self._another_may_differ():
             return count == len(self._endpoints)
         return count >= min(limits.REFUSALS, len(self._endpoints)) or (count > 1 and self._others_failed())
 
-    def _seeks_statements(self) -> bool:
-        """However many validators keep none, another may."""
-        return any(problem.code == "NO_STATEMENTS" for problem in self._declined.values())
+    def _another_may_differ(self) -> bool:
+        """However many validators keep no statements, or reject this client, another may not."""
+        return any(problem.code in _OF_ONE_ENDPOINT for problem in self._declined.values())
 
     def _others_failed(self) -> bool:
         return len(self._declined) + len(self._failed) == len(self._endpoints)

@@ -56,9 +56,11 @@ class Endpoint:
                     body += chunk
                     require(len(body) <= limits.MAX_ANSWER_BYTES, "the answer is too long")
         except httpx.HTTPError as error:
-            raise Unreachable(f"cannot be reached: {error!r}") from None
+            raise _tls_problem(error) or Unreachable(f"cannot be reached: {error!r}") from None
         if response.status_code == httpx.codes.UNAUTHORIZED:
-            raise Problem("UNAUTHENTICATED", "the credential is missing or wrong")
+            if "epochal-needs-tls" in response.headers:
+                raise Problem("WRONG_SCHEME", "this port needs TLS, so write https://")
+            raise Problem("UNAUTHENTICATED", "the credential is missing, wrong or expired")
         try:
             answer = json.loads(body)
         except (ValueError, RecursionError):
@@ -82,6 +84,20 @@ class Endpoint:
 
     async def close(self) -> None:
         await self._http.aclose()
+
+
+def _tls_problem(error: BaseException | None) -> Problem | None:
+    """What is wrong with the settings, if that is why a connection failed."""
+    while error is not None:
+        if isinstance(error, ssl.SSLCertVerificationError):
+            return Problem("CERTIFICATE_REJECTED", f"its certificate is not accepted: {error}")
+        if isinstance(error, ssl.SSLError) and error.reason in {
+            "WRONG_VERSION_NUMBER",
+            "RECORD_LAYER_FAILURE",
+        }:
+            return Problem("WRONG_SCHEME", "it does not speak TLS; check the port, or write http://")
+        error = error.__cause__ or error.__context__
+    return None
 
 
 def number(answer: Answer, field: str) -> int:

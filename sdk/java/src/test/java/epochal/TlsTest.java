@@ -8,8 +8,6 @@ import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +24,9 @@ class TlsTest {
 
     @Test
     void onlyACallerWithACredentialPaysAndOnlyAtACertifiedNode() throws Exception {
-        ClientBuilder builder = Client.builder().endpoints("https://" + API).digest(found());
+        String digest = found();
+        ClientBuilder builder = Client.builder().endpoints("https://" + API).digest(digest);
+        ClientBuilder inTheClear = Client.builder().endpoints("http://" + API).digest(digest);
         String token = Files.readString(folder.resolve("payroll.token"));
         Process node = new ProcessBuilder(Localnet.EPOCHAL, "node", "--home", "home")
                 .directory(folder.toFile())
@@ -44,8 +44,13 @@ class TlsTest {
                     "UNAUTHENTICATED",
                     assertThrows(DeclinedException.class, builder.token("wrong")::connect)
                             .code());
-            builder.token(token).caFile(certificate("impostor")).timeout(Duration.ofSeconds(2));
-            assertThrows(OutcomeUnknownException.class, builder::connect);
+            builder.token(token).caFile(certificate("impostor"));
+            assertEquals(
+                    "CERTIFICATE_REJECTED",
+                    assertThrows(DeclinedException.class, builder::connect).code());
+            assertEquals(
+                    "WRONG_SCHEME",
+                    assertThrows(DeclinedException.class, inTheClear::connect).code());
         } finally {
             node.destroy();
             node.waitFor();
@@ -67,8 +72,7 @@ class TlsTest {
                 .get("digest")
                 .asText();
         epochal("genesis install genesis.json --home home --digest %s", digest);
-        String credential = epochal("credential payroll --out payroll.token");
-        Files.writeString(folder.resolve("home/config.toml"), "\n" + credential, StandardOpenOption.APPEND);
+        epochal("credential payroll --out payroll.token --home home");
         return digest;
     }
 

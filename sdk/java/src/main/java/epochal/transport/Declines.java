@@ -38,8 +38,7 @@ final class Declines {
 
     private boolean isEnough() {
         int count = declined.size();
-        // However many validators keep no statements, another may.
-        if (declined.values().stream().anyMatch(setback -> setback.code.equals("NO_STATEMENTS"))) {
+        if (declined.values().stream().anyMatch(Setback::isOfOneValidator)) {
             return count == validators;
         }
         boolean othersFailed = count + failed.cardinality() == validators;

@@ -3,14 +3,20 @@ package epochal.transport;
 import epochal.MalformedException;
 import epochal.VerificationException;
 import epochal.v1.Epochal.Problem;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import java.security.cert.CertificateException;
 import java.util.Random;
 import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Why one attempt at one validator failed. It proves nothing, and another attempt may do better. */
 final class Setback extends RuntimeException {
-    private static final Set<String> HOPELESS =
-            Set.of("MALFORMED", "BAD_SIGNATURE", "UNAUTHENTICATED", "NO_STATEMENTS");
+    private static final Set<String> HOPELESS = Set.of("MALFORMED", "BAD_SIGNATURE");
+    private static final Set<String> OF_ONE_VALIDATOR =
+            Set.of("UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "NO_STATEMENTS");
+    private static final Metadata.Key<String> NEEDS_TLS =
+            Metadata.Key.of("epochal-needs-tls", Metadata.ASCII_STRING_MARSHALLER);
     private static final Set<String> NOT_YET_KNOWN = Set.of("UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND");
     private static final Set<String> UNAVAILABLE = Set.of("BUSY", "NO_QUORUM", "CATCHING_UP");
 
@@ -51,9 +57,21 @@ final class Setback extends RuntimeException {
         } else if (error instanceof MalformedException) {
             return unnamed(error.getMessage(), Limits.EJECT_BYZANTINE);
         } else if (Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
-            return new Setback("UNAUTHENTICATED", "the token is missing or wrong", Limits.EJECT_DOWN, 0, 0);
+            Metadata trailers = Status.trailersFromThrowable(error);
+            return trailers != null && trailers.containsKey(NEEDS_TLS)
+                    ? rejected("WRONG_SCHEME", "this port needs TLS, so write https://")
+                    : rejected("UNAUTHENTICATED", "the token is missing, wrong or expired");
+        }
+        for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
+                return rejected("CERTIFICATE_REJECTED", "its certificate is not accepted: " + cause.getMessage());
+            }
         }
         return unnamed(error + (error.getCause() == null ? "" : ", " + error.getCause()), Limits.EJECT_DOWN);
+    }
+
+    private static Setback rejected(String code, String message) {
+        return new Setback(code, message, Limits.EJECT_DOWN, 0, 0);
     }
 
     static Setback unnamed(String message, long ejection) {
@@ -62,7 +80,12 @@ final class Setback extends RuntimeException {
 
     /** Returns whether this validator will never take the call. One that is behind may not yet know a sender. */
     boolean declines(long seen) {
-        return HOPELESS.contains(code) || (NOT_YET_KNOWN.contains(code) && position >= seen);
+        return HOPELESS.contains(code) || isOfOneValidator() || (NOT_YET_KNOWN.contains(code) && position >= seen);
+    }
+
+    /** Returns whether it comes of one validator's settings, so that however many say it, another may not. */
+    boolean isOfOneValidator() {
+        return OF_ONE_VALIDATOR.contains(code);
     }
 
     /** Returns the delay after the nth failed attempt, from 1: exponential back-off, with jitter. */
