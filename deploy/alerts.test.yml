@@ -109,6 +109,10 @@ tests:
       - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="well"}', values: 9000000x1500}
       - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="ageing"}', values: 900000x1500}
       - {series: 'epochal_certificate_expiry_timestamp_seconds{instance="ill"}', values: 100000x1500}
+      - {series: 'epochal_credential_expiry_timestamp_seconds{instance="well"}', values: 900000x1500}
+      - {series: 'epochal_credential_expiry_timestamp_seconds{instance="ill"}', values: 100000x1500}
+      - {series: 'epochal_own_key_changes{instance="well"}', values: 0x1500}
+      - {series: 'epochal_own_key_changes{instance="ill"}', values: 1x1500}
     promql_expr_test:
       - eval_time: 1500m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -123,3 +127,5 @@ tests:
           - {labels: '{alertname="EpochalCertificateExpiring", instance="ageing"}', value: 1}
           - {labels: '{alertname="EpochalCertificateExpiring", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalCertificateNearlyExpired", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalTokenExpiring", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalKeyChangePending", instance="ill"}', value: 1}

@@ -141,3 +141,13 @@ groups:
         expr: epochal_certificate_expiry_timestamp_seconds - time() < 2 * 86400
         labels: {severity: page}
         annotations: {summary: "The client API's certificate expires within two days, and clients will then refuse it."}
+
+      - alert: EpochalTokenExpiring
+        expr: epochal_credential_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A client's token expires within a week."}
+
+      - alert: EpochalKeyChangePending
+        expr: epochal_own_key_changes > 0
+        labels: {severity: page}
+        annotations: {summary: "One of your offline keys has asked to replace the other. If that was not you, it is stolen."}

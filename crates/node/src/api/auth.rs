@@ -189,6 +189,13 @@ impl Auth {
         self.current.read().certificate_expiry
     }
 
+    /// The earliest expiry among the tokens that are still valid.
+    pub fn first_credential_expiry(&self) -> Option<SystemTime> {
+        let current = self.current.read();
+        let valid = current.credentials.values().filter(|listing| listing.budgets.is_some());
+        valid.filter_map(|listing| listing.grant.expires).min()
+    }
+
     /// The budgets of every caller, if no credential is asked for.
     pub fn anyone(&self) -> Option<Arc<Budgets>> {
         self.current.read().anyone.clone()

@@ -1,10 +1,12 @@
-//! Warns in the log when the quorum is lost, when it returns, and when a peer follows a rival history.
+//! Warns in the log when the quorum is lost, when it returns, when a peer follows a rival history, and while one of
+//! this member's offline keys is to be replaced.
 //!
 //! It looks at the replica's [`Status`] once a second, as any caller could, so the replica knows nothing of it.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use epochal_ledger::KeyChange;
 use epochal_protocol::PublicKey;
 use epochal_replica::{Activity, Role, SeatStatus, Status};
 
@@ -17,6 +19,8 @@ const OUTAGE_DELAY: Duration = Duration::from_secs(3);
 const OUTAGE_REPEAT: Duration = Duration::from_secs(10);
 /// The time between two warnings of one peer's rival history.
 const RIVAL_REPEAT: Duration = Duration::from_secs(600);
+/// The time between two warnings of the same pending changes of key.
+const KEY_CHANGE_REPEAT: Duration = Duration::from_secs(3600);
 
 /// Runs for as long as the node does.
 pub async fn watch(caller: Caller) {
@@ -37,6 +41,8 @@ struct Monitor {
     outage: Option<Outage>,
     /// When each was last reported.
     rivals: BTreeMap<PublicKey, Instant>,
+    /// The changes of key that were last reported, and when.
+    key_changes: Option<(Vec<KeyChange>, Instant)>,
 }
 
 struct Outage {
@@ -60,6 +66,30 @@ impl Monitor {
             }
         }
         warnings.extend(self.observe_quorum(status, now));
+        warnings.extend(self.observe_key_changes(status, now));
+        warnings
+    }
+
+    /// The delay before a key is replaced protects only a member that notices.
+    fn observe_key_changes(&mut self, status: &Status, now: Instant) -> Vec<String> {
+        let own = status.members.iter().find(|member| Some(member.id) == status.member);
+        let changes = own.map(|member| member.key_changes.clone()).unwrap_or_default();
+        if self
+            .key_changes
+            .as_ref()
+            .is_some_and(|(last, at)| *last == changes && now - *at < KEY_CHANGE_REPEAT)
+        {
+            return Vec::new();
+        }
+        let warning = |KeyChange { replaces, key, .. }: &KeyChange| {
+            format!(
+                "this member's {replaces} key is to be replaced by {key}. If you did not ask for that, your {} key is \
+                 stolen: see the runbook for recovering an operator key",
+                replaces.other()
+            )
+        };
+        let warnings = changes.iter().map(warning).collect();
+        self.key_changes = Some((changes, now));
         warnings
     }
 

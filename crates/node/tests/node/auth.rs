@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochal_api::GetStatusRequest;
 use epochal_api::ledger_client::LedgerClient;
 use epochal_client::{Client, Network, Options};
-use epochal_node::{ApiTls, Credential};
+use epochal_node::{ApiTls, Credential, Grant};
 use epochal_protocol::{LightClient, Position};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
@@ -69,4 +69,19 @@ fn a_connection_beyond_the_limit_is_closed() {
     third.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     assert_eq!(third.read(&mut [0]).unwrap(), 0);
     assert!(solo.admin("/metrics").1.contains("\nepochal_clients 2\n"));
+}
+
+#[test]
+fn the_metrics_say_when_the_first_valid_token_expires() {
+    let mut solo = Solo::founded(|config| {
+        for (token, seconds) in [("expired", 1), ("sooner", 8_000_000_000), ("later", 9_000_000_000)] {
+            let expires = Some(std::time::UNIX_EPOCH + Duration::from_secs(seconds));
+            config.credentials.insert(token.into(), Grant { digest: Credential::digest(token), expires });
+        }
+    });
+    solo.start();
+    let metrics = solo.admin("/metrics").1;
+    for line in ["epochal_credential_expiry_timestamp_seconds 8000000000", "epochal_own_key_changes 0"] {
+        assert!(metrics.contains(line), "{metrics}");
+    }
 }

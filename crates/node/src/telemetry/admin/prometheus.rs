@@ -1,6 +1,7 @@
 //! The Prometheus page. What the replica knows is asked for at each scrape, and costs nothing between.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::UNIX_EPOCH;
 
 use epochal_protocol::MemberId;
 use epochal_replica::{Activity, Role, Status};
@@ -22,6 +23,7 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
     let uncopied = status.copy.as_ref().map_or(0, |copy| copy.total_bytes.saturating_sub(copy.done_bytes));
     let copy_seconds = status.copy.as_ref().and_then(|copy| copy.seconds_left).unwrap_or(0);
     let least_held = status.history.least_held.map_or(status.total_stake(), |range| range.stake);
+    let own = status.members.iter().find(|member| Some(member.id) == status.member);
     for (name, help, value) in [
         ("epoch", "The current epoch", status.epoch.0 as f64),
         ("view", "The current view of the epoch", status.view.0 as f64),
@@ -63,6 +65,11 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
         ("stake_voting", "The stake that this node sees voting", status.voting_stake() as f64),
         ("wire_version", "The newest wire version that this node speaks", WIRE_VERSION.into()),
         ("protocol_version", "The protocol version of this epoch", status.version.into()),
+        (
+            "own_key_changes",
+            "Pending requests to replace this member's operator key or recovery key",
+            own.map_or(0, |member| member.key_changes.len()) as f64,
+        ),
         ("rival_peers", "Peers whose checkpoint contradicts this node's", status.rivals.len() as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
@@ -70,6 +77,10 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
     if let Some(expiry) = auth.certificate_expiry() {
         let help = "When the certificate chain that the client API serves expires";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry));
+    }
+    if let Some(expiry) = auth.first_credential_expiry().and_then(|at| at.duration_since(UNIX_EPOCH).ok()) {
+        let help = "When the first of the tokens that are still valid expires";
+        registry.register("credential_expiry_timestamp_seconds", help, ConstGauge::new(expiry.as_secs_f64()));
     }
     if let Some(position) = dispatcher.statements.as_ref().and_then(|index| index.position()) {
         let lag = ConstGauge::new(status.position.0.saturating_sub(position.0) as i64);
