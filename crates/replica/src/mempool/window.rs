@@ -2,7 +2,7 @@
 //!
 //! The window is what this node had placed in the last horizon, which is somewhat longer than a placing takes. So it
 //! grows while the leader keeps up, and otherwise leaves a queue there of about that length, as BBR's does (Cardwell
-//! et al., 2016). There is no slow start. Until its queue is seen to stand, a node may also use its part of a fixed
+//! et al., 2016). There is no slow start. Until its queue is seen to stand, a node may also use its part of a
 //! budget for the whole network, and its part is what it has of the recent blocks. One busy node in an idle network
 //! thus has all of it after one block, and all the parts together never exceed it.
 //!
@@ -15,6 +15,9 @@ use epochal_protocol::Time;
 
 /// What all nodes together may have with the leader before they have seen how much it takes.
 const BUDGET: usize = 32 << 10;
+/// The QC latency at which all of that is needed. The budget is a bandwidth-delay product, so a nearer committee gets less,
+/// down to an eighth. Any more would only queue, in blocks that no light request can pass.
+const DISTANT: Duration = Duration::from_millis(100);
 /// The least window, and the shortest queue that counts as a backlog.
 const FLOOR: usize = 512;
 /// How much longer the horizon is than the two QC latencies that a placing may take.
@@ -32,6 +35,8 @@ pub(super) struct Window {
     /// Since when more has been waiting than was placed in a horizon.
     backlogged_since: Option<Time>,
     is_standing: bool,
+    /// The QC latency when there was last no backlog to inflate it.
+    base_latency: Option<Duration>,
 }
 
 /// What one or more blocks held.
@@ -55,6 +60,9 @@ impl Window {
         }
         self.horizon = horizon;
         let is_backlogged = unplaced > self.placed.own.max(FLOOR / 2);
+        if !is_backlogged {
+            self.base_latency = Some(qc_latency);
+        }
         self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
         self.is_standing = self.backlogged_since.is_some_and(|since| since + STANDING <= now);
     }
@@ -62,13 +70,15 @@ impl Window {
     /// The window. `scale` is how far blocks have shrunk since views failed. Recent blocks then say little of what the
     /// leader can take, so each node assumes only an equal part of the budget, and sends that much less.
     pub fn size(&self, seats: usize, scale: impl Fn(usize) -> usize) -> usize {
-        let (Placed { own, total }, equal_part) = (self.placed, (BUDGET / seats).max(FLOOR));
+        let latency = self.base_latency.unwrap_or(DISTANT).clamp(DISTANT / 8, DISTANT);
+        let budget = BUDGET * latency.as_micros() as usize / DISTANT.as_micros() as usize;
+        let (Placed { own, total }, equal_part) = (self.placed, (budget / seats).max(FLOOR));
         let assumed = if self.is_standing {
             FLOOR
         } else if scale(BUDGET) < BUDGET {
             equal_part
         } else {
-            (BUDGET * own).checked_div(total).unwrap_or(0).max(equal_part)
+            (budget * own).checked_div(total).unwrap_or(0).max(equal_part)
         };
         scale(own.max(assumed))
     }
@@ -103,6 +113,13 @@ mod tests {
         let mut window = Window::default();
         assert_eq!(after(&mut window, 10, Placed { own: 0, total: 20 }, 0), FLOOR);
         assert!(after(&mut window, 1, Placed { own: FLOOR, total: FLOOR + 20 }, 50_000) > 3 * BUDGET / 4);
+    }
+
+    #[test]
+    fn the_budget_is_in_proportion_to_the_latency_without_a_backlog() {
+        let (mut window, block) = (Window::default(), Placed { own: 10, total: 10 });
+        window.on_block(Time(0), block, 0, QC_LATENCY / 4);
+        assert_eq!(after(&mut window, 2, block, 50_000), BUDGET / 4);
     }
 
     #[test]
