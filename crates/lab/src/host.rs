@@ -81,7 +81,9 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
         .with_context(|| format!("cannot write to {}", machine.out.display()))?;
 
     let threads = machine.load_threads.map_or_else(|| load::threads_for(&plan), usize::from);
-    let clients = (0..threads).map(|_| pool("clients", 1)).collect::<Result<Vec<_>>>()?;
+    let clients = (0..threads)
+        .map(|shard| pool("clients", if shard == 0 { load::threads_for_busiest_client(&plan) } else { 1 }))
+        .collect::<Result<Vec<_>>>()?;
     let rude = pool("rude", RUDE_THREADS)?;
     let wires = pool("wires", process::cores().div_ceil(2))?;
     let main = Builder::new_current_thread().enable_all().build()?;

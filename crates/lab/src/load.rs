@@ -2,7 +2,8 @@
 //! those before, and its wait counts from then.
 //!
 //! Clients are dealt into shards of about equal work. A shard has one thread, on which its clients'
-//! connections and timers live too, so that a transfer never wakes another.
+//! connections and timers live too, so that a transfer never wakes another. Only a client that is too large for one thread
+//! gets more, as a real service would.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ use crate::workload::{Call, Step};
 
 /// Steps a second that one thread takes with ease, receipts and all.
 const STEPS_PER_THREAD: usize = 15_000;
+/// The same for steps of one client, which share their messages.
+const STEPS_PER_THREAD_OF_ONE_CLIENT: usize = 70_000;
 /// For the rush of retries when validators fail. Threads with nothing to do cost nothing.
 const SPARE_THREADS: usize = 4;
 const CONNECTING_AT_ONCE: usize = 128;
@@ -72,6 +75,18 @@ pub fn threads_for(plan: &Plan) -> usize {
     let seconds = plan.workload.trace.chunk_by(|a, b| a.at_us / SECOND == b.at_us / SECOND);
     let busiest = seconds.map(<[Step]>::len).max().unwrap_or(0) / plan.layout.loaders.len();
     (SPARE_THREADS + busiest / STEPS_PER_THREAD).min(crate::process::cores())
+}
+
+/// The threads of the first shard, which has the busiest client. One client's work cannot be dealt among shards.
+pub fn threads_for_busiest_client(plan: &Plan) -> usize {
+    let mut steps = vec![0; plan.population().clients as usize];
+    let busiest_in = |second: &[Step]| {
+        steps.fill(0);
+        second.iter().for_each(|step| steps[step.client.0 as usize] += 1);
+        steps.iter().copied().max().unwrap_or(0)
+    };
+    let seconds = plan.workload.trace.chunk_by(|a, b| a.at_us / SECOND == b.at_us / SECOND);
+    1 + seconds.map(busiest_in).max().unwrap_or(0) / STEPS_PER_THREAD_OF_ONE_CLIENT
 }
 
 impl Load {
