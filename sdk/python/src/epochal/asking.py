@@ -1,6 +1,9 @@
 """One call, put to one validator after another until an answer verifies or the deadline passes."""
 
 import asyncio
+import contextlib
+import random
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
@@ -8,6 +11,7 @@ from typing import Generic, TypeVar
 from . import limits
 from .endpoint import Endpoint, Problem, Unreachable
 from .errors import Declined, Invalid, Malformed, OutcomeUnknown
+from .flow import Flow
 from .trust import Behind, Diverges, Overruled, Retired
 
 T = TypeVar("T")
@@ -22,28 +26,38 @@ _HOPELESS = {"MALFORMED", "BAD_SIGNATURE", *_OF_ONE_ENDPOINT}
 
 
 class Asking(Generic[T]):
-    """`seen` is the highest position that the client had verified when the call began."""
+    """`seen` is the highest position that the client had verified when the call began.
+
+    A submission has its client's `flow`. Any other call is answered by one validator alone, so its silence is
+    always that validator's fault.
+    """
 
     def __init__(
-        self, endpoints: Sequence[Endpoint], seen: int, attempt: Callable[[Endpoint], Awaitable[T]]
+        self,
+        endpoints: Sequence[Endpoint],
+        seen: int,
+        attempt: Callable[[Endpoint], Awaitable[T]],
+        flow: Flow | None = None,
     ) -> None:
-        self._endpoints, self._seen, self._attempt = endpoints, seen, attempt
+        self._endpoints, self._seen, self._attempt, self._flow = endpoints, seen, attempt, flow
         self._waiting: dict[asyncio.Task[T], Endpoint] = {}
+        self._sent: dict[Endpoint, float] = {}
         self._tries: Counter[Endpoint] = Counter()
         self._pauses: dict[Endpoint, float] = {}
         self._declined: dict[Endpoint, Problem] = {}
         self._failed: set[Endpoint] = set()
-        self._reason = "no validator answered"
+        self._reason = "it was never sent, because it was waiting for the calls ahead of it"
 
     async def run(self, deadline: float) -> T:
         try:
-            async with asyncio.timeout(deadline):
+            async with (
+                asyncio.timeout(deadline),
+                self._flow.places if self._flow else contextlib.nullcontext(),
+            ):
+                self._reason = "no validator answered"
                 while not self._is_declined():
                     self._ask_another()
-                    done, _ = await asyncio.wait(
-                        self._waiting, timeout=limits.PATIENCE, return_when=asyncio.FIRST_COMPLETED
-                    )
-                    for task in done:
+                    for task in await self._await_any():
                         try:
                             return self._answered(task)
                         except SETBACKS as setback:
@@ -59,14 +73,40 @@ class Asking(Generic[T]):
             raise Declined(problem.code, str(problem))
         raise OutcomeUnknown(f"no verified answer in time; it is safe to resend the same ({self._reason})")
 
-    def _ask_another(self) -> None:
-        """Prefers whoever has been asked least, then the order given. Being shunned counts as one try."""
+    async def _await_any(self) -> set[asyncio.Task[T]]:
+        """The attempts that have ended, or none if it is time to ask another validator as well."""
+        patience = self._flow.timeout if self._flow else limits.PATIENCE
+        while True:
+            done, _ = await asyncio.wait(self._waiting, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+            if done or not self._flow:
+                return done
+            if self._free() and self._flow.claim_resend(max(self._sent.values()), time.monotonic()):
+                return done
+            patience = limits.PROBE_GAP
+
+    def _free(self) -> list[Endpoint]:
+        """The validators that may be asked next."""
         busy = {*self._waiting.values(), *self._declined}
-        free = [endpoint for endpoint in self._endpoints if endpoint not in busy]
-        if free and len(self._waiting) < limits.MAX_ATTEMPTS:
-            endpoint = min(free, key=lambda each: (self._tries[each] + each.is_shunned, each.is_shunned))
+        has_room = len(self._waiting) < limits.MAX_ATTEMPTS
+        return [endpoint for endpoint in self._endpoints if has_room and endpoint not in busy]
+
+    def _ask_another(self) -> None:
+        """Prefers whoever has been asked least, then one with a connection to spare, then the order given.
+
+        Being shunned counts as one try. If none has a connection to spare, the call joins the shortest queue.
+        """
+
+        def objections(each: Endpoint) -> tuple[int, bool, int]:
+            queue = max(0, each.attempts + 1 - limits.MAX_CONNECTIONS)
+            return self._tries[each] + each.is_shunned, each.is_shunned, queue
+
+        if free := self._free():
+            endpoint = min(free, key=objections)
             self._tries[endpoint] += 1
-            self._waiting[asyncio.create_task(self._ask(endpoint))] = endpoint
+            self._sent[endpoint] = time.monotonic() + self._pauses.get(endpoint, 0)
+            task = asyncio.create_task(self._ask(endpoint))
+            endpoint.count(task)
+            self._waiting[task] = endpoint
 
     async def _ask(self, endpoint: Endpoint) -> T:
         await asyncio.sleep(self._pauses.get(endpoint, 0))
@@ -75,6 +115,8 @@ class Asking(Generic[T]):
 
     def _answered(self, task: asyncio.Task[T]) -> T:
         answer = task.result()
+        if self._flow:
+            self._flow.on_answer(self._sent[self._waiting[task]], time.monotonic())
         for earlier, endpoint in self._waiting.items():
             if earlier is task:
                 break
@@ -94,7 +136,8 @@ class Asking(Generic[T]):
         elif not isinstance(setback, Behind | Retired):
             self._failed.add(endpoint)
             endpoint.shun(limits.SHUN_LIAR if isinstance(setback, LIES) else limits.SHUN_DOWN)
-        self._pauses[endpoint] = min(pause, limits.MAX_PAUSE)
+        # The jitter keeps calls that were refused together from coming back together.
+        self._pauses[endpoint] = min(pause, limits.MAX_PAUSE) * random.uniform(1, 1.5)
 
     def _is_declined(self) -> bool:
         """One validator's word is not enough, unless there is no other to ask."""

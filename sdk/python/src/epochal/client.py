@@ -17,6 +17,7 @@ from .cross_check import CrossCheck
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import Declined, Invalid, OutcomeUnknown, SequenceTaken
+from .flow import Flow
 from .limits import DEADLINE, MAX_RACES, PATIENCE, READS_AT_ONCE, SECOND_OPINIONS
 from .movement import movements
 from .operations import Operation
@@ -77,6 +78,7 @@ class AsyncClient:
         self.seen = 0
         """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
         self._owners: dict[int, int] = {}
+        self._flow = Flow(len(endpoints))
 
     @classmethod
     async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
@@ -94,7 +96,8 @@ class AsyncClient:
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
         """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
 
-        Sending a request that already has its entry returns the receipt of that entry.
+        Sending a request that already has its entry returns the receipt of that entry. Any number may run at
+        once. They leave in the order in which they began, to up to four validators.
         """
         encoded = base64.b64encode(bytes(request)).decode()
 
@@ -102,7 +105,7 @@ class AsyncClient:
             answer = await endpoint.call("submit", {"request": encoded})
             return await self._verify_receipt(answer, request.sender, request.sequence, endpoint)
 
-        receipt = await self._ask(attempt, deadline)
+        receipt = await self._ask(attempt, deadline, self._flow)
         if receipt.entry.request != request:
             raise SequenceTaken(receipt)
         return receipt
@@ -367,11 +370,13 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _ask(self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float) -> T:
+    async def _ask(
+        self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float, flow: Flow | None = None
+    ) -> T:
         # Nothing is sent once trust has failed, since no answer could be verified.
         self.trust.check()
         self._cross_check.poll_if_due()
-        return await Asking(self._endpoints, self.seen, attempt).run(deadline)
+        return await Asking(self._endpoints, self.seen, attempt, flow).run(deadline)
 
     async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
         receipt = decode(Receipt, unbase64(answer.get("receipt")))

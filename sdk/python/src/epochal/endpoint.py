@@ -1,5 +1,6 @@
 """One validator's JSON API. Nothing that it says is believed here."""
 
+import asyncio
 import base64
 import json
 import ssl
@@ -32,6 +33,7 @@ class Endpoint:
     def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
         self.url = url
         self._shunned_until = 0.0
+        self._attempts: set[asyncio.Task[Any]] = set()
         self._http = httpx.AsyncClient(
             base_url=url,
             headers={"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {}),
@@ -44,6 +46,16 @@ class Endpoint:
     @property
     def is_shunned(self) -> bool:
         return time.monotonic() < self._shunned_until
+
+    @property
+    def attempts(self) -> int:
+        """How many calls are waiting for this validator."""
+        return len(self._attempts)
+
+    def count(self, attempt: asyncio.Task[Any]) -> None:
+        """Counts it among the `attempts` until it ends."""
+        self._attempts.add(attempt)
+        attempt.add_done_callback(self._attempts.discard)
 
     def shun(self, seconds: float) -> None:
         self._shunned_until = max(self._shunned_until, time.monotonic() + seconds)

@@ -3,7 +3,13 @@
 DEADLINE = 30.0
 """For a call that is given none."""
 PATIENCE = 1.0
-"""How long a call waits in silence before it also asks another validator."""
+"""How long a call waits in silence before it also asks another validator. It is a submission's least."""
+MAX_PATIENCE = 3.0
+"""The most for a submission, however high latency has lately been."""
+PROBE_GAP = 0.05
+"""While nothing later has been answered, a client resends at most one submission in this time."""
+MAX_SPREAD = 4
+"""Validators that a client submits to at once, when one is not enough."""
 MAX_ATTEMPTS = 3
 """Validators that one call waits for at once."""
 ATTEMPT_TIMEOUT = 15.0
@@ -15,7 +21,7 @@ SHUN_DOWN, SHUN_SLOW, SHUN_LIAR = 1.0, 30.0, 300.0
 """For how long other validators are preferred."""
 
 MAX_CONNECTIONS = 32
-"""To one validator. Further calls wait their turn."""
+"""To one validator. It is within the credit that every node grants. Further calls wait their turn."""
 MAX_ANSWER_BYTES = 24 << 20
 
 POLL_WIDTH, POLL_GAP = 7, 5.0

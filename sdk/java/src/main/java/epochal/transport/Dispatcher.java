@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * was in flight. Each validator has a lane, which carries what its credit allows. A submission that is overdue moves to
  * another lane once a later one has been answered, as in RACK (RFC 8985). While nothing is answered the network may be
  * at fault, so only one moves in each tick, as a probe. A late answer from a lane that was left still counts.
+ *
+ * <p>Resending into an overload only adds to it. So a validator that answers in order is given time to work through its
+ * queue, and the timeout follows the latency.
  */
 final class Dispatcher {
     /** What the dispatcher wants done. */
@@ -60,7 +63,7 @@ final class Dispatcher {
     }
 
     /** One copy of a submission at one validator. Serial numbers give the order in which copies were sent. */
-    private record Flight(Submission submission, long serial, long sentAt) {}
+    private record Flight(Submission submission, long serial, long sentAt, long freedBefore) {}
 
     private static final class Lane {
         final int validator;
@@ -73,6 +76,12 @@ final class Dispatcher {
         boolean isOpen;
         long credit = Limits.INITIAL_CREDIT;
         long used;
+        /** All the credit that its answers have freed. */
+        long freed;
+        /** When it last gave a receipt that was awaited from it, and when the latest such submission was sent. */
+        long lastServed = Long.MIN_VALUE;
+
+        long newestServed;
         // These two are counted in ticks, so that a client which was itself paused does not blame the validator.
         long silence;
         long idleness;
@@ -86,6 +95,15 @@ final class Dispatcher {
 
         boolean hasRoom() {
             return used < credit;
+        }
+
+        /** One that answers in order gets long if its queue is moving, and less if it only drips. */
+        long patienceFor(Flight flight, long timeout, long now) {
+            if (lastServed <= now - timeout || newestServed >= flight.sentAt + timeout) {
+                return timeout;
+            }
+            boolean isMoving = (freed - flight.freedBefore) * Limits.QUEUE_TIMEOUTS >= used;
+            return isMoving ? Limits.QUEUE_TIMEOUTS * Limits.MAX_TIMEOUT : Limits.MAX_TIMEOUT;
         }
 
         boolean mayTake(Submission submission) {
@@ -145,8 +163,13 @@ final class Dispatcher {
     /** The validator has sent a receipt that verified. */
     void onReceipt(int validator, long tag, long now) {
         Lane lane = lanes.get(validator);
+        boolean wasAwaited = lane.awaited.containsKey(tag);
         Flight flight = land(lane, tag);
         lane.failures = 0;
+        if (wasAwaited) {
+            lane.lastServed = now;
+            lane.newestServed = Math.max(lane.newestServed, flight.sentAt);
+        }
         if (end(flight.submission)) {
             latestAnswered = Math.max(latestAnswered, flight.serial);
             // The estimator of RFC 6298.
@@ -206,7 +229,7 @@ final class Dispatcher {
             } else if (lane.isOpen && lane.idleness > Limits.IDLE_STREAM) {
                 close(lane);
             } else {
-                mayProbe = moveOverdue(lane, now - timeout, mayProbe, now);
+                mayProbe = moveOverdue(lane, timeout, mayProbe, now);
             }
         }
     }
@@ -236,14 +259,14 @@ final class Dispatcher {
         batches.forEach(output::send);
     }
 
-    /** Takes the first lane with credit among the best that the submission may use. */
+    /** Among the best lanes that the submission may use, takes the first with little in flight, or else the shortest. */
     private static Optional<Lane> choose(List<Lane> usable, Submission submission, long now) {
         return healthiest(
                         usable.stream().filter(lane -> lane.mayTake(submission)).toList(), now)
                 .sorted(Comparator.comparing(lane -> submission.tried.get(lane.validator)))
                 .limit(Limits.MAX_SPREAD)
                 .filter(Lane::hasRoom)
-                .findFirst();
+                .min(Comparator.comparingLong(lane -> lane.used < Limits.SPREAD_FROM ? 0 : lane.used));
     }
 
     /** Returns the lanes that are not ejected, or all of them if all are. */
@@ -261,7 +284,7 @@ final class Dispatcher {
         if (submission.setbacks == 0) {
             submission.reason = "it was sent, and may still be pending";
         }
-        var flight = new Flight(submission, nextSerial++, now);
+        var flight = new Flight(submission, nextSerial++, now, lane.freed);
         lane.unanswered.put(submission.tag, flight);
         lane.awaited.put(submission.tag, flight);
         lane.used += units(submission.request);
@@ -272,15 +295,16 @@ final class Dispatcher {
         Flight flight = lane.unanswered.remove(tag);
         lane.awaited.remove(tag);
         lane.used -= units(flight.submission.request);
+        lane.freed += units(flight.submission.request);
         return flight;
     }
 
     /** Puts what is overdue back in the queue, and returns whether a probe may still be sent in this tick. */
-    private boolean moveOverdue(Lane lane, long sentBefore, boolean mayProbe, long now) {
+    private boolean moveOverdue(Lane lane, long timeout, boolean mayProbe, long now) {
         for (var flights = lane.awaited.values().iterator(); flights.hasNext(); ) {
             Flight flight = flights.next();
             boolean isOvertaken = flight.serial < latestAnswered;
-            if (flight.sentAt >= sentBefore || !(isOvertaken || mayProbe)) {
+            if (now <= flight.sentAt + lane.patienceFor(flight, timeout, now) || !(isOvertaken || mayProbe)) {
                 break;
             }
             if (lanes.stream().noneMatch(other -> other.mayTake(flight.submission))) {

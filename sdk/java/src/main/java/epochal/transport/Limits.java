@@ -17,6 +17,8 @@ final class Limits {
     static final int MESSAGE_UNITS = 320;
     /** How many validators are used at once when one does not grant enough. */
     static final int MAX_SPREAD = 4;
+    /** The credit in use at one validator beyond which submissions are spread, however much it grants. */
+    static final int SPREAD_FROM = 4096;
     /** How many validators one read waits for at once. */
     static final int MAX_HEDGES = 3;
     /** How many validators must decline a call before that is reported. */
@@ -30,6 +32,8 @@ final class Limits {
     static final long MIN_TIMEOUT = 1_000;
     /** The greatest such time. */
     static final long MAX_TIMEOUT = 3_000;
+    /** A validator's queue is borne with if it would clear in so many of those. */
+    static final int QUEUE_TIMEOUTS = 4;
     /** How long one unary call may take. */
     static final long CALL_TIMEOUT = 15_000;
     /** A stream that has been of no use for this long is closed. */

@@ -53,8 +53,41 @@ class DispatcherTest implements Dispatcher.Output {
     @Test
     void creditWithoutEndIsCapped() {
         dispatcher.onCredit(0, (1L << 32) - 1);
-        submit(Limits.MAX_CREDIT + 1);
-        assertEquals(List.of(Limits.MAX_CREDIT, 1, 0, 0, 0, 0), counts());
+        submit(Limits.MAX_CREDIT + 1_000);
+        assertEquals(List.of(Limits.MAX_CREDIT, 64, 64, 64, 0, 0), counts());
+    }
+
+    @Test
+    void aLargeBacklogJoinsTheShortestOfFourQueuesHoweverMuchHomeGrants() {
+        IntStream.range(0, 6).forEach(validator -> dispatcher.onCredit(validator, 50_000));
+        submit(40_000);
+        assertEquals(List.of(10_000, 10_000, 10_000, 10_000, 0, 0), counts());
+    }
+
+    @Test
+    void aLongQueueIsBorneWithWhileItMoves() {
+        serveInOrder(10);
+        assertEquals(List.of(1_000, 0, 0, 0, 0, 0), counts());
+    }
+
+    @Test
+    void aQueueThatOnlyDripsIsLeft() {
+        serveInOrder(1);
+        assertTrue(counts().get(1) > 0);
+    }
+
+    @Test
+    void lateSubmissionsAreNotSentIntoAnOverloadButACensorIsStillLeft() {
+        IntStream.range(0, 4).forEach(validator -> heartbeats.put(validator, 64L));
+        submit(1_000);
+        for (int tick = 0; tick <= Limits.MAX_TIMEOUT / Limits.TICK; tick++) {
+            assertEquals(1, sent.stream().filter(tags -> tags.contains(0L)).count());
+            for (int validator = 1; validator < 4; validator++) {
+                dispatcher.onReceipt(validator, sent.get(validator).get(tick), now);
+            }
+            pass(Limits.TICK);
+        }
+        assertEquals(2, sent.stream().filter(tags -> tags.contains(0L)).count());
     }
 
     @Test
@@ -128,6 +161,17 @@ class DispatcherTest implements Dispatcher.Output {
             dispatcher.submit(REQUEST, 0, now + TIMEOUT);
         }
         dispatcher.dispatch(now);
+    }
+
+    /** The first validator takes a thousand, and answers so many in each tick for four seconds. */
+    private void serveInOrder(int eachTick) {
+        heartbeats.putAll(Map.of(0, 1_000L, 1, 1_000L));
+        pass(Limits.TICK);
+        submit(1_000);
+        for (long tag = 0; now < 4_000; tag += eachTick) {
+            tags(tag, tag + eachTick).forEach(answered -> dispatcher.onReceipt(0, answered, now));
+            pass(Limits.TICK);
+        }
     }
 
     private void pass(long millis) {
