@@ -11,6 +11,7 @@ use epochal_protocol::{
 };
 use tokio::time::timeout;
 
+use crate::policy::Gauges;
 use crate::sequences::{self, Sequences};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::{Connection, Options};
@@ -82,6 +83,16 @@ impl Client {
     /// Raises [`Self::seen`], to carry it across a restart or over from another client.
     pub fn has_seen(&self, position: Position) {
         self.0.verifier.has_seen(position);
+    }
+
+    /// How flow control stands for submissions: the backlog, the timeout, and each stream's credit and health.
+    pub fn submission_gauges(&self) -> Gauges<String> {
+        self.0.submissions.gauges()
+    }
+
+    /// The same for reads of balances.
+    pub fn read_gauges(&self) -> Gauges<String> {
+        self.0.reads.gauges()
     }
 
     /// Sends the request, again and elsewhere if need be, until it holds a verified receipt. Sending a request that

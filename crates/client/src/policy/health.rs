@@ -105,7 +105,8 @@ impl Health {
         now.0 < self.congested_until.load(Relaxed)
     }
 
-    pub(super) fn last_served(&self) -> Time {
-        Time(self.last_served.load(Relaxed))
+    /// Whether it has given any client a receipt of its own making within the timeout.
+    pub(super) fn has_served(&self, now: Time, timeout: Duration) -> bool {
+        now < Time(self.last_served.load(Relaxed)) + timeout
     }
 }

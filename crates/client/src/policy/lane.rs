@@ -21,6 +21,8 @@ pub(super) struct Lane<V> {
     used: u64,
     /// All the credit that its replies have freed.
     freed: u64,
+    /// What was `used` and `freed` when it last refused a call that was within its credit.
+    refused_at: Option<(u64, u64)>,
     in_flight: BTreeMap<Tag, Sent>,
     /// The sends that may yet time out, oldest first. Those that have been answered are skipped at the front.
     timers: VecDeque<(Tag, Time)>,
@@ -52,6 +54,7 @@ impl<V: Validator> Lane<V> {
             credit: None,
             used: 0,
             freed: 0,
+            refused_at: None,
             in_flight: BTreeMap::new(),
             timers: VecDeque::new(),
             last_sent: Time(0),
@@ -63,10 +66,24 @@ impl<V: Validator> Lane<V> {
         }
     }
 
-    /// One call may always be in flight. So a validator that grants nothing for ever is found out by a timeout.
     pub fn has_room(&self) -> bool {
-        let credit = self.credit.unwrap_or(limits::INITIAL_CREDIT).clamp(1, limits::MAX_CREDIT);
-        !self.is_frozen && self.used < credit.into()
+        !self.is_frozen && self.used < self.limit()
+    }
+
+    /// The validator's credit, within a cap of our own. One that has refused a call within its credit is believed only as
+    /// far as it has taken calls, and a little more with each reply.
+    ///
+    /// One call may always be in flight. So a validator that grants nothing for ever is found out by a timeout.
+    pub fn limit(&self) -> u64 {
+        let granted = self.credit.unwrap_or(limits::INITIAL_CREDIT).min(limits::MAX_CREDIT);
+        let taken =
+            self.refused_at.map(|(used, freed)| used + (self.freed - freed) / limits::REPLIES_PER_INCREASE);
+        taken.unwrap_or(u64::MAX).min(granted.into()).max(1)
+    }
+
+    /// The validator had no room for a call, which is no longer in flight.
+    pub fn on_busy(&mut self) {
+        self.refused_at = Some((self.used, self.freed));
     }
 
     /// The credit that its calls in flight take.

@@ -9,6 +9,8 @@ pub const MAX_CALLS: u64 = epochal_protocol::limits::SEQUENCE_WINDOW / 2;
 pub const INITIAL_CREDIT: u32 = 64;
 /// The most credit that is used at one validator, since a Byzantine one can grant any amount.
 pub const MAX_CREDIT: u32 = 1 << 16;
+/// After a validator has refused a call within its credit, its lane grows by one unit for so many that it answers.
+pub const REPLIES_PER_INCREASE: u64 = 8;
 /// How many validators a client uses at once when one does not grant enough.
 pub const MAX_SPREAD: usize = 4;
 /// The credit in use at one validator beyond which calls are spread. A node grants tens of thousands before it knows its
@@ -18,9 +20,6 @@ pub const SPREAD_FROM: u64 = 4096;
 pub const SCARCE_CREDIT: u32 = 2 * INITIAL_CREDIT;
 /// For how long a sign of congestion counts. A larger grant does not end it, since each commit brings one.
 pub const CONGESTION_LIFE: Duration = Duration::from_secs(3);
-/// In an overload, a lane that holds at most so much credit is left only after a probe. A larger one is left without,
-/// since a Byzantine validator could otherwise hold its calls for as long as probing them one by one takes.
-pub const SMALL_LANE: u64 = 1024;
 /// How many lanes a client keeps open, with those that it has left and whose late answers it still accepts.
 pub const MAX_LANES: usize = 6;
 /// A lane that has been unused for this long is closed. A client that has all its lanes also replaces one at most
@@ -34,7 +33,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The greatest timeout.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(3);
-/// A validator's queue is borne with if it would clear in so many of those.
+/// A validator's queue is borne with if it would clear in so many of those. No call waits longer at one validator.
 pub const QUEUE_TIMEOUTS: u32 = 4;
 /// While nothing commits, the whole process resends at most one submission in this time.
 pub const PROBE_GAP: Duration = Duration::from_millis(50);

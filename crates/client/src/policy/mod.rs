@@ -18,6 +18,7 @@
 //! | How long is too long? | smoothed latency and its deviation | RFC 6298 |
 //! | Is the validator at fault, or the network? | whether a later call has been answered | RACK, RFC 8985 |
 //! | What if nothing is answered? | a few probes, within a budget for the process | tail loss probes, RFC 8985 |
+//! | What if every validator is late? | the greatest timeout, and rare probes | |
 //! | Which validators are left alone? | ejection, until a health check passes | outlier detection, as in Envoy |
 //! | When is a refused call sent again? | exponential back-off with jitter | |
 
@@ -31,7 +32,7 @@ mod progress;
 
 pub use call::{Refusal, Tag};
 pub use health::{Fault, Health, Validator};
-pub use machine::{Action, Kind, Policy};
+pub use machine::{Action, Gauges, Kind, LaneGauges, Policy};
 pub use progress::Progress;
 
 #[cfg(test)]

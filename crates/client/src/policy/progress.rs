@@ -24,7 +24,7 @@ pub struct Progress {
     /// When the latest of the submissions that have been committed was sent.
     newest_committed: AtomicU64,
     last_receipt: AtomicU64,
-    next_probe: AtomicU64,
+    last_probe: AtomicU64,
 }
 
 impl Progress {
@@ -61,9 +61,9 @@ impl Progress {
         last > Time(0) && now < last + limits::MIN_TIMEOUT
     }
 
-    /// Returns true to one caller in each [`limits::PROBE_GAP`], which may then resend one submission.
-    pub(super) fn claim_probe(&self, now: Time) -> bool {
-        let postpone = |due| (due <= now.0).then_some((now + limits::PROBE_GAP).0);
-        self.next_probe.fetch_update(Relaxed, Relaxed, postpone).is_ok()
+    /// Returns true if the last probe was at least `gap` ago. The caller may then resend one call.
+    pub(super) fn claim_probe(&self, now: Time, gap: Duration) -> bool {
+        let claim = |last| (Time(last) + gap <= now).then_some(now.0);
+        self.last_probe.fetch_update(Relaxed, Relaxed, claim).is_ok()
     }
 }

@@ -23,7 +23,7 @@ use super::rejections::Rejections;
 use super::stream::{LaneStream, Report};
 use crate::Error;
 use crate::policy::limits::MAX_CALLS;
-use crate::policy::{Action, Policy, Tag, Validator};
+use crate::policy::{Action, Gauges, Policy, Tag, Validator};
 use crate::trust::verifier::Verifier;
 
 /// Where a call goes first.
@@ -133,6 +133,11 @@ impl<M: Method> Pipeline<M> {
         let (mut state, endpoints) = (self.state.lock(), self.pool.endpoints());
         state.has_endpoints = !endpoints.is_empty();
         state.policy.set_validators(endpoints);
+    }
+
+    /// The policy's gauges, with each validator named by its endpoint.
+    pub fn gauges(&self) -> Gauges<String> {
+        self.state.lock().policy.gauges(clock::now(), |endpoint| endpoint.url.clone())
     }
 
     /// Makes a call, and waits for its verified answer.

@@ -1,9 +1,11 @@
 //! The SDK against validators that fail, stall and lie on cue.
 
+mod backlogs;
 mod failover;
 mod history;
 mod overload;
 mod reasons;
+mod refusals;
 mod validator;
 mod verifying;
 

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use crate::validator::Conduct;
 use crate::{DEADLINE, Scene, until};
 
-fn is_put_off<T>(answer: &Result<T, Error>) -> bool {
+pub fn is_put_off<T>(answer: &Result<T, Error>) -> bool {
     matches!(answer, Err(Error::Unknown { code: Some(Code::Busy), .. }))
 }
 

@@ -77,6 +77,8 @@ pub enum Conduct {
     Pads(usize),
     /// Grants credit for this many submissions at once, and is busy for any beyond that.
     Holds(usize),
+    /// The same, but it grants without end.
+    Refuses(usize),
     /// Reads no submission, and says in its heartbeats that it is busy, as a node does whose credit has shrunk.
     LeavesUnread,
 }
@@ -191,7 +193,9 @@ impl Service {
                 tokio::time::sleep(Duration::from_secs(5)).await;
                 return self.refuse(Code::Busy, tag);
             }
-            Conduct::Holds(most) if self.0.held.load(Relaxed) >= most => return self.refuse(Code::Busy, tag),
+            Conduct::Holds(most) | Conduct::Refuses(most) if self.0.held.load(Relaxed) >= most => {
+                return self.refuse(Code::Busy, tag);
+            }
             _ => {}
         }
         let (request, (commit, committed)) = (Request::parse(request).unwrap(), oneshot::channel());

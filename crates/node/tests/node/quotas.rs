@@ -2,14 +2,19 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::Request;
 use bytes::Bytes;
+use epochal_api::ledger_client::LedgerClient;
+use epochal_api::{ReceiptBatch, SubmitBatch, SubmitRequest};
 use epochal_node::{Config, Credential};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use tokio::time::timeout;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
+use tokio::time::{sleep, timeout};
+use tonic::Streaming;
 
 use crate::solo::Solo;
 
@@ -84,4 +89,50 @@ async fn unfinished_calls_are_bounded_for_each_credential() {
         }
         assert_eq!(ask_status(&solo, "modest").0, Some(200));
     }
+}
+
+/// Opens a connection and a stream on it, unless the node refuses.
+async fn open_stream(
+    solo: &Solo,
+    token: &str,
+    batches: impl Stream<Item = SubmitBatch> + Send + 'static,
+) -> Option<Streaming<ReceiptBatch>> {
+    let mut request = tonic::Request::new(batches);
+    request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+    let mut api = LedgerClient::connect(format!("http://{}", solo.config.api_listen)).await.unwrap();
+    Some(api.submit_batches(request).await.ok()?.into_inner())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_connects_and_writes_without_end_and_never_reads_is_stopped_at_its_own_share() {
+    const GREEDY_CONNECTIONS: usize = 6;
+    /// The windows of HTTP/2 take 3 MiB of this, and the rest is credit.
+    const BYTES_PER_CONNECTION: usize = 6 << 20;
+    let solo = with_two_credentials(|config| config.max_clients = 8);
+    let batch_of = |request: epochal_protocol::Request| SubmitBatch {
+        calls: vec![SubmitRequest { request: request.bytes().clone(), ..SubmitRequest::default() }],
+    };
+    let (long, written) = (solo.batch(0, 1, 500), Arc::new(AtomicUsize::new(0)));
+    let mut unread = Vec::new();
+    for _ in 0..20 {
+        let (written, bytes) = (written.clone(), long.bytes().len());
+        let flood =
+            stream::repeat(batch_of(long.clone())).inspect(move |_| _ = written.fetch_add(bytes, Relaxed));
+        unread.extend(open_stream(&solo, "greedy", flood).await);
+    }
+    assert_eq!(unread.len(), GREEDY_CONNECTIONS);
+    let mut before = 0;
+    while std::mem::replace(&mut before, written.load(Relaxed)) < before {
+        assert!(before < GREEDY_CONNECTIONS * BYTES_PER_CONNECTION, "{before}");
+        sleep(Duration::from_secs(1)).await;
+    }
+
+    let transfers = Vec::from_iter((1..=1000).map(|sequence| batch_of(solo.transfer(sequence, 1))));
+    let mut responses = open_stream(&solo, "modest", stream::iter(transfers)).await.unwrap();
+    let mut receipts = 0;
+    while let Some(response) = timeout(Duration::from_secs(10), responses.message()).await.unwrap().unwrap() {
+        assert!(response.refusals.is_empty() && response.credit.unwrap().units >= 1000);
+        receipts += response.groups.iter().map(|group| group.tags.len()).sum::<usize>();
+    }
+    assert_eq!(receipts, 1000);
 }

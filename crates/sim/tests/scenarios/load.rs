@@ -205,3 +205,17 @@ fn an_overload_of_every_egress_is_cleared() -> Verdict {
     assert!(report.utilisation[&Resource::Egress].busiest_second > 0.9, "{report}");
     Ok(())
 }
+
+/// The client offers twice what the network can take, so seconds of its calls are waiting when the fault strikes.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_deep_backlog_clears_whatever_befalls_its_home() -> Verdict {
+    for fault in ["kill,0", "pause,0", "isolate,0", "lie,0,drop-requests"] {
+        let report =
+            one_client(&format!("--rate 45000 --seconds 4 --cpu-percent 1000 --event 3000,{fault}"))?;
+        assert!(report.timeline[2].p50_ms > 2000.0, "that was no backlog: {fault}\n{report}");
+        assert!(report.longest_gap_ms < 3500.0, "{fault}\n{report}");
+        assert!(report.stats.sends < report.stats.saved * 5 / 4, "{fault}\n{report}");
+    }
+    Ok(())
+}

@@ -1,5 +1,8 @@
 //! The state machine: one queue of calls, and the rules that send a call again.
 
+mod gauges;
+mod overdue;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +10,7 @@ use std::time::Duration;
 use epochal_protocol::{Position, SeededRng, Time};
 use rand::{RngExt, SeedableRng};
 
+pub use self::gauges::{Gauges, LaneGauges};
 use super::balancer::{Balancer, Choice};
 use super::call::{Call, Refusal, Tag};
 use super::health::{Fault, Validator};
@@ -61,6 +65,8 @@ pub struct Policy<V> {
     backing_off: BTreeSet<(Time, Tag)>,
     awaiting_quorum: BTreeSet<Tag>,
     actions: VecDeque<Action<V>>,
+    /// Sends other than the first of each call.
+    resends: u64,
     /// The time of the latest poll.
     now: Time,
     next_tick: Time,
@@ -84,6 +90,7 @@ impl<V: Validator> Policy<V> {
             backing_off: BTreeSet::new(),
             awaiting_quorum: BTreeSet::new(),
             actions: VecDeque::new(),
+            resends: 0,
             now: Time(0),
             next_tick: Time(0),
             newest_committed: Time(0),
@@ -188,7 +195,7 @@ impl<V: Validator> Policy<V> {
         }
         let call = self.remove(tag)?;
         if let Some(slow) = call.history().and_then(|history| history.overdue_at.as_ref())
-            && !self.is_serving(now, slow)
+            && !self.is_serving(now, slow, self.timeout())
         {
             self.balancer.penalty(slow).avoided_until = now + limits::EJECT_SLOW;
         }
@@ -199,6 +206,9 @@ impl<V: Validator> Policy<V> {
     pub fn on_refusal(&mut self, now: Time, validator: &V, tag: Tag, refusal: Refusal) {
         let Some(lane) = self.balancer.lane_mut(validator) else { return };
         let (lane_id, Some(_)) = (lane.id, lane.on_reply(tag)) else { return };
+        if matches!(refusal, Refusal::Busy(_)) {
+            lane.on_busy();
+        }
         if self.kind == Kind::Unary {
             self.balancer.lanes.retain(|lane| lane.id != lane_id);
         }
@@ -345,6 +355,7 @@ impl<V: Validator> Policy<V> {
         if call.has_tried(&validator) {
             call.history_mut().tried.clear();
         }
+        self.resends += u64::from(call.sends > 0);
         call.sends += 1;
         call.lane = lane.id;
         // Closing a lane, or an overdue timer, may have queued it once more.
@@ -363,98 +374,9 @@ impl<V: Validator> Policy<V> {
         self.newest_committed = self.progress.newest_committed();
         if self.progress.is_live(now) {
             self.retries.append(&mut self.awaiting_quorum);
-        } else if !self.awaiting_quorum.is_empty() && self.progress.claim_probe(now) {
+        } else if !self.awaiting_quorum.is_empty() && self.progress.claim_probe(now, limits::PROBE_GAP) {
             self.retries.extend(self.awaiting_quorum.pop_first());
         }
-    }
-
-    /// Queues again those of a lane's calls that are overdue. They also stay in flight, and the first answer wins.
-    fn inspect(&mut self, now: Time, index: usize) {
-        let (timeout, validator) = (self.timeout(), self.balancer.lanes[index].validator.clone());
-        let is_serving = self.is_serving(now, &validator);
-        // In an overload every call is late, and fair queues let other clients' calls overtake it. So neither is evidence
-        // against a validator, and only a probe that another answers first is.
-        let is_overloaded =
-            self.kind != Kind::Unary && self.balancer.are_alternatives_congested(now, &validator);
-        let needs_probe = is_overloaded
-            && self.balancer.lanes[index].used() <= limits::SMALL_LANE
-            && !self.balancer.is_avoided(now, &validator);
-        if self.kind != Kind::Unary {
-            self.balancer.lanes[index].count_silence(now, timeout, is_overloaded);
-        }
-        let is_frozen = self.balancer.lanes[index].is_frozen;
-        loop {
-            let lane = &mut self.balancer.lanes[index];
-            let (lane_id, newest_answered) = (lane.id, lane.newest_answered);
-            let depends = |tag| self.calls.get(&tag).is_some_and(|call| call.lane == lane_id);
-            let Some((tag, sent)) = lane.oldest_timer(depends) else { return };
-            let call = self.calls.get_mut(&tag).expect("it depends on the lane");
-
-            // A validator that answers in order is working through a queue. One that passes a call over has lost it.
-            let is_queueing = is_serving && newest_answered < sent + timeout;
-            let limit = if is_queueing {
-                lane.queueing_limit(tag)
-            } else {
-                timeout.saturating_mul(call.sends).min(limits::MAX_TIMEOUT)
-            };
-            if sent == now || (!is_frozen && now < sent + limit) {
-                return;
-            }
-            let is_overtaken = self.kind != Kind::Submissions || self.newest_committed > sent + limits::TICK;
-            if self.kind == Kind::Submissions
-                && is_overtaken
-                && now < validator.health().last_served() + timeout
-            {
-                validator.health().on_congestion(now);
-            }
-            if is_overloaded && !is_frozen && now < sent + limits::QUEUE_TIMEOUTS * limits::MAX_TIMEOUT {
-                return;
-            }
-            if !self.balancer.has_alternative(tag, call) {
-                self.balancer.lanes[index].restart_oldest_timer(now);
-                continue;
-            }
-            if is_overtaken && !needs_probe && !is_frozen {
-                self.penalise_slowness(now, &validator, is_serving);
-            } else if !is_frozen {
-                if !self.progress.claim_probe(now) {
-                    return;
-                }
-                call.history_mut().overdue_at.get_or_insert_with(|| validator.clone());
-            }
-            self.balancer.lanes[index].stop_oldest_timer();
-            self.retries.insert(tag);
-        }
-    }
-
-    /// A validator with a long queue gets time to shorten it. One that serves this client nothing is avoided, and by
-    /// all clients if it serves none of them.
-    fn penalise_slowness(&mut self, now: Time, validator: &V, is_serving: bool) {
-        let timeout = self.timeout();
-        if is_serving {
-            self.balancer.penalty(validator).paused_until = now + limits::MIN_TIMEOUT;
-            return;
-        }
-        self.balancer.penalty(validator).avoided_until = now + limits::EJECT_SLOW;
-        if self.kind == Kind::Submissions && validator.health().last_served() + timeout < now {
-            validator.health().eject(now, Fault::Slow);
-        }
-    }
-
-    fn timeout(&self) -> Duration {
-        match self.kind {
-            Kind::Submissions => self.progress.timeout(),
-            // A node that is a step behind, or at the head of the log, itself waits for the least timeout.
-            Kind::Unary => limits::MIN_TIMEOUT + 2 * limits::TICK,
-            // A busy node makes reads give way to submissions, so they are given as long as those.
-            Kind::Reads => self.progress.timeout().max(limits::MIN_TIMEOUT + 2 * limits::TICK),
-        }
-    }
-
-    fn is_serving(&self, now: Time, validator: &V) -> bool {
-        let last_served =
-            self.balancer.lane_index(validator).map(|index| self.balancer.lanes[index].last_served);
-        last_served.is_some_and(|last| last > Time(0) && now < last + self.timeout())
     }
 
     /// Sends the validator nothing for a while. Refusals that come together count as one.
