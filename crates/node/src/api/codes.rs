@@ -1,6 +1,7 @@
-//! Maps the replica's errors to the codes that clients and metrics see.
+//! Maps the replica's errors and the ledger's outcomes to the codes that clients and metrics see.
 
 use epochal_api::problem::Code;
+use epochal_protocol::Outcome;
 use epochal_replica::CallError;
 
 /// The API's code for a problem.
@@ -17,5 +18,20 @@ pub fn code_of(error: CallError) -> Code {
         CallError::CatchingUp => Code::CatchingUp,
         CallError::NotYet => Code::NotYet,
         CallError::HistoryMissing => Code::HistoryMissing,
+    }
+}
+
+/// The `outcome` field of a response with a receipt.
+pub fn outcome_name(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Done | Outcome::Moved(_) => "done".into(),
+        Outcome::Held { .. } => "held".into(),
+        Outcome::Resolved(_) => "resolved".into(),
+        Outcome::Scheduled { .. } => "scheduled".into(),
+        Outcome::Created(_) => "created".into(),
+        Outcome::Approvals(_) => "approvals".into(),
+        Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),
+        Outcome::BatchRefused(..) => "batch_refused".into(),
+        Outcome::PartlyRefused(_) => "partly_refused".into(),
     }
 }

@@ -5,13 +5,11 @@ use epochal_api::{
     ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
 };
 use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
-use epochal_protocol::{
-    Account, AccountId, CommitProof, Epoch, Line, Outcome, Position, Reference, codec, lines_of,
-};
+use epochal_protocol::{Account, AccountId, CommitProof, Epoch, Line, Position, Reference, codec, lines_of};
 use epochal_replica::{CallError, Reply, Response};
 
 use crate::account_index::Page;
-use crate::api::codes::code_of;
+use crate::api::codes::{code_of, outcome_name};
 
 /// What all responses have in common.
 pub trait ApiResponse: Default + serde::Serialize {
@@ -150,19 +148,4 @@ pub fn problem(error: CallError) -> api::Problem {
 
 fn proven_at(commit_proof: &CommitProof) -> (u64, u64) {
     commit_proof.ledger_head().map_or((0, 0), |ledger_head| (ledger_head.epoch.0, ledger_head.position.0))
-}
-
-/// The `outcome` field of a response with a receipt.
-pub fn outcome_name(outcome: &Outcome) -> String {
-    match outcome {
-        Outcome::Done | Outcome::Moved(_) => "done".into(),
-        Outcome::Held { .. } => "held".into(),
-        Outcome::Resolved(_) => "resolved".into(),
-        Outcome::Scheduled { .. } => "scheduled".into(),
-        Outcome::Created(_) => "created".into(),
-        Outcome::Approvals(_) => "approvals".into(),
-        Outcome::Refused(refusal) => serde_json::json!(refusal).as_str().unwrap_or("refused").into(),
-        Outcome::BatchRefused(..) => "batch_refused".into(),
-        Outcome::PartlyRefused(_) => "partly_refused".into(),
-    }
 }

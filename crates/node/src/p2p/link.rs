@@ -1,41 +1,19 @@
-//! Frames over one connection, each a 32-bit length and a message, with a bounded queue each way.
+//! Frames over one connection, with a bounded queue each way.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use borsh::BorshSerialize;
-use bytes::Bytes;
 use epochal_protocol::codec::Malformed;
 use epochal_replica::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::frame::{Frame, LENGTH_BYTES};
 use super::handshake::Stream;
 use super::traffic::{Flow, Flows};
 use crate::limits::{LINK_BUFFER_BYTES, LINK_INBOX_BYTES, LINK_OUTBOX_BYTES, MESSAGE_OVERHEAD_BYTES};
-
-const LENGTH_BYTES: usize = 4;
-
-/// A message, encoded once however many it goes to.
-#[derive(Clone)]
-pub struct Frame(Bytes);
-
-impl Frame {
-    /// Encodes a message behind its length.
-    pub fn of(message: &impl BorshSerialize) -> Self {
-        let length = borsh::object_length(message).expect("counting cannot fail");
-        let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
-        (length as u32, message).serialize(&mut bytes).expect("encoding into memory cannot fail");
-        Self(bytes.into())
-    }
-
-    /// The encoded message, without its length.
-    pub fn body(&self) -> &[u8] {
-        &self.0[LENGTH_BYTES..]
-    }
-}
 
 /// A received message's share of its link's inbound budget. While the budget is spent, the link is not read.
 pub type Credit = OwnedSemaphorePermit;

@@ -6,6 +6,7 @@
 //! Each link speaks the newest wire version that its two ends have in common.
 
 mod channel;
+mod frame;
 mod handshake;
 mod hello;
 mod link;
@@ -34,10 +35,11 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::channel::Channel;
+pub use self::frame::Frame;
 use self::handshake::{Connection, Handshaker, OVERTAKEN};
 use self::hello::ConnectionId;
 pub use self::hello::{Build, Hello, SOFTWARE};
-pub use self::link::{Credit, Frame};
+pub use self::link::Credit;
 use self::link::{Outbox, Unsent};
 pub use self::raw_keys::key_in;
 use self::resolver::Owner;

@@ -13,8 +13,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::api::codes::code_of;
-use crate::api::outcome_name;
+use crate::api::codes::{code_of, outcome_name};
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::series::RecentSeries;
 use crate::telemetry::tally::Tally;

@@ -1,4 +1,4 @@
-//! The wire versions that this build speaks, and how each of them encodes a [`Message`].
+//! The wire versions that this build speaks, and how each of them encodes a [`Message`](epochal_replica::Message).
 //!
 //! The replica knows only today's messages. A link to a node of the release before speaks that release's version, and
 //! its messages are translated here, so a network can be upgraded one validator at a time. `docs/compatibility.md` says
@@ -6,26 +6,10 @@
 
 #[cfg(any(test, feature = "next-wire"))]
 mod next;
+mod version;
 
-use epochal_protocol::codec::{self, Malformed};
-use epochal_replica::Message;
-
-use super::link::Frame;
-
-/// One version of the messages between peers.
-#[derive(Clone, Copy)]
-pub struct WireVersion {
-    /// The number by which a hello names it.
-    pub number: u16,
-    /// Gives `None` for a message that this version has no form for. Such a message is not sent.
-    pub encode: fn(&Message) -> Option<Frame>,
-    /// Decodes the body of a frame, which may come from a Byzantine peer.
-    pub decode: fn(&[u8]) -> Result<Message, Malformed>,
-}
-
-/// [`Message`] as it is declared. The number must rise when a release changes the framing or any message.
-const CURRENT: WireVersion =
-    WireVersion { number: 5, encode: |message| Some(Frame::of(message)), decode: codec::decode };
+use self::version::CURRENT;
+pub use self::version::WireVersion;
 
 /// The versions that this build speaks, oldest first. The first release has no version before its own.
 #[cfg(not(feature = "next-wire"))]

@@ -6,7 +6,8 @@
 
 use epochal_protocol::codec::{self, Malformed};
 
-use super::{CURRENT, Frame, WireVersion};
+use super::version::{CURRENT, WireVersion};
+use crate::p2p::Frame;
 
 /// The first byte of the wider tag. No message has it for its tag in [`CURRENT`].
 const WIDE_TAG: u8 = 0xff;
