@@ -54,7 +54,8 @@ tell that from chance. The overload's rate followed the time that the machine's 
 **Tests of single parts.** The roll call, the handover, evidence, checkpoints, startup, the peer table, pending blocks and fetching had run only
 inside whole replicas. With the outbox, the watermarks and the mode, they now have 73 tests on one fixture. To check those, 101 rules were broken, one at
 a time. Each break failed a test of its own part, and each test failed for some break. The tests found no bug in the parts. The author of the
-tests also chose the breaks, so this shows that the tests can fail, and not that they are complete.
+tests also chose the breaks, so this shows that the tests can fail, and not that they are complete. The mempool's admission and forwarder, reads,
+balances, backfill and participation got 21 more later. With one rule broken for each, in a single build, all 21 failed.
 
 **What is left.** `replica.rs` is still about 1,750 lines of routing, over three times the size that we want of a file. Some of it decides as well
 as routes: when to replay, the order of a header's checks, and what to do with a page of checkpoints. Those run only in whole replicas, in the simulator.

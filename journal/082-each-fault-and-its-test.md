@@ -9,7 +9,7 @@ nothing records that they were seen to fail. A test that has never failed may be
 | | |
 |---|---|
 | Port each test back to ce2520c | Not done. Formats and types have changed, so it would be another test, and it would say nothing of today's code |
-| Undo each fix by hand, once | It shows the test's worth on one day. Two tests below had lost theirs since they were written |
+| Undo each fix by hand, once | It shows the test's worth on one day. Two tests turned out to have lost theirs since they were written |
 | **Put each fault back as a planted bug** | `plant` repeats the proof whenever it runs ([journal 083](083-planted-bugs-every-day.md)) |
 
 A planted bug restores the fault's behaviour, and not its code. Where the old code counted node keys, for example, most of these bugs make the

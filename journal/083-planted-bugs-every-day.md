@@ -14,9 +14,15 @@ it was seldom run, and the last run was stopped after 101. Two of those were mis
 The names are in a file of their own, which `plant --record` writes, so that they do not collide with edits to the bugs. A test that fails is
 run again with no bug planted, which replaces running the whole suite that way. A test that runs out of time catches nothing.
 
+With 205 bugs, all were caught. The run took 15 minutes of processor time on a busy 32-core Xeon, or two and a half minutes on six threads, and
+about 12 minutes of processor time to build. Divided among four other machines it took 105 s, nearly all of it two tests that wait for a warning that never comes.
+
 **Names go stale quickly.** Of the names that were taken from earlier runs, several no longer held after a few hours of other changes.
 Most of those were random forgers or seeds, which meet a given rule by chance. So forged QCs, TCs, times and requests, and improper first and last blocks,
-now have scripts in which the test plays the leader, block by block.
+now have scripts in which the test plays the leader, block by block. Eight more names went stale with the next few changes of timing, and six of those bugs
+have scripts too. Others still rest on a seed, so expect a few searches after any such change.
+
+One bug, by which a flood of reads shuts out a light reader, is no longer caught by the scenario that was written for it, and is left to a unit test.
 
 **The two misses** were about public archives. Members vouched for a range that they had not checked, or that only one archive held, and no entry was lost,
 because a later check found the missing volume and made them keep their own copies. That second guard holds only while someone still has a
