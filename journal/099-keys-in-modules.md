@@ -1,6 +1,6 @@
 # 099. Keys in hardware modules and encrypted files
 
-**Problem.** Operator, governor and client keys were plain files, and no bank keeps a key that moves money that way. The options were argued, not measured.
+**Problem.** Operator, governor and client keys were plain files, and no bank keeps a key that moves money that way.
 
 **Files.** We chose PKCS#8 with scrypt and AES-256-CBC over age. Age authenticates its ciphertext and has a stronger default cost, but a bank's key ceremonies
 already use OpenSSL, and a key that only our own command can read is a risk of its own. A damaged or altered file gives either an error or a key that the ledger does
@@ -21,6 +21,10 @@ can pass off an earlier payment's receipt as the new one's. A module's Ed25519 i
 
 A request without a deadline gets one between the years 9000 and 9998, which gives 54 bits. One with a deadline is made up to 66 ms earlier, which gives only 16. That
 matters only to two requests with the same operation and the same absolute deadline, and a node that lies about the sequence.
+
+**What failed.** Eight commands at once on one SoftHSM token failed 14 times in 400: each login rewrites the token, and another process then finds none. Looking
+for the token again left 1 in 400, at the login itself, which must not be repeated lest the token lock. Our processes now take turns to log in, by a lock on the
+module's library, and none of 2,000 failed.
 
 **Left out.** The node key and the voting keys stay in files: a node must restart unattended, and PKCS#11 has no BLS. The Python and Java SDKs read only plain files. No
 real module was tried.

@@ -1,6 +1,9 @@
 //! Ed25519 keys in a hardware module, through PKCS#11 3.0's `CKM_EDDSA`.
 
+use std::fs::{File, TryLockError};
 use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error as ModuleError, RvError};
@@ -71,7 +74,27 @@ pub fn generate(uri: &Uri, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Resu
     read_public(&session, public)
 }
 
+/// Waits until no other process of ours is logging in to this module, and keeps them out until the result is dropped.
+///
+/// SoftHSM rewrites its token at each login, and a process that reads it meanwhile finds no token. The lock is only
+/// advisory, and anyone could hold it, so the wait is bounded.
+fn take_turn(module: &Path) -> Option<File> {
+    const PATIENCE: Duration = Duration::from_secs(10);
+    let (library, began) = (File::open(module).ok()?, Instant::now());
+    while matches!(library.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < PATIENCE {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Some(library)
+}
+
 fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>) -> Result<Session, Error> {
+    let pin = match &uri.pin_file {
+        Some(path) => std::fs::read_to_string(path)
+            .map(Secret::from)
+            .map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?,
+        None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt)?,
+    };
+    let _turn = take_turn(&uri.module);
     let module = Pkcs11::new(&uri.module)
         .map_err(|error| Error::Module(format!("cannot load {}: {error}", uri.module.display())))?;
     // A process initialises a module and logs in to a token only once, however many keys it opens.
@@ -89,12 +112,6 @@ fn log_in(uri: &Uri, writes: bool, ask: impl FnOnce(&str) -> io::Result<Secret>)
         )));
     };
     let session = if writes { module.open_rw_session(slot)? } else { module.open_ro_session(slot)? };
-    let pin = match &uri.pin_file {
-        Some(path) => std::fs::read_to_string(path)
-            .map(Secret::from)
-            .map_err(|error| Error::File { path: path.clone(), flaw: error.to_string() })?,
-        None => ask(&format!("PIN of the token {:?}: ", uri.token)).map_err(Error::Prompt)?,
-    };
     match session.login(UserType::User, Some(&AuthPin::from(pin.lines().next().unwrap_or_default()))) {
         Ok(()) | Err(ModuleError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
         Err(ModuleError::Pkcs11(RvError::PinIncorrect, _)) => Err(Error::WrongPin(uri.token.clone())),

@@ -12,8 +12,9 @@ use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::command::{self, DEADLINE, until};
+use crate::traffic::Traffic;
 
-const NODES: usize = 2;
+const NODES: usize = 4;
 const PAY: &str = "transfer --from 0 --to 1 --amount 1";
 /// Far less than the timeouts that these tests give, which a call that was retried would wait out.
 const AT_ONCE: Duration = Duration::from_secs(20);
@@ -42,7 +43,7 @@ fn grant(cluster: &Cluster, name: &str, nodes: std::ops::Range<usize>, options: 
     }
 }
 
-/// Two validators behind TLS, and a profile with the token `first` and the certificate `first.pem`.
+/// Validators behind TLS, and a profile with the token `first` and the certificate `first.pem`.
 fn secured() -> Cluster {
     let mut cluster = Cluster::found(&[1000; NODES], "");
     issue_certificate(&cluster, "first.pem");
@@ -76,12 +77,15 @@ fn failure(cluster: &Cluster, line: &str) -> Value {
     serde_json::from_str(said.lines().last().unwrap()).unwrap()
 }
 
+fn options(cluster: &Cluster, token: &str) -> Options {
+    let token = Some(fs::read_to_string(cluster.path().join(format!("{token}.token"))).unwrap());
+    Options { token, ca_pem: Some(fs::read(cluster.path().join("first.pem")).unwrap()) }
+}
+
 fn sdk(cluster: &Cluster, token: &str) -> Client {
     let genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
-    let token = Some(fs::read_to_string(cluster.path().join(format!("{token}.token"))).unwrap());
-    let ca_pem = Some(fs::read(cluster.path().join("first.pem")).unwrap());
     let _entered = cluster.runtime.enter();
-    Client::new(Network::new(LightClient::new(genesis).unwrap()), urls(cluster), Options { token, ca_pem })
+    Client::new(Network::new(LightClient::new(genesis).unwrap()), urls(cluster), options(cluster, token))
 }
 
 fn read(cluster: &Cluster, client: &Client) -> Result<(), Error> {
@@ -96,7 +100,7 @@ fn a_wrong_token_certificate_or_scheme_fails_at_once_and_says_which() {
     fs::write(cluster.path().join("wrong.pem"), stranger.cert.pem()).unwrap();
     cluster.succeeds(&format!("{PAY} --sign-to payment.json"));
 
-    let plain = format!("--endpoint {},{}", cluster.endpoint(0), cluster.endpoint(1));
+    let plain = format!("--endpoint {}", urls(&cluster).join(",").replace("https:", "http:"));
     let from_digest = format!("balance 0 --digest {}", cluster.genesis);
     for (mistake, reason, words) in [
         ("--token-file wrong.token", "token_rejected", "does not know that token"),
@@ -134,8 +138,8 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
         (sdk(&cluster, "first"), || fs::read_to_string(cluster.path().join("node-0.log")).unwrap());
     read(&cluster, &first).unwrap();
 
-    // One node's rejection does not fail a call that the other would serve.
-    grant(&cluster, "second", 1..NODES, "");
+    // The others' rejections do not fail a call that one node would serve.
+    grant(&cluster, "second", 1..2, "");
     let second = sdk(&cluster, "second");
     read(&cluster, &second).unwrap();
     cluster.succeeds(&format!("{PAY} --token-file second.token"));
@@ -143,12 +147,11 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
     let revoked = read(&cluster, &second);
     assert!(matches!(revoked, Err(Error::Rejected { why: Rejection::Token, .. })), "{revoked:?}");
 
-    grant(&cluster, "brief", 0..NODES, "--expires 10s");
+    grant(&cluster, "brief", 0..1, "--expires 10s");
     let brief = sdk(&cluster, "brief");
     read(&cluster, &brief).unwrap();
-    until("it expires", || {
-        read(&cluster, &brief).is_err_and(|error| error.to_string().contains("expired at"))
-    });
+    until("it expires", || read(&cluster, &brief).is_err());
+    cluster.fails("status --token-file brief.token", 1, "expired at");
 
     fs::write(cluster.path().join("node-0/config.toml"), "credentials = [").unwrap();
     cluster.signal(0, Signal::HUP);
@@ -176,4 +179,41 @@ fn a_renewed_certificate_serves_new_connections_and_old_ones_go_on() {
     until("the new certificate is served", || works(&cluster, "status --ca-file second.pem"));
     assert_eq!(failure(&cluster, "status")["reason"], "certificate_rejected");
     read(&cluster, &connected).unwrap();
+}
+
+#[test]
+fn every_transfer_settles_once_while_tokens_and_certificates_change_and_a_node_is_killed() {
+    let mut cluster = secured();
+    // The payers accept the next certificate as well, as they would their authority's.
+    let host = cluster.api_address(0).split_once(':').unwrap().0.to_owned();
+    let issued = rcgen::generate_simple_self_signed([host]).unwrap();
+    let first = fs::read_to_string(cluster.path().join("first.pem")).unwrap();
+    fs::write(cluster.path().join("first.pem"), first + &issued.cert.pem()).unwrap();
+
+    let traffic =
+        Traffic::through(&cluster, sdk(&cluster, "first"), &urls(&cluster), &options(&cluster, "first"));
+    for node in 0..NODES {
+        traffic.flows();
+        let name = format!("passing-{node}");
+        grant(&cluster, &name, node..node + 1, "");
+        let passing = sdk(&cluster, &name);
+        read(&cluster, &passing).unwrap();
+        match node {
+            1 => {
+                fs::write(cluster.path().join("api.pem"), issued.cert.pem()).unwrap();
+                fs::write(cluster.path().join("api.key"), issued.signing_key.serialize_pem()).unwrap();
+            }
+            2 => {
+                cluster.kill(0);
+                traffic.flows();
+                cluster.start(0);
+                until("it is back", || works(&cluster, "status"));
+            }
+            _ => (0..NODES).for_each(|node| cluster.signal(node, Signal::HUP)),
+        }
+        cluster.succeeds(&format!("credential {name} --revoke --home node-{node}"));
+        assert!(matches!(read(&cluster, &passing), Err(Error::Rejected { .. })));
+    }
+    traffic.flows();
+    traffic.finish(&cluster);
 }

@@ -131,3 +131,18 @@ fn the_guide_to_keys_works() {
     let desk = Desk::new();
     desk.run(&blocks("docs/keys.md", "sh").replace(MODULES[0], desk.module));
 }
+
+#[test]
+fn commands_that_share_a_module_and_race_for_sequences_each_pay_once() {
+    let desk = Desk::with_token();
+    let client = desk.uri("client");
+    desk.cluster
+        .as_operator(0, &format!("member rotate-client 0 {}", desk.run(&format!("epochal keygen {client}"))));
+    // With one reference, only the deadline tells these requests apart.
+    let pay =
+        format!("epochal transfer --from 0 --to 1 --amount 1 --reference {} --key {client}", "ab".repeat(16));
+    desk.run(&format!(
+        "for n in $(seq 8); do {pay} & pids+=($!); done; for pid in ${{pids[@]}}; do wait $pid; done"
+    ));
+    assert_eq!(desk.cluster.json("balance 1")["balance"], 1_000_008);
+}

@@ -34,12 +34,18 @@ pub fn transfer(signer: &Signer) -> Request {
 impl Traffic {
     /// Each of these nodes is home to some of it.
     pub fn start(cluster: &Cluster, nodes: usize) -> Self {
-        let client = cluster.client(0..nodes);
+        let endpoints: Vec<_> = (0..nodes).map(|node| cluster.endpoint(node)).collect();
+        Self::through(cluster, cluster.client(0..nodes), &endpoints, &Options::default())
+    }
+
+    /// Like [`Self::start`], with these endpoints and options.
+    pub fn through(cluster: &Cluster, client: Client, all: &[String], options: &Options) -> Self {
+        let nodes = all.len();
         let signer = Arc::new(cluster.signer(&client));
         let mut traffic = Self { client, lanes: Vec::new(), saved: Arc::default(), stopping: Arc::default() };
         for lane in 0..LANES * nodes {
-            let endpoints = (0..nodes).map(|n| cluster.endpoint((lane + n) % nodes)).collect();
-            let client = Client::new(traffic.client.network().clone(), endpoints, Options::default());
+            let endpoints = (0..nodes).map(|n| all[(lane + n) % nodes].clone()).collect();
+            let client = Client::new(traffic.client.network().clone(), endpoints, options.clone());
             let (signer, saved, stopping) = (signer.clone(), traffic.saved.clone(), traffic.stopping.clone());
             traffic.lanes.push(cluster.runtime.spawn(async move {
                 while !stopping.load(Relaxed) {
