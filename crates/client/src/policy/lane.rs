@@ -97,9 +97,9 @@ impl<V: Validator> Lane<V> {
         self.credit.is_some_and(|credit| credit < limits::SCARCE_CREDIT && 2 * self.used >= credit.into())
     }
 
-    /// Whether the validator has stated a credit of at least so much.
+    /// Whether the validator has stated a credit of at least so much, and has not gone back on that.
     pub fn grants(&self, credit: u32) -> bool {
-        self.credit.is_some_and(|granted| granted >= credit)
+        self.credit.is_some() && self.limit() >= credit.into()
     }
 
     /// Whether its first credit is still on its way.

@@ -56,6 +56,16 @@ fn a_validator_cannot_use_an_overload_to_hold_a_client_to_less_than_the_others_g
 }
 
 #[test]
+fn nor_can_it_do_so_by_refusing_what_it_has_granted() {
+    let mut rigs = overloaded_neighbours();
+    let rig = &mut rigs[0];
+    (1..64).for_each(|tag| rig.policy.on_refusal(rig.now, &rig.nodes[0], tag, Refusal::Busy(TICK)));
+    rig.now = rig.now + 2 * TICK;
+    rig.grant(0, INITIAL_CREDIT);
+    assert_eq!(rig.counts(), [64, 64, 0, 0]);
+}
+
+#[test]
 fn late_calls_are_not_resent_into_an_overload_but_a_censor_is_still_left() {
     for serves_other_clients in [false, true] {
         let mut rigs = overloaded_neighbours();
