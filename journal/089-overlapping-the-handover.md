@@ -31,7 +31,8 @@ Three sites 80 ms apart, with a close, in `epochal-sim load`. Three seeds each, 
 | 9 validators, 1,000 a second: longest latency | 366, 361, 367 | 328, 318, 323 |
 | The same: worst-window p99 | 272, 270, 270 | 265, 260, 268 |
 
-The first row is the scenario `the_requests_that_miss_a_close_are_spread_during_the_handover`.
+The first row is the scenario `the_requests_that_miss_a_close_are_spread_during_the_handover`. With [short terms](090-short-terms.md), a close that comes just after a
+change of leader has that backlog too: four times of closing gave 450 to 524.
 
 Three smaller things were found on the way, and were not measured apart.
 

@@ -27,16 +27,16 @@ From `epochal-sim load`, one run each, in ms. Sites are 80 ms apart, and the fiv
 | | Before | After |
 |---|---|---|
 | 20 validators, a quarter of the stake censoring, two of them in a row: longest latency | 3,167 | 1,299 |
-| The same, and slow, never handing over | 3,870 | 2,226 |
-| The same stake withholding blocks | 1,634 | 1,684 |
-| Four censors in a row that never hand over, 10 ms apart (`waits`; before at 756ea0e) | 6,000 | 2,310 |
-| The leader frozen: worst-window p99 | 521 | 473 |
-| 9 validators with a close: p50; worst window | 173; 272 | 176; 278 |
-| 12 slow validators with a close: p50; worst window | 240; 421 | 233; 375 |
-| Five regions, 20 validators, with a close: p50; worst window | 264; 479 | 277; 509 |
-| Five regions, 7 validators, one a proven equivocator: worst window; longest latency | 478; 613 | 567; 622 |
-| One site, with a close: p50; worst window | 21; 27 | 21; 28 |
-| 4 validators overloaded: settled a second | 27,500 | 28,900 |
+| The same, and slow, never handing over | 3,870 | 2,045 |
+| The same stake withholding blocks | 1,634 | 1,904 |
+| Four censors in a row that never hand over, 10 ms apart (`waits`; before at 756ea0e) | 6,000 | 2,300 |
+| The leader frozen: worst-window p99 | 521 | 462 |
+| 9 validators with a close: p50; worst window | 173; 272 | 176; 257 |
+| 12 slow validators with a close: p50; worst window | 240; 421 | 241; 360 |
+| Five regions, 20 validators, with a close: p50; worst window | 264; 479 | 287; 494 |
+| Five regions, 7 validators, one a proven equivocator: worst window; longest latency | 478; 613 | 540; 625 |
+| One site, with a close: p50; worst window | 21; 27 | 21; 27 |
+| 4 validators overloaded: settled a second | 27,500 | 28,300 |
 
 More transfers now meet a change of leader, which costs the median a little. Withholding leaders cost more than before, because a leader that has
 proposed now gets [its whole turn for a first QC](084-shown-to-some-and-not-to-others.md).

@@ -40,6 +40,7 @@ a transfer's. The files and types that they name may have moved.
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
 | 089 | [Overlapping the handover](089-overlapping-the-handover.md) | |
 | 090 | [Short terms, and a length that all agree on](090-short-terms.md) | |
+| 091 | [Proposing before the last QC, which was not kept](091-proposing-before-the-last-qc.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | |
 
 ## Handover, keys and membership
