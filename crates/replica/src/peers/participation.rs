@@ -155,7 +155,9 @@ mod tests {
     /// A QC of this view, which seats 0 to 2 have signed.
     fn show_qc(participation: &mut Participation, fixture: &mut Fixture, view: u64) {
         let block = fixture.block(view, fixture.tree.root(), &fixture.root_qc());
-        participation.on_qc(&fixture.cx.committee, &fixture.qc(&block), &fixture.cx.me, fixture.cx.now);
+        let (qc, cx) = (fixture.qc(&block), &fixture.cx);
+        participation.on_qc(&cx.committee, &qc, cx.now);
+        participation.on_qc_of_a_peer(&cx.committee, &qc, &cx.me, cx.now);
     }
 
     #[test]
