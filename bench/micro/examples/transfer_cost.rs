@@ -1,9 +1,10 @@
-//! Times execution on one core: `cargo run --release --example transfer_cost`.
+//! Times execution: `cargo run --release --example transfer_cost -- [HASHING_THREADS] [REQUESTS_IN_A_BLOCK]`.
 
+use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochal_ledger::{BadGenesis, Genesis, Ledger, MemoryPages, PageIndex, Tip};
+use epochal_ledger::{BadGenesis, Genesis, Ledger, MemoryPages, PageIndex, Tip, share_hashing_within_pool};
 use epochal_protocol::*;
 use rand::{RngExt, SeedableRng};
 
@@ -11,10 +12,19 @@ use rand::{RngExt, SeedableRng};
 #[path = "../../../crates/ledger/tests/rules/fixture.rs"]
 mod fixture;
 
-const BLOCKS: u64 = 100;
-const REQUESTS: u64 = 2_000;
+const REQUESTS: u64 = 200_000;
 
-fn main() {
+fn main() -> Result<(), Box<dyn Error>> {
+    let argument = |at| std::env::args().nth(at);
+    let threads = argument(1).map_or(Ok(1), |text| text.parse())?;
+    let block = argument(2).map_or(Ok(2_000), |text| text.parse())?;
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| share_hashing_within_pool());
+    pool.build()?.install(|| print_table(block));
+    Ok(())
+}
+
+fn print_table(block: u64) {
     println!("accounts  clients  order      µs/request  effect bytes/request");
     for (accounts, clients, reversed) in [
         (16, 4, false),
@@ -23,8 +33,9 @@ fn main() {
         (1_000_000, 1_000_000, false),
         (64_000_000, 2_000, false),
     ] {
-        let (spent, bytes) = measure(accounts, clients, reversed);
-        let (requests, order) = ((BLOCKS * REQUESTS) as f64, if reversed { "reversed" } else { "in order" });
+        let (spent, bytes) = measure(accounts, clients, reversed, block);
+        let (requests, order) =
+            ((REQUESTS / block * block) as f64, if reversed { "reversed" } else { "in order" });
         let (micros, bytes) = (1e6 * spent.as_secs_f64() / requests, bytes as f64 / requests);
         println!("{accounts:>8} {clients:>8}  {order} {micros:>12.2} {bytes:>21.1}");
     }
@@ -32,7 +43,7 @@ fn main() {
 
 /// One transfer to a request, between uniformly random accounts. Sixteen accounts are one leaf of the state
 /// tree, which leaves the cost of the rules and the log tree alone.
-fn measure(accounts: u64, clients: u64, reversed: bool) -> (Duration, usize) {
+fn measure(accounts: u64, clients: u64, reversed: bool, block_len: u64) -> (Duration, usize) {
     let (mut genesis, key) = (fixture::genesis(&[10; 4]), fixture::key(fixture::client(0)));
     genesis.clients = vec![genesis.clients[0]; clients as usize];
     genesis.accounts.truncate(1);
@@ -48,8 +59,8 @@ fn measure(accounts: u64, clients: u64, reversed: bool) -> (Duration, usize) {
         fixture::signed(&key, client, *sequence - 1, &fixture::pay(from, to, 1))
     };
     let (mut spent, mut bytes) = (Duration::ZERO, 0);
-    for block in 1..=BLOCKS {
-        let mut requests: Vec<_> = (0..REQUESTS).map(|_| request()).collect();
+    for block in 1..=REQUESTS / block_len {
+        let mut requests: Vec<_> = (0..block_len).map(|_| request()).collect();
         if reversed {
             requests.reverse();
         }

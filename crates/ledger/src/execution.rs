@@ -19,8 +19,8 @@ use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
-use crate::simd_hash;
 use crate::state::{Damage, Effects};
+use crate::{parallel, simd_hash};
 
 /// How many requests have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
@@ -135,8 +135,8 @@ impl<'a> Run<'a> {
     pub fn finish(self, before: LedgerHead) -> Execution {
         let Self { context, entries, frontier, skipped, governs, .. } = self;
         meter::note(Usage::UpdateTrees(entries.len()));
-        let new_nodes = grow_log_tree(frontier, &entries);
-        let (effects, state_root) = context.state.end_block();
+        let ((effects, state_root), new_nodes) =
+            parallel::join(|| context.state.end_block(), entries.len(), || grow_log_tree(frontier, &entries));
         let ledger_head = LedgerHead {
             position: Position(new_nodes.after().leaves()),
             log_root: if entries.is_empty() { before.log_root } else { new_nodes.after().root() },
@@ -222,7 +222,8 @@ impl<'a> Run<'a> {
 /// The nodes that `entries` add to the log tree whose frontier is `before`.
 pub fn grow_log_tree(before: Frontier, entries: &[Entry]) -> NewNodes {
     let join_pairs = |nodes: &[_]| simd_hash::join_pairs(Domain::LOG_NODE, nodes);
-    NewNodes::by_levels(before, simd_hash::hash_entries(entries), join_pairs)
+    let hashes = parallel::map(entries.chunks(parallel::MIN_PART).collect(), simd_hash::hash_entries);
+    NewNodes::by_levels(before, hashes.concat(), join_pairs)
 }
 
 /// Marks a request's sequence as used, and counts a ring that a client borrows or returns against its member.

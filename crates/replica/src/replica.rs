@@ -13,6 +13,7 @@ use epochal_protocol::{
     LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
     SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, VERSION, Verified, View, Vote,
 };
+use rand::Rng;
 
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
 use crate::context::Context;
@@ -106,7 +107,7 @@ impl Replica {
         };
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
-        let startup = Startup::new(&mut rng);
+        let (startup, mempool) = (Startup::new(&mut rng), Mempool::new(rng.next_u64()));
         let mut out = Outbox::new(cx.committee.network(), rng, logged, now);
         let (mut mode, mut blocks) = (Mode::StateSync(None), Vec::new());
         if let Some(state) = state {
@@ -120,7 +121,7 @@ impl Replica {
             startup,
             out,
             epoch: EpochState::new(&cx, &safety, last_commit.as_ref()),
-            mempool: Mempool::default(),
+            mempool,
             forwarder: Forwarder::default(),
             proposal_queue: ProposalQueue::default(),
             timing: Timing::default(),

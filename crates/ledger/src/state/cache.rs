@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::changes::{Changes, Which};
 use super::hashing::Node;
 use super::page::{LEAVES_PER_PAGE, Page, PageIndex, RECORDS_PER_PAGE};
+use crate::parallel;
 
 const CACHE_LINE: usize = 64;
 
@@ -144,6 +145,12 @@ impl Cache {
             .is_some_and(|cached| cached.page == page)
             .then_some(was)
             .or_else(|| self.peek(page))
+    }
+
+    /// The frames in these slots, which must all differ.
+    pub fn frames_mut(&mut self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = &mut Frame> {
+        let cached = parallel::borrow_each(&mut self.slots, slots.map(|slot| slot.0));
+        cached.into_iter().map(|cached| &mut cached.frame)
     }
 
     /// The delta of a delta-only page.

@@ -145,7 +145,7 @@ impl State {
 
     /// The approximate size of the state in bytes, not counting all-zero regions.
     pub fn size(&self) -> u64 {
-        self.tree.pages() * PAGE_BYTES as u64
+        self.tree.allocated_pages() * PAGE_BYTES as u64
     }
 }
 

@@ -37,6 +37,17 @@ impl EffectsWriter {
         }
     }
 
+    /// Adds what another writer has noted, at later addresses.
+    pub fn append(&mut self, later: &Self) {
+        let mut reader = Reader { rest: &later.bytes, next: 0 };
+        // Only its first word is encoded differently here, since only that one skips from address zero.
+        if let Some((word, value)) = reader.word() {
+            self.push(word, value.to_le_bytes());
+            self.bytes.extend_from_slice(reader.rest);
+            self.next_word = later.next_word;
+        }
+    }
+
     fn push(&mut self, word: u64, value: [u8; 8]) {
         write_varint(&mut self.bytes, word - self.next_word);
         write_varint(&mut self.bytes, u64::from_le_bytes(value));

@@ -50,10 +50,14 @@ pub use tree::{RootBuilder, state_root};
 use write_back::WriteBack;
 pub use write_back::{Flush, Flushed, Update};
 
+use crate::parallel;
+
 /// Pages that are read from the source in one call.
 const READ_BATCH: usize = 256;
-/// How many records are hashed together: few enough to stay in the processor's caches between passes.
-const STRIDE: usize = 128;
+/// How many pages are hashed together: few enough to stay in the processor's caches between passes.
+const STRIDE: usize = 64;
+/// How many written records one thread takes at a time.
+const PART: usize = 256;
 /// A block may change this many pages however small the cache is. With fewer, verifying the block's
 /// certificate would cost more than reading its pages.
 const MIN_BLOCK_PAGES: usize = 2048;
@@ -157,29 +161,21 @@ impl State {
     pub fn end_block(&mut self) -> (Effects, Hash) {
         let mut layer = std::mem::take(&mut self.open);
         // The sort is stable, so the first of each address has the value from before the block.
-        layer.sort_by_key(|replaced| replaced.address);
+        parallel::sort_by_key(&mut layer, |replaced| replaced.address);
         layer.dedup_by(|later, first| {
             let repeats = later.address == first.address;
             repeats.then(|| self.cache.unpin(page_of(later), later.slot)).is_some()
         });
 
-        let mut effects = EffectsWriter::with_room_for(layer.len());
-        let (mut pages, mut hashes) = (Vec::with_capacity(layer.len()), Vec::with_capacity(layer.len()));
-        let mut rest = &layer[..];
-        while let Some(last) = rest.get(STRIDE).or(rest.last()) {
-            let stride =
-                rest.split_off(..rest.partition_point(|r| page_of(r) <= page_of(last))).expect("within");
-            stride.iter().for_each(|r| self.cache[r.slot].frame.prefetch_leaf(leaf_in_page(r.address)));
-            self.rehash_leaves(stride.iter().map(|r| (r.slot, leaf_in_page(r.address))).collect());
-            stride
-                .iter()
-                .for_each(|r| effects.note(r.address, &r.old, self.cache[r.slot].frame.record(r.address)));
-            let mut leaves = Vec::with_capacity(stride.len() * LEAVES_PER_PAGE);
-            for page in stride.chunk_by(|a, b| a.slot == b.slot) {
-                leaves.extend_from_slice(&self.cache[page[0].slot].frame.leaves[..]);
-                pages.push(page_of(&page[0]).0);
-            }
-            hashes.extend(join_pages(&leaves));
+        let by_page = Vec::from_iter(layer.chunk_by(|a, b| a.slot == b.slot));
+        let pages = by_page.iter().map(|writes| page_of(&writes[0]).0).collect();
+        let frames = self.cache.frames_mut(by_page.iter().map(|writes| writes[0].slot));
+        let parts = parallel::parts(frames.zip(by_page.iter().copied()), PART, |(_, writes)| writes.len());
+        let (mut effects, mut hashes) =
+            (EffectsWriter::with_room_for(layer.len()), Vec::with_capacity(by_page.len()));
+        for (part_effects, part_hashes) in parallel::map(parts, hash_written_pages) {
+            effects.append(&part_effects);
+            hashes.extend(part_hashes);
         }
         self.tree.update(pages, hashes);
         let effects = effects.finish();
@@ -428,6 +424,38 @@ impl State {
         let open = self.open.iter().filter(move |replaced| range.contains(&replaced.address));
         self.layers.iter().flat_map(move |layer| within(layer, start..end)).chain(open).rev()
     }
+}
+
+/// Rehashes the leaves that were written in some ascending pages. Returns the effects, and each page's new hash.
+fn hash_written_pages(mut pages: Vec<(&mut Frame, &[Replaced])>) -> (EffectsWriter, Vec<Node>) {
+    fn leaves_of(writes: &[Replaced]) -> impl Iterator<Item = usize> {
+        let by_leaf = writes.chunk_by(|a, b| leaf_in_page(a.address) == leaf_in_page(b.address));
+        by_leaf.map(|writes| leaf_in_page(writes[0].address))
+    }
+
+    let mut effects = EffectsWriter::with_room_for(pages.iter().map(|(_, writes)| writes.len()).sum());
+    let mut hashes = Vec::with_capacity(pages.len());
+    let mut leaves = Vec::with_capacity(pages.len().min(STRIDE) * LEAVES_PER_PAGE);
+    for stride in pages.chunks_mut(STRIDE) {
+        let mut written = Vec::with_capacity(2 * stride.len());
+        for (frame, writes) in &*stride {
+            for leaf in leaves_of(writes) {
+                frame.prefetch_leaf(leaf);
+                written.push(&frame.bytes.as_chunks().0[leaf]);
+            }
+        }
+        let mut rehashed = hash_leaves(written).into_iter();
+        leaves.clear();
+        for (frame, writes) in stride {
+            leaves_of(writes).zip(&mut rehashed).for_each(|(leaf, hash)| frame.leaves[leaf] = hash);
+            writes
+                .iter()
+                .for_each(|write| effects.note(write.address, &write.old, frame.record(write.address)));
+            leaves.extend_from_slice(&frame.leaves[..]);
+        }
+        hashes.extend(join_pages(&leaves));
+    }
+    (effects, hashes)
 }
 
 fn page_of(replaced: &Replaced) -> PageIndex {

@@ -302,3 +302,36 @@ fn a_few_shed_pages_that_changed_throughout_are_flushed_to_make_room() {
     }
     assert_eq!(state.room_for_block(), at_first);
 }
+
+/// Large blocks, of which one is rolled back. Returns the effects and root of each.
+fn large_blocks() -> Vec<(Effects, Hash)> {
+    let ((mut state, _), mut records, mut results) = (empty_state(1 << 16), BTreeMap::new(), Vec::new());
+    for block in 1..=3_u64 {
+        let before = records.clone();
+        for nth in 0..6000 {
+            let address = FIRST_ACCOUNT + (nth * nth + block).wrapping_mul(2_654_435_761) % 400_000;
+            state.put(address, record(nth % 50)).unwrap();
+            records.insert(address, record(nth % 50));
+        }
+        let (effects, root) = state.end_block();
+        let mut expected = EffectsWriter::with_room_for(0);
+        for (&address, new) in &records {
+            expected.note(address, &before.get(&address).copied().unwrap_or_default(), new);
+        }
+        assert_eq!((&effects, root), (&expected.finish(), root_of(&records)));
+        results.push((effects, root));
+        if block == 2 {
+            state.roll_back();
+            records = before;
+        }
+        assert_eq!(state.tree.pages(), state.tree.occupied(PageIndex(0)).count() as u64);
+    }
+    results
+}
+
+#[test]
+fn a_block_that_is_hashed_by_several_threads_has_the_same_effects_and_root() {
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(3).start_handler(|_| crate::share_hashing_within_pool());
+    assert_eq!(pool.build().unwrap().install(large_blocks), large_blocks());
+}

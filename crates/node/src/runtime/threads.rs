@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use epochal_ledger::share_hashing_within_pool;
 use epochal_protocol::BatchVerifier;
 use epochal_replica::{
     Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, Job, JobStep, Lane, Task,
@@ -61,7 +62,16 @@ impl Threads {
         }
         let (inputs, fetches) = (threads.executor.clone(), threads.fetches.clone());
         threads.spawn("executor".into(), move |inbox| {
-            run_executor(&inputs, &fetches, inbox);
+            // The executor is one of the pool's threads, and the others help it to hash large blocks.
+            let pool = rayon::ThreadPoolBuilder::new()
+                .num_threads(workers.div_ceil(limits::CORES_PER_HASHING_THREAD))
+                .thread_name(|_| "hashing".into())
+                .start_handler(|_| share_hashing_within_pool())
+                .use_current_thread()
+                .build()
+                .map_err(|error| Error::System(std::io::Error::other(error)))?;
+            share_hashing_within_pool();
+            pool.install(|| run_executor(&inputs, &fetches, inbox));
             Ok(())
         })?;
         for _ in 0..workers.clamp(MIN_PAGE_READERS, MAX_PAGE_READERS) {

@@ -49,6 +49,11 @@ pub(crate) struct Unchecked {
 }
 
 impl Mempool {
+    /// An empty mempool, whose tables are hashed with this secret seed.
+    pub fn new(seed: u64) -> Self {
+        Self { pool: Pool::new(seed), ..Self::default() }
+    }
+
     /// The verified requests that are held.
     pub fn len(&self) -> usize {
         self.pool.len()

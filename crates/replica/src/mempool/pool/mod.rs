@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use epochal_flow::{FairLevel, Queue};
 use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 
 use super::window::Placed;
 use crate::call::ByConnection;
@@ -19,11 +21,14 @@ use crate::{CallId, ConnectionId};
 
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
+/// A table this small is not worth shrinking once a backlog has cleared.
+const MIN_CAPACITY: usize = 128;
 
 /// Amounts are in units of credit.
 #[derive(Debug, Default)]
 pub(super) struct Pool {
-    held: BTreeMap<RequestId, Held>,
+    /// Hashed, because every entry of every block is looked up here twice.
+    held: IndexMap<RequestId, Held, FixedState>,
     /// What each connection holds. None holds nothing.
     shares: BTreeMap<ConnectionId, usize>,
     /// Either queue may also name requests that have since left that stage. Those are skipped.
@@ -57,6 +62,11 @@ pub(super) fn units(request: &Request) -> usize {
 }
 
 impl Pool {
+    /// The seed must be secret, so that no client can choose sequences that collide.
+    pub fn new(seed: u64) -> Self {
+        Self { held: IndexMap::with_hasher(FixedState::with_seed(seed)), ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.held.len()
     }
@@ -110,7 +120,10 @@ impl Pool {
 
     /// Lets a request go, and says who was waiting for it.
     pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
-        let Some(held) = self.held.remove(&id) else { return Vec::new() };
+        let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
+        if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
+            self.held.shrink_to(2 * self.held.len());
+        }
         let units = units(&held.request);
         *self.amount_at(held.stage) -= units;
         let share = self.shares.get_mut(&held.connection).expect("it holds this request");
@@ -143,7 +156,9 @@ impl Pool {
     /// The leader that had some of them will make no more blocks.
     pub fn requeue_sent(&mut self) {
         let sent = self.held.iter().filter(|(_, held)| matches!(held.stage, Stage::Sent(_)));
-        for id in Vec::from_iter(sent.map(|(id, _)| *id)) {
+        let mut sent = Vec::from_iter(sent.map(|(id, _)| *id));
+        sent.sort_unstable();
+        for id in sent {
             self.requeue(id);
         }
     }
@@ -185,7 +200,10 @@ impl Pool {
             Stage::Sent(at) => all || now - at >= OVERDUE,
             Stage::Placed => false,
         };
-        self.held.values().filter(is_overdue).map(|held| Request::clone(&held.request)).collect()
+        let mut overdue =
+            Vec::from_iter(self.held.values().filter(is_overdue).map(|held| Request::clone(&held.request)));
+        overdue.sort_unstable_by_key(Request::id);
+        overdue
     }
 
     /// Returns the stage that the request was at, if it is held.

@@ -1,0 +1,113 @@
+//! Fork-join parallelism for the hashing at the end of a block.
+//!
+//! The ledger starts no threads. On a thread that has asked for it, work is offered to the idle threads of its Rayon pool,
+//! and the caller does whatever none of them has taken. Anywhere else the same parts run one after another. The results
+//! are the same either way.
+
+use std::cell::Cell;
+
+use rayon::prelude::*;
+
+/// The fewest hashes in a part. They take about as long as waking a thread does.
+pub(crate) const MIN_PART: usize = 512;
+
+thread_local! {
+    static SHARES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Lets ledgers on this thread share their hashing with the other threads of its Rayon pool. The pool should have no other
+/// use, since a thread that waits for a part takes up any job of its pool meanwhile.
+pub fn share_hashing_within_pool() {
+    SHARES.set(rayon::current_thread_index().is_some() && rayon::current_num_threads() > 1);
+}
+
+fn is_shared() -> bool {
+    SHARES.get()
+}
+
+/// The result for each part, in order.
+pub(crate) fn map<T: Send, R: Send>(parts: Vec<T>, work: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
+    if parts.len() > 1 && is_shared() {
+        parts.into_par_iter().map(work).collect()
+    } else {
+        parts.into_iter().map(work).collect()
+    }
+}
+
+/// Runs `own` on this thread, and `other`, which computes so many `hashes`, beside it if that is worthwhile.
+pub(crate) fn join<A, B: Send>(
+    own: impl FnOnce() -> A,
+    hashes: usize,
+    other: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if hashes < MIN_PART || !is_shared() {
+        return (own(), other());
+    }
+    let mut second = None;
+    let first = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| second = Some(other()));
+        own()
+    });
+    (first, second.expect("a scope waits for what it spawned"))
+}
+
+/// A stable sort.
+pub(crate) fn sort_by_key<T: Send>(items: &mut [T], key: impl Fn(&T) -> u64 + Sync) {
+    if items.len() > 8 * MIN_PART && is_shared() {
+        items.par_sort_by_key(key);
+    } else {
+        items.sort_by_key(key);
+    }
+}
+
+/// Borrows the items at these places all at once, so that parts can change them side by side.
+///
+/// # Panics
+/// If a place is out of range, or is given twice.
+pub(crate) fn borrow_each<T>(items: &mut [T], places: impl Iterator<Item = u32>) -> Vec<&mut T> {
+    let mut ascending =
+        Vec::from_iter(places.zip(0..).map(|(place, nth): (_, u64)| u64::from(place) << 32 | nth));
+    ascending.sort_unstable();
+    let mut borrowed = Vec::from_iter(ascending.iter().map(|_| None));
+    let (mut rest, mut passed) = (items.iter_mut(), 0);
+    for key in ascending {
+        let (place, nth) = ((key >> 32) as usize, key as u32 as usize);
+        borrowed[nth] = rest.nth(place.checked_sub(passed).expect("each place is given once"));
+        passed = place + 1;
+    }
+    borrowed.into_iter().map(|item| item.expect("each place is in range")).collect()
+}
+
+/// Groups consecutive items into parts that each weigh at least `least`, except perhaps the last.
+pub(crate) fn parts<T>(
+    items: impl Iterator<Item = T>,
+    least: usize,
+    weight: impl Fn(&T) -> usize,
+) -> Vec<Vec<T>> {
+    let (mut parts, mut room) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        if room == 0 {
+            parts.push(Vec::with_capacity(parts.last().map_or(0, Vec::capacity)));
+            room = least;
+        }
+        room = room.saturating_sub(weight(&item));
+        parts.last_mut().expect("one was begun").push(item);
+    }
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_are_borrowed_in_the_order_asked_for() {
+        let mut items = ['a', 'b', 'c', 'd'];
+        assert_eq!(borrow_each(&mut items, [3, 0, 2].into_iter()), [&mut 'd', &mut 'a', &mut 'c']);
+    }
+
+    #[test]
+    fn a_part_ends_once_it_is_heavy_enough() {
+        assert_eq!(parts([1, 2, 5, 1].into_iter(), 3, |&item| item), [vec![1, 2], vec![5], vec![1]]);
+    }
+}
