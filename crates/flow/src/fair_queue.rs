@@ -24,8 +24,19 @@ pub struct FairQueue<K, T> {
 #[derive(Debug)]
 struct Queue<T> {
     weight: u32,
-    items: VecDeque<(T, usize)>,
+    /// Those that were pushed ahead, and the others.
+    lines: [VecDeque<(T, usize)>; 2],
     size: usize,
+}
+
+impl<T> Queue<T> {
+    fn first_line(&mut self) -> &mut VecDeque<(T, usize)> {
+        &mut self.lines[usize::from(self.lines[0].is_empty())]
+    }
+
+    fn last_line(&mut self) -> &mut VecDeque<(T, usize)> {
+        &mut self.lines[usize::from(!self.lines[1].is_empty())]
+    }
 }
 
 impl<K: Copy + Ord, T> FairQueue<K, T> {
@@ -41,21 +52,15 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     /// Adds an item, and returns those that were dropped to make room, which may include this one.
     pub fn push(&mut self, flow: Flow<K>, item: T, size: usize) -> Vec<T> {
-        self.push_after(flow, item, size, |_| true)
+        self.push_or_pass(flow, item, size, false)
     }
 
-    /// Like [`Self::push`], but the item waits only behind those of its flow that `precede` it. They must be the first.
-    pub fn push_after(
-        &mut self,
-        flow: Flow<K>,
-        item: T,
-        size: usize,
-        precede: impl Fn(&T) -> bool,
-    ) -> Vec<T> {
-        let empty = || Queue { weight: flow.weight, items: VecDeque::new(), size: 0 };
+    /// Like [`Self::push`], but an item that `passes` waits only behind those of its flow that also did.
+    pub fn push_or_pass(&mut self, flow: Flow<K>, item: T, size: usize, passes: bool) -> Vec<T> {
+        let empty = || Queue { weight: flow.weight, lines: Default::default(), size: 0 };
         let queue = self.queues.entry(flow.key).or_insert_with(empty);
         queue.weight = flow.weight;
-        queue.items.insert(queue.items.partition_point(|(item, _)| precede(item)), (item, size));
+        queue.lines[usize::from(!passes)].push_back((item, size));
         queue.size += size;
         self.size += size;
         self.scheduler.activate(flow);
@@ -65,7 +70,7 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
             let load = |queue: &Queue<T>| ((queue.size as u128) << 32) / u128::from(queue.weight.max(1));
             let (&longest, _) =
                 self.queues.iter().max_by_key(|(_, queue)| load(queue)).expect("over capacity");
-            dropped.extend(self.take(longest, VecDeque::pop_back));
+            dropped.extend(self.take(longest, |queue| queue.last_line().pop_back()));
         }
         dropped
     }
@@ -73,14 +78,17 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     /// Takes the next item to serve. The caller must [`charge`](Self::charge) its flow for it.
     pub fn pop(&mut self) -> Option<(Flow<K>, T)> {
         let (flow, _) = self.scheduler.select()?;
-        Some((flow, self.take(flow.key, VecDeque::pop_front).expect("an active flow has an item")))
+        Some((
+            flow,
+            self.take(flow.key, |queue| queue.first_line().pop_front()).expect("an active flow has an item"),
+        ))
     }
 
     /// The item that [`Self::pop`] would take, and what is left of its flow's turn. It lets a large item be served in
     /// parts, each of which is charged, and be popped before the last of them is.
     pub fn peek_mut(&mut self) -> Option<(Flow<K>, usize, &mut T)> {
         let (flow, turn) = self.scheduler.select()?;
-        let front = self.queues.get_mut(&flow.key).and_then(|queue| queue.items.front_mut());
+        let front = self.queues.get_mut(&flow.key).and_then(|queue| queue.first_line().front_mut());
         Some((flow, turn, &mut front.expect("an active flow has an item").0))
     }
 
@@ -89,38 +97,39 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         self.scheduler.charge(flow, cost);
     }
 
-    /// The items of one flow, oldest first.
+    /// The items of one flow, in the order in which they will be served.
     pub fn waiting(&self, key: K) -> impl Iterator<Item = &T> {
-        self.queues.get(&key).into_iter().flat_map(|queue| &queue.items).map(|(item, _)| item)
+        self.queues.get(&key).into_iter().flat_map(|queue| queue.lines.iter().flatten()).map(|(item, _)| item)
     }
 
     /// Removes the oldest of a flow's items that is `unwanted`.
     pub fn remove(&mut self, key: K, unwanted: impl FnMut(&T) -> bool) -> Option<T> {
         let index = self.waiting(key).position(unwanted)?;
-        self.take(key, |items| items.remove(index))
+        self.take(key, |Queue { lines: [ahead, others], .. }| match index.checked_sub(ahead.len()) {
+            Some(index) => others.remove(index),
+            None => ahead.remove(index),
+        })
     }
 
     /// Removes items from the front of every flow for as long as they are `stale`.
     pub fn expire(&mut self, stale: impl Fn(&T) -> bool) -> Vec<T> {
         let mut expired = Vec::new();
         for key in Vec::from_iter(self.queues.keys().copied()) {
-            while let Some(item) = self.take(key, |items| items.pop_front_if(|(item, _)| stale(item))) {
+            while let Some(item) =
+                self.take(key, |queue| queue.first_line().pop_front_if(|(item, _)| stale(item)))
+            {
                 expired.push(item);
             }
         }
         expired
     }
 
-    fn take(
-        &mut self,
-        key: K,
-        pick: impl FnOnce(&mut VecDeque<(T, usize)>) -> Option<(T, usize)>,
-    ) -> Option<T> {
+    fn take(&mut self, key: K, pick: impl FnOnce(&mut Queue<T>) -> Option<(T, usize)>) -> Option<T> {
         let queue = self.queues.get_mut(&key)?;
-        let (item, size) = pick(&mut queue.items)?;
+        let (item, size) = pick(queue)?;
         queue.size -= size;
         self.size -= size;
-        if queue.items.is_empty() {
+        if queue.first_line().is_empty() {
             self.queues.remove(&key);
             self.scheduler.deactivate(key);
         }
@@ -162,6 +171,15 @@ mod tests {
         assert_eq!(offer(A), [8, 9]);
         assert_eq!(offer(B), [7, 6, 5, 4, 3, 2, 6, 7, 8, 9]);
         assert_eq!([A, B].map(|flow| queue.waiting(flow.key).count()), [2, 6]);
+    }
+
+    #[test]
+    fn items_that_pass_keep_their_order_and_are_dropped_last() {
+        let mut queue = FairQueue::new(1, 4);
+        let pushed = [(1, false), (10, true), (2, false), (11, true), (12, true)];
+        let dropped = pushed.into_iter().flat_map(|(item, passes)| queue.push_or_pass(A, item, 1, passes));
+        assert_eq!(Vec::from_iter(dropped), [2]);
+        assert_eq!(drain(&mut queue), [10, 11, 12, 1]);
     }
 
     #[test]

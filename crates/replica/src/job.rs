@@ -30,6 +30,8 @@ pub struct Job {
 pub(crate) enum Work {
     Payload(BlockRef, Payload),
     Shards(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
+    /// Shards that need only be decoded.
+    CertifiedShards(BlockRef, Box<Header>, BTreeMap<u16, Bytes>),
     PayloadPart(BlockRef, PayloadPart),
     Receipts(ReceiptBatch),
     Requests(Checker, Vec<Request>),
@@ -89,6 +91,7 @@ impl Job {
             self.work,
             Work::Payload(..)
                 | Work::Shards(..)
+                | Work::CertifiedShards(..)
                 | Work::PayloadPart(..)
                 | Work::Build(..)
                 | Work::Receipts(_)
@@ -104,7 +107,11 @@ impl Job {
             Work::Requests(_, requests) => requests.iter().map(|request| request.bytes().len()).sum(),
             Work::Batch(check) => check.bytes(),
             Work::PayloadPart(_, part) => part.bytes(),
-            Work::Build(..) | Work::Receipts(_) | Work::Entries(..) | Work::StateSync(_) => 0,
+            Work::CertifiedShards(..)
+            | Work::Build(..)
+            | Work::Receipts(_)
+            | Work::Entries(..)
+            | Work::StateSync(_) => 0,
         }
     }
 
@@ -129,6 +136,10 @@ impl Job {
                 }
                 None => Finding::Payload(at, Verdict::Undecodable),
             },
+            Work::CertifiedShards(at, header, held) => Finding::Payload(
+                at,
+                blocks::decode(&header, &held).map_or(Verdict::Undecodable, Verdict::Valid),
+            ),
             Work::Payload(at, payload) => {
                 let part = |part| Self::new(self.network, &mut self.rng, Work::PayloadPart(at, part));
                 let mut parts: Vec<_> =

@@ -19,6 +19,8 @@ pub(crate) const COSTLY_PER_BLOCK: usize = 4;
 /// A payload that has been decoded takes up to three times its bytes.
 pub(crate) const PENDING_BLOCKS: usize = 128;
 pub(crate) const PENDING_BLOCK_BYTES: usize = 64 << 20;
+/// Blocks whose signatures are being checked at once.
+pub(crate) const CHECKING_BLOCKS: usize = WINDOW as usize / 2;
 /// Blocks that may wait for the executor. A vote on any block beyond these would need one of their results.
 pub(crate) const RUNNING_BLOCKS: usize = 2 * WINDOW as usize;
 /// Peers' requests that wait at one server. Each node key may have only a few of them.

@@ -806,7 +806,7 @@ impl Replica {
         let EpochState { pending, tree, .. } = &mut self.epoch;
         pending.prune(tree.root().height);
         if matches!(&self.mode, Mode::Live(executor) if !executor.is_congested()) {
-            pending.assemble(self.safety.view(), tree, &mut self.out);
+            pending.assemble(&self.cx, &self.safety, tree, &mut self.out);
         }
     }
 
@@ -1423,8 +1423,8 @@ impl Replica {
         Ok(())
     }
 
-    /// A live node replays if the blocks up to the last commit are too many to fetch, or have not come. It does not if it
-    /// holds them all: after a power loss of every node, they may be the only form in which the entries exist.
+    /// A live node replays if it lacks a block that is too far below the last commit to fetch, or that has not come. It does
+    /// not if it holds them all: after a power loss of every node, they may be the only form in which the entries exist.
     fn needs_replay(&mut self) -> bool {
         let executor = match &self.mode {
             Mode::StateSync(_) => return false,
@@ -1434,11 +1434,12 @@ impl Replica {
         };
         let EpochState { tree, pending, fetcher, .. } = &self.epoch;
         let Some(commit) = self.safety.commit_qc().and_then(|qc| qc.vote_data.commits) else { return false };
-        let behind = commit.block.height.0.saturating_sub(tree.root().height.0);
-        behind > 0
-            && pending.has_gap_below(commit.block, tree)
-            && (behind > self.cx.tuning.far_blocks
-                || (fetcher.is_failing() && self.out.poll(executor.committed_at() + self.peer_timeout() / 2)))
+        if commit.block.height <= tree.root().height {
+            return false;
+        }
+        let Some(gap) = pending.gap_below(commit.block, tree) else { return false };
+        gap <= blocks::replay_height(&self.cx, &self.safety)
+            || (fetcher.is_failing() && self.out.poll(executor.committed_at() + self.peer_timeout() / 2))
     }
 
     fn begin_replay(&mut self) {

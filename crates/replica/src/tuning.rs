@@ -31,7 +31,8 @@ pub struct Tuning {
     pub confirm: Confirm,
     /// How long a roll call stays open for those who have not answered.
     pub grace_ms: u64,
-    /// A node that is more than this many blocks behind replays entries, and does not fetch the blocks.
+    /// Blocks that are this far below the last commit are not fetched, and their signatures are not checked. A node that
+    /// lacks one replays entries.
     pub far_blocks: u64,
     /// How fast a node backfills old history after a state sync. It slows to a fifth of this while pings come back late.
     pub backfill_bytes_per_s: u64,

@@ -3,14 +3,15 @@
 //!
 //! Every block here has its leader's signature and a valid justify. What a Byzantine leader can make us keep is
 //! bounded by admission: a block is taken only if it leads to a QC, or is the first that the present leader, or the
-//! next, has put at its height. Eviction is only for blocks that can be done without.
+//! next, has put at its height, or is the only one at a recent height that we have missed. A block of a past view is
+//! neither checked nor stored until it is seen to lead to a QC. Eviction is only for blocks that can be done without.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochal_consensus::{BlockTree, Safety};
 use epochal_protocol::{
-    Block, BlockRef, Header, Height, Invalid, Payload, Proposal, Rank, Time, Verified, View,
+    Block, BlockId, BlockRef, Header, Height, Invalid, Payload, Proposal, Rank, Time, Verified, View,
 };
 
 use super::erasure::Shard;
@@ -111,7 +112,19 @@ impl PendingBlocks {
             .get(&(header.height, header.view))
             .filter(|first| first.header.id() != at.id)
             .cloned();
-        Sighting { rival, is_wanted: is_first || leads_to_qc(), is_first }
+        let is_wanted = is_first || self.fills_gap(header, safety, tree) || leads_to_qc();
+        Sighting { rival, is_wanted, is_first }
+    }
+
+    /// A node that lags learns of a new view from one link while blocks of the old one are still queued on others. If it
+    /// dropped those it would have to replay, since peers do not serve blocks that they have committed.
+    fn fills_gap(&self, header: &Header, safety: &Safety, tree: &BlockTree) -> bool {
+        let depth = safety.high_qc().vote_data.block.height.0.checked_sub(header.height.0);
+        let next_held = self.blocks.range(BlockRef { height: header.height, id: BlockId::ZERO }..).next();
+        header.view < safety.view()
+            && header.height > tree.head().height
+            && depth.is_some_and(|depth| depth < limits::PENDING_BLOCKS as u64 / 2)
+            && next_held.is_none_or(|(at, _)| at.height > header.height)
     }
 
     /// Takes in a wanted header whose justify has been verified, and makes room for it.
@@ -130,14 +143,13 @@ impl PendingBlocks {
             self.proposed.insert(proposal.header.rank(), at);
         }
         self.remember(&proposal);
+        self.mark_certified(proposal.header.justify.vote_data.block);
         self.blocks.insert(at, Pending::new(proposal, Body::Gathering(BTreeMap::new()), cx.now));
 
         let mut goals: Vec<_> = self.certified_goals(safety, tree).collect();
         goals.iter().for_each(|&goal| self.mark_certified(goal));
         goals.extend(self.to_vote_for(safety));
-        // A node that lacks a block this far below the last commit replays entries instead.
-        let replayed = Height(safety.committed_height().0.saturating_sub(cx.tuning.far_blocks));
-        self.evict(&goals, replayed);
+        self.evict(&goals, replay_height(cx, safety));
     }
 
     /// Takes back a block from our own disk, where only valid ones go.
@@ -261,19 +273,34 @@ impl PendingBlocks {
 
     /// Has complete blocks checked, and moves the valid ones whose parents are there into the tree and onto the disk.
     /// A block of the next view waits for that view, or its leader could draw the head away from the present one.
-    pub fn assemble(&mut self, view: View, tree: &mut BlockTree, out: &mut Outbox) {
+    ///
+    /// A certified block at or below the [`replay_height`] is taken on its quorum's word, as its entries would be in a
+    /// replay. So a node that cannot check signatures as fast as they come stays within that many blocks of the head, and
+    /// fetches nothing. Only a few checks run at once, since this must be decided as late as possible.
+    pub fn assemble(&mut self, cx: &Context, safety: &Safety, tree: &mut BlockTree, out: &mut Outbox) {
+        let (view, replayed) = (safety.view(), replay_height(cx, safety));
+        self.certified_goals(safety, tree).for_each(|goal| self.mark_certified(goal));
+        let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking)).count();
         let mut checks = Vec::new();
         self.blocks.retain(|&at, pending| {
-            if pending.lacks_body() {
+            let is_of_use = pending.header().view >= view || pending.is_certified || pending.is_stored;
+            if pending.lacks_body() || !is_of_use {
                 return true;
             }
+            let is_vouched_for = pending.is_certified && at.height <= replayed;
+            let may_check = running + checks.len() < limits::CHECKING_BLOCKS;
             match std::mem::replace(&mut pending.body, Body::Checking) {
-                Body::Gathering(held) => {
+                Body::Gathering(held) if is_vouched_for || may_check => {
                     out.reached(Milestone::RebuiltFromShards);
-                    checks.push((at, Work::Shards(at, Box::new(pending.header().clone()), held)));
+                    let work = if is_vouched_for { Work::CertifiedShards } else { Work::Shards };
+                    checks.push((at, work(at, Box::new(pending.header().clone()), held)));
                 }
-                Body::Unchecked(payload) if !payload.requests().is_empty() => {
-                    checks.push((at, Work::Payload(at, payload)));
+                Body::Unchecked(payload) if !payload.requests().is_empty() && !is_vouched_for => {
+                    if may_check {
+                        checks.push((at, Work::Payload(at, payload)));
+                    } else {
+                        pending.body = Body::Unchecked(payload);
+                    }
                 }
                 Body::Unchecked(payload) | Body::Valid(payload)
                     if tree.holds(pending.parent()) && pending.header().view <= view =>
@@ -318,9 +345,23 @@ impl PendingBlocks {
         self.blocks.get(&block).is_none_or(Pending::lacks_body)
     }
 
-    /// Whether any block is missing between the tree and this one.
-    pub fn has_gap_below(&self, block: BlockRef, tree: &BlockTree) -> bool {
-        self.ancestry(block).take_while(|&at| !tree.holds(at)).any(|at| self.is_missing(at))
+    /// The lowest height at which a block is missing between the tree and this one, if any is.
+    ///
+    /// A QC often overtakes its block, and then the chain cannot be followed down from there. The blocks that we hold at
+    /// lower heights are assumed to be on it. If they are not, fetching will show that.
+    pub fn gap_below(&self, block: BlockRef, tree: &BlockTree) -> Option<Height> {
+        let missing = self
+            .ancestry(block)
+            .take_while(|&at| !tree.holds(at))
+            .filter(|&at| self.is_missing(at))
+            .last()?;
+        let mut absent = tree.head().height.next();
+        for (at, pending) in &self.blocks {
+            if at.height == absent && !pending.lacks_body() {
+                absent = absent.next();
+            }
+        }
+        Some(missing.height.min(absent))
     }
 
     /// The lowest missing block on the way to the committed block, or else the certified one, or else the proposed one.
@@ -372,6 +413,11 @@ impl PendingBlocks {
         let in_tree = tree.get(block).map(|node| &node.block.proposal);
         in_tree.or_else(|| self.blocks.get(&block).map(|pending| &*pending.proposal))
     }
+}
+
+/// A node that lacks a block at or below this height replays entries instead of fetching it.
+pub(crate) fn replay_height(cx: &Context, safety: &Safety) -> Height {
+    Height(safety.committed_height().0.saturating_sub(cx.tuning.far_blocks))
 }
 
 fn committed_block(safety: &Safety) -> Option<BlockRef> {

@@ -3,13 +3,14 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Payload, Signature, View
 
 use super::{Scene, at};
 use crate::blocks::Verdict;
+use crate::job::Finding;
 use crate::testing::Fixture;
 use crate::{Action, Shard, Task, limits};
 
 impl Scene {
     fn assemble(&mut self) -> Vec<Action> {
-        let Fixture { safety, tree, out, .. } = &mut self.fixture;
-        self.pending.assemble(safety.view(), tree, out);
+        let Fixture { cx, safety, tree, out, .. } = &mut self.fixture;
+        self.pending.assemble(cx, safety, tree, out);
         out.take_actions()
     }
 
@@ -73,15 +74,39 @@ fn an_unverified_header_does_not_take_the_place_of_the_leaders() {
 }
 
 #[test]
-fn an_old_header_is_wanted_only_once_it_is_seen_to_lead_to_a_qc() {
+fn an_old_header_is_wanted_only_if_its_height_is_vacant_or_it_is_seen_to_lead_to_a_qc() {
     let mut scene = Scene::new();
-    let (chain, stray) = (scene.chain(2), scene.first_block(1));
+    let (chain, strays) = (scene.chain(3), [scene.first_block(1), scene.first_block(1)]);
     scene.certify(&chain[1]);
     scene.fixture.fail_view();
+    assert!(!scene.offer_header(&chain[2]));
+    assert!(scene.offer_header(&strays[0]));
     assert!(!scene.offer_header(&chain[0]));
     assert!(scene.offer_header(&chain[1]));
-    assert!(!scene.offer_header(&stray));
+    assert!(!scene.offer_header(&strays[1]));
     assert!(scene.offer_header(&chain[0]));
+}
+
+#[test]
+fn an_old_header_far_below_the_high_qc_is_not_wanted_for_its_height_alone() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(limits::PENDING_BLOCKS / 2 + 1);
+    scene.certify(chain.last().unwrap());
+    scene.fixture.fail_view();
+    assert_eq!([0, 1].map(|nth| scene.offer_header(&chain[nth])), [false, true]);
+}
+
+#[test]
+fn an_old_block_enters_the_tree_only_once_a_later_header_certifies_it() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(4);
+    scene.certify(&chain[3]);
+    scene.fixture.fail_view();
+    scene.deliver(&chain[0]);
+    assert!(scene.assemble().is_empty());
+    scene.deliver(&chain[1]);
+    scene.assemble();
+    assert_eq!(scene.fixture.tree.head(), at(&chain[0]));
 }
 
 #[test]
@@ -136,6 +161,50 @@ fn certified_blocks_that_a_replay_will_replace_are_evicted_lowest_first() {
     scene.fixture.safety.observe_qc(&scene.fixture.commit_qc(chain.last().unwrap()));
     scene.fetch_headers(&chain);
     assert!(scene.holds(&chain[1..]) && !scene.holds(&chain[..1]));
+}
+
+#[test]
+fn a_commit_that_overtakes_its_block_leaves_a_gap_only_where_blocks_are_absent() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(6);
+    let gap = |scene: &Scene| scene.pending.gap_below(at(&chain[5]), &scene.fixture.tree);
+    assert_eq!(gap(&scene), Some(Height(1)));
+    [0, 1, 3].into_iter().for_each(|nth| scene.deliver(&chain[nth]));
+    assert_eq!(gap(&scene), Some(Height(3)));
+    [2, 4].into_iter().for_each(|nth| scene.deliver(&chain[nth]));
+    assert_eq!(gap(&scene), Some(Height(6)));
+    scene.deliver(&chain[5]);
+    assert_eq!(gap(&scene), None);
+}
+
+#[test]
+fn only_certified_blocks_far_below_the_last_commit_go_unchecked_and_the_rest_are_checked_a_few_at_a_time() {
+    let mut scene = Scene::new();
+    let (payload, far) = (scene.payload(), scene.fixture.cx.tuning.far_blocks as usize);
+    let (mut chain, mut parent, mut justify) =
+        (Vec::new(), scene.fixture.tree.root(), scene.fixture.root_qc());
+    let stray = scene.fixture.block_with(2, parent, &justify, payload.clone());
+    for _ in 0..far + 2 {
+        let block = scene.fixture.block_with(1, parent, &justify, payload.clone());
+        (parent, justify) = (at(&block), scene.fixture.qc(&block));
+        chain.push(block);
+    }
+    scene.deliver(&stray);
+    scene.fixture.safety.observe_qc(&scene.fixture.commit_qc(chain.last().unwrap()));
+    chain.iter().rev().for_each(|block| scene.deliver(block));
+
+    let jobs = scene.assemble().into_iter().filter_map(|action| match action {
+        Action::Work(job) => Some(job.run().finding),
+        _ => None,
+    });
+    let checked = jobs.map(|finding| match finding {
+        Finding::Payload(block, _) => block,
+        other => panic!("{other:?}"),
+    });
+    let expected = std::iter::once(&stray).chain(&chain[2..]).take(limits::CHECKING_BLOCKS).map(at);
+    assert_eq!(Vec::from_iter(checked), Vec::from_iter(expected));
+    assert_eq!(scene.fixture.tree.head(), at(&chain[1]));
+    assert!(scene.assemble().is_empty());
 }
 
 #[test]

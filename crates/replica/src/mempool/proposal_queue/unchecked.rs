@@ -20,8 +20,6 @@ const QUANTUM_BYTES: u32 = 6 << 10;
 pub(super) struct Slice {
     batch: Arc<[Request]>,
     range: Range<usize>,
-    /// Whether it goes ahead of the other slices of its member.
-    is_light: bool,
 }
 
 impl Slice {
@@ -40,7 +38,7 @@ impl Slice {
         }
         let range = self.range.start..self.range.start + taken;
         self.range.start = range.end;
-        (Self { batch: self.batch.clone(), range, is_light: self.is_light }, bytes)
+        (Self { batch: self.batch.clone(), range }, bytes)
     }
 }
 
@@ -72,8 +70,8 @@ impl Unchecked {
         for (range, is_light) in [(0..light, true), (light..batch.len(), false)] {
             if !range.is_empty() {
                 self.requests += range.len();
-                let slice = Slice { batch: batch.clone(), range, is_light };
-                let dropped = self.queue.push_after(flow, slice, size, |queued| queued.is_light || !is_light);
+                let slice = Slice { batch: batch.clone(), range };
+                let dropped = self.queue.push_or_pass(flow, slice, size, is_light);
                 self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
             }
         }
