@@ -83,11 +83,12 @@ pub(crate) fn choose_relays(
     if let Some(rest) = relays.get_mut(wanted / 6..) {
         rest.sort_by_key(|relay| !peers.has_relayed_lately(relay, cx.now));
     }
-    // A shard that goes by a relay near us makes one long hop, not two. If over half do, each voter needs only a few
-    // more, and finds those near itself. It loads our site's links, so a backlog does without.
+    // A shard that goes by a relay near us makes one long hop to other sites, and none to ours. Two thirds are needed, so
+    // if three quarters go that way no voter waits for a second long hop. It loads our site's links, so a backlog does
+    // without.
     if !is_one_site && !is_backlogged {
         let (near, far): (Vec<_>, Vec<_>) = relays.iter().partition(|relay| peers.is_near(cx, relay));
-        let (favoured, spare) = near.split_at(near.len().min((5 * wanted).div_ceil(9)));
+        let (favoured, spare) = near.split_at(near.len().min((3 * wanted).div_ceil(4)));
         relays = [favoured, &far, spare].concat();
     }
     relays.truncate(wanted);

@@ -101,7 +101,7 @@ impl Timing {
     }
 
     pub fn favours_confirming(&self, cx: &Context) -> bool {
-        self.pacer.favours_confirming(cx.least_pace())
+        self.pacer.favours_confirming(cx.least_pace(), cx.round_trip)
     }
 
     /// Whether this node is too slow to lead.

@@ -62,9 +62,10 @@ impl Pacer {
         self.starved = (7 * self.starved + waited.min(LONGEST_ROUND)) / 8;
     }
 
-    /// Whether a confirmation would come well before the next block's votes, and there is time to spare for it.
-    pub fn favours_confirming(&self, least: Duration) -> bool {
-        WAITS_APART * self.starved <= 2 * least && self.qc_latency >= 3 * least / 2
+    /// Whether a confirmation would come well before the next block's votes, and there is time to spare for it. It
+    /// saves more the longer the round trip is, and is then worth a longer wait for a processor.
+    pub fn favours_confirming(&self, least: Duration, round_trip: Duration) -> bool {
+        WAITS_APART * self.starved <= 2 * least + round_trip && self.qc_latency >= 3 * least / 2
     }
 
     pub fn qc_latency(&self) -> Duration {
@@ -129,7 +130,9 @@ mod tests {
 
     #[test]
     fn confirmations_are_for_long_rounds_with_processors_to_spare() {
-        let favours = |round_ms, starved_ms| settled(round_ms, starved_ms).favours_confirming(LEAST);
+        let favours =
+            |round_ms, starved_ms| settled(round_ms, starved_ms).favours_confirming(LEAST, Duration::ZERO);
         assert_eq!([favours(30, 1), favours(8, 1), favours(30, 5)], [true, false, false]);
+        assert!(settled(140, 5).favours_confirming(LEAST, Duration::from_millis(80)));
     }
 }
