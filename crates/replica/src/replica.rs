@@ -18,7 +18,7 @@ use rand::Rng;
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
 use crate::context::Context;
 use crate::epoch::{self, CheckpointFetcher, EpochState};
-use crate::execution::{ExecutorHandle, Fatal, ReceiptBatch};
+use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, ProposalQueue, Unchecked};
 use crate::mode::Mode;
@@ -66,6 +66,7 @@ pub struct Replica {
     forwarder: Forwarder,
     proposal_queue: ProposalQueue,
     timing: Timing,
+    lag: Lag,
     election: Election,
     reads: Reads,
     balances: Balances,
@@ -125,6 +126,7 @@ impl Replica {
             forwarder: Forwarder::default(),
             proposal_queue: ProposalQueue::default(),
             timing: Timing::default(),
+            lag: Lag::default(),
             election: Election::default(),
             reads: Reads::default(),
             balances: Balances::default(),
@@ -216,6 +218,11 @@ impl Replica {
         self.replay()?;
         self.assemble_blocks();
         self.commit()?;
+        self.lag.observe(
+            self.cx.now,
+            ordering::committed_position(&self.cx, &self.safety),
+            self.mode.position(),
+        );
         self.close_epoch();
         self.execute();
         self.start_up();
@@ -438,7 +445,9 @@ impl Replica {
                 {
                     let at = *at;
                     self.epoch.tree.executed(at, execution.ledger_head);
-                    self.mempool.on_executed(self.cx.now, &execution.entries, self.timing.qc_latency());
+                    // A node that lags learns that much later what has been placed.
+                    let latency = self.timing.qc_latency() + self.lag.at(self.cx.now);
+                    self.mempool.on_executed(self.cx.now, &execution.entries, latency);
                     self.carry_over(at);
                 }
             }
@@ -517,7 +526,8 @@ impl Replica {
         if self.mempool.is_empty() {
             return;
         }
-        for request in self.mempool.poll_overdue(self.cx.now, self.mode.is_live(), &mut self.out) {
+        let lag = self.lag.at(self.cx.now);
+        for request in self.mempool.poll_overdue(self.cx.now, lag, self.mode.is_live(), &mut self.out) {
             let Some(skip) = self.why_skipped(&request) else {
                 self.mempool.requeue(request.id());
                 continue;

@@ -13,6 +13,7 @@
 mod command;
 mod executor;
 mod handle;
+mod lag;
 mod receipts;
 #[cfg(test)]
 mod tests;
@@ -20,4 +21,5 @@ mod tests;
 pub use command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report};
 pub use executor::Executor;
 pub(crate) use handle::ExecutorHandle;
+pub(crate) use lag::Lag;
 pub(crate) use receipts::ReceiptBatch;

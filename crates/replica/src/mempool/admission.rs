@@ -153,10 +153,17 @@ impl Mempool {
     }
 
     /// Now and then, finds the requests that should be in a block by now. Those can be judged only if the ledger
-    /// `is_live`.
-    pub fn poll_overdue(&mut self, now: Time, is_live: bool, out: &mut Outbox) -> Vec<Request> {
+    /// `is_live`, and one that has a `lag` sees them that much later.
+    pub fn poll_overdue(
+        &mut self,
+        now: Time,
+        lag: Duration,
+        is_live: bool,
+        out: &mut Outbox,
+    ) -> Vec<Request> {
         if out.poll_every(REVIEW_PERIOD, &mut self.next_review) && is_live {
-            return self.pool.overdue(now, std::mem::take(&mut self.reviews_all));
+            let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
+            return self.pool.overdue(seen_until, std::mem::take(&mut self.reviews_all));
         }
         Vec::new()
     }

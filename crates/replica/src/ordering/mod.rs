@@ -18,7 +18,7 @@ pub(crate) use proposer::{Content, HandoverBlock, Proposer, Supply};
 pub(crate) use timing::Timing;
 pub(crate) use unverified::UnverifiedQcs;
 pub(crate) use view_timer::{Expiry, ViewTimer};
-pub(crate) use voter::Voter;
+pub(crate) use voter::{Voter, committed_position};
 
 #[cfg(test)]
 mod tests;

@@ -35,7 +35,7 @@ struct Candidate {
 }
 
 /// How far the log is known to be committed, whether or not our own ledger has got there.
-fn committed_position(cx: &Context, safety: &Safety) -> Position {
+pub(crate) fn committed_position(cx: &Context, safety: &Safety) -> Position {
     let commit = safety.commit_qc().and_then(|qc| qc.vote_data.commits);
     commit.map_or(cx.initial_head(), |commit| commit.ledger_head).position
 }
