@@ -17,6 +17,7 @@ a transfer's. The files and types that they name may have moved.
 | 015 | [The shell: threads, links and the allocator](015-the-shell.md) | The allocator is superseded by [043](043-the-allocator.md) |
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | |
+| 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
 
@@ -29,19 +30,21 @@ a transfer's. The files and types that they name may have moved.
 | 026 | [A second vote to commit, where it pays](026-confirmations.md) | Revised by [075](075-collectors.md) |
 | 030 | [How long a term lasts, how a dead leader is passed over, and two stalls](030-terms-and-failed-leaders.md) | The failure detector is revised by [075](075-collectors.md), and the length of a term by [090](090-short-terms.md) |
 | 032 | [What a leader should do when processors are short, and what holds it up when they are not](032-pace-under-shortage.md) | |
-| 033 | [Near relays, and copies that give way](033-distance-and-copies.md) | |
+| 033 | [Near relays, and copies that give way](033-distance-and-copies.md) | More relays are near, since [104](104-where-a-round-goes.md) |
 | 037 | [Slow leaders, by nature and on purpose](037-slow-leaders.md) | |
 | 038 | [Why starved validators stalled](038-starvation.md) | |
 | 048 | [Validity rules, not eviction, bound an uncommitted chain](048-uncommitted-chains.md) | |
 | 066 | [The leader handles batches, and blocks grow with the rate](066-batches-at-the-leader.md) | |
 | 067 | [Compact blocks and a faster log tree, with no change for clients](067-compact-blocks.md) | |
 | 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | Terms are shortened by [090](090-short-terms.md) |
+| 104 | [Where a round goes at full scale](104-where-a-round-goes.md) | |
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
 | 089 | [Overlapping the handover](089-overlapping-the-handover.md) | |
 | 090 | [Short terms, and a length that all agree on](090-short-terms.md) | |
 | 091 | [Proposing before the last QC, which was not kept](091-proposing-before-the-last-qc.md) | |
-| 078 | [Why slow validators fell behind](078-slow-validators.md) | |
+| 078 | [Why slow validators fell behind](078-slow-validators.md) | Its last two rows had another cause, in [103](103-staying-on-the-blocks.md) |
+| 103 | [A slow node stays on its blocks](103-staying-on-the-blocks.md) | |
 
 ## Handover, keys and membership
 
