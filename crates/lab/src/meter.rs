@@ -133,17 +133,26 @@ impl Meter {
         self.gauges().into_iter().map(usage).collect()
     }
 
-    /// Waits until a newcomer holds the state and follows the log, and takes its own account of the copy.
+    /// Waits until a newcomer holds the state and follows the log, and takes its own account of the copy. A process
+    /// counts only what it fetched itself, so the last account of each that was killed on the way is added.
     pub async fn time_join(self: Arc<Self>, validator: u32) {
-        let started = Instant::now();
+        let (started, mut by_process) = (Instant::now(), BTreeMap::new());
         loop {
             sleep(JOIN_POLL).await;
-            let status = self.probes.of(validator).status().await.filter(|status| status.ready);
-            if let Some(detail) = status.as_ref().and_then(Detail::of) {
-                let StateCopy { received_bytes: bytes, elapsed_ms } = detail.copy.unwrap_or_default();
-                let (seconds, ready_seconds) =
-                    (elapsed_ms as f64 / 1e3, started.elapsed().as_millis() as f64 / 1e3);
-                return self.joins.lock().push(Join { validator, bytes, seconds, ready_seconds });
+            let process = self.fleet.gauge(validator).starts;
+            let Some(status) = self.probes.of(validator).status().await else { continue };
+            let Some(detail) = Detail::of(&status) else { continue };
+            if process != self.fleet.gauge(validator).starts {
+                continue;
+            }
+            by_process.insert(process, detail.copy.unwrap_or_default());
+            if status.ready {
+                return self.joins.lock().push(Join {
+                    validator,
+                    bytes: by_process.values().map(|copy| copy.received_bytes).sum(),
+                    seconds: by_process.values().map(|copy| copy.elapsed_ms).sum::<u64>() as f64 / 1e3,
+                    ready_seconds: started.elapsed().as_millis() as f64 / 1e3,
+                });
             }
         }
     }
