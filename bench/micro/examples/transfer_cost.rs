@@ -83,9 +83,10 @@ fn all_in_cache(genesis: &Genesis) -> Ledger {
     let tip =
         Tip { ledger_head: checkpoint.expect("a valid genesis").ledger_head, frontier: Default::default() };
     let mut ledger = Ledger::open(pages.clone(), pages.hashes(), tip, 4 << 30).expect("no damage");
-    let mut cold = Some(PageIndex(0));
-    while let Some(page) = cold {
-        cold = ledger.state().warm(page).expect("no damage");
+    let mut cold = PageIndex(0);
+    while let Some((fetch, next)) = ledger.state().plan_warming(cold) {
+        ledger.state().warm(fetch.run()).expect("no damage");
+        cold = next;
     }
     ledger
 }

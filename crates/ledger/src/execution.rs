@@ -19,7 +19,7 @@ use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
-use crate::state::{Damage, Effects};
+use crate::state::{Damage, Effects, PageHashes};
 use crate::{parallel, simd_hash};
 
 /// How many requests have their records prefetched together: enough to keep a disk busy, and few enough that
@@ -37,6 +37,8 @@ pub struct Execution {
     pub new_nodes: NewNodes,
     /// The block's changes to the state.
     pub effects: Effects,
+    /// The new hashes of the pages that it changed.
+    pub page_hashes: PageHashes,
     /// The requests that got no entry, by their index in the block.
     pub skipped: Vec<(u32, Skip)>,
     /// Whether the block has a request that is not a client's, or a step of the roll call, in which case the members, contacts or
@@ -144,7 +146,8 @@ impl<'a> Run<'a> {
             effects_hash: effects.extend_hash(before.position, &before.effects_hash),
             ..before
         };
-        Execution { ledger_head, entries, new_nodes, effects, skipped, governs }
+        let page_hashes = context.state.written_page_hashes();
+        Execution { ledger_head, entries, new_nodes, effects, page_hashes, skipped, governs }
     }
 
     /// Whether the block's epoch is still open. The closing entry can end it partway through a block.

@@ -48,11 +48,7 @@ impl Ledger {
         tip: Tip,
         cache_bytes: usize,
     ) -> Result<Self, Damage> {
-        Self::resume(State::open(source, page_hashes, cache_bytes, tip.ledger_head.position), tip)
-    }
-
-    /// Like [`Self::open`], for a state that has already been opened at the tip's position.
-    pub fn resume(mut state: State, tip: Tip) -> Result<Self, Damage> {
+        let mut state = State::open(source, page_hashes, cache_bytes, tip.ledger_head.position);
         let LedgerHead { position, log_root, state_root, .. } = tip.ledger_head;
         if state.committed_root() != state_root || !tip.frontier.matches(position.0, &log_root) {
             return Err(Damage::new(format!(

@@ -129,6 +129,7 @@ impl Plan {
                 cache_bytes: rng.one_of([32 << 10, 1 << 20]),
                 segment_bytes: rng.one_of([8 << 10, 32 << 10, 256 << 10]),
                 rewritten_pages: Rng::new(seed, "redo").one_of([0, 2048]),
+                unjournaled_hashes: Rng::new(seed, "hash journal").one_of([0, 8192]),
                 ..Options::default()
             },
             link_faults: LinkFaults::delay_only(Duration::from_micros(

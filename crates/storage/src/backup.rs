@@ -45,8 +45,8 @@ pub fn copy_data(
     // A segment that was pruned meanwhile has left a manifest.
     from.list()?.iter().filter(|name| name.ends_with(MANIFEST)).try_for_each(&mut copy)?;
 
-    let mut state = StateFile::open(&*to)?;
     let names = to.list()?;
+    let mut state = StateFile::open(&*to, &names)?;
     let dir = DataDir::new(to.clone(), Options::default(), &names);
     let log = recovery::read_log(&dir, &names)?;
     // Recovery believes the saved hashes, and so would pass a damaged page. This comes before it, because it is

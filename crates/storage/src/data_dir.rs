@@ -22,9 +22,14 @@ pub struct Options {
     /// The memory for the ledger's page cache.
     pub cache_bytes: usize,
     /// If recovery redoes no more than this many pages, it writes them at once, so that the next start has nothing
-    /// to redo. If it redoes more, it leaves them dirty in the cache, so that the start is quick.
+    /// to redo. If it redoes more, it leaves their changed words in memory, so that the start is quick.
     pub rewritten_pages: usize,
-    /// How many threads read and hash the pages that are redone.
+    /// How many hashes of changed pages may wait before they are journaled. A start reads about so many pages.
+    pub unjournaled_hashes: usize,
+    /// Where writes are deferred, how many changed words a page gathers on average before it is rewritten. More take
+    /// more memory and leave a start more of the log to read, but cost the disk less in proportion.
+    pub words_per_page: u32,
+    /// How many threads share the work of recovery.
     pub redo_threads: usize,
     /// A segment ends at the first sync after it reaches this size. Start-up reads about one, and
     /// its index is in memory until then.
@@ -57,6 +62,8 @@ impl Default for Options {
         Self {
             cache_bytes: 64 << 20,
             rewritten_pages: 2048,
+            unjournaled_hashes: 8192,
+            words_per_page: 4,
             redo_threads: 1,
             segment_bytes: 64 << 20,
             salt: 0,

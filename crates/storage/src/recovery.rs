@@ -90,10 +90,10 @@ pub fn read_state(
     marks: Watermarks,
 ) -> Result<Option<Ledger>> {
     let redo = log.head.as_ref().map(|head| Redo { dir, segments: &log.segments, marks, tip: &head.tip });
-    let Some((ledger, resumption)) = redo.map(|redo| redo.run(state)).transpose()?.flatten() else {
+    let Some((ledger, marks)) = redo.map(|redo| redo.run(state)).transpose()?.flatten() else {
         tracing::warn!("the state does not match the log, and must be copied from peers");
         return state.set_redo_from(None).map(|()| None);
     };
-    state.resume(resumption)?;
+    state.resume(dir, marks)?;
     Ok(Some(ledger))
 }

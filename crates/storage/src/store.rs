@@ -39,7 +39,7 @@ use crate::state::redo::Redo;
 use crate::state::sync::journal::Journal;
 use crate::state::sync::{Remainder, StateSync};
 use crate::state::sync_effects;
-use crate::state::write_back::EffectsQueue;
+use crate::state::write_back::ChangeQueue;
 use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
     TaskResult,
@@ -53,7 +53,7 @@ pub struct Store {
     dir: Arc<DataDir>,
     log: Mutex<(Log, SigningFolder)>,
     background: Mutex<(StateFile, Backfill, Option<StateSync>)>,
-    effects_queue: EffectsQueue,
+    changes: ChangeQueue,
     archiver: Mutex<Option<Archiver>>,
     keeper: Mutex<Keeper>,
     public: Mutex<PublicState>,
@@ -97,7 +97,7 @@ impl Store {
             Ok(())
         })?;
         write(&batch)?;
-        StateFile::open(&*data)?.set_redo_from(Some(Position(0)))?;
+        StateFile::open(&*data, &[])?.set_redo_from(Some(Position(0)))?;
 
         let dir = Arc::new(DataDir::new(data, Options::default(), &[]));
         let certified = CertifiedCheckpoint { checkpoint: checkpoint.clone(), quorum: QuorumSignature::NONE };
@@ -139,8 +139,8 @@ impl Store {
         options: Options,
     ) -> Result<(Self, Recovered), StoreError> {
         let (signing_folder, signing) = SigningFolder::open(&*keys)?;
-        let mut state_file = StateFile::open(&*data)?;
         let names = data.list()?;
+        let mut state_file = StateFile::open(&*data, &names)?;
         let dir = Arc::new(DataDir::new(data, options, &names));
         let end = recovery::read_log(&dir, &names)?;
         let ledger = match state_file.marks() {
@@ -164,7 +164,7 @@ impl Store {
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
-            effects_queue: state_file.effects_queue.clone(),
+            changes: state_file.changes.clone(),
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
             keeper: Mutex::default(),
@@ -289,7 +289,7 @@ impl Store {
             match task {
                 Task::Append(id, block) => log.append(id, block),
                 Task::Commit(committed) => {
-                    self.effects_queue.note(&committed);
+                    self.changes.note(&committed);
                     log.commit(committed)?;
                 }
                 Task::Keep(checkpoint) => log.keep(checkpoint)?,
@@ -360,6 +360,7 @@ impl Store {
                     if flush.as_of > self.logged().1 {
                         return Err(StoreError::Misuse("write pages whose effects were not synced"));
                     }
+                    state_file.follow_log(self.dir.disk())?;
                     state_file.flush(&flush)?;
                     let redo_from = flush.redo_from;
                     report(TaskResult::Flushed(flush.done()));
@@ -377,6 +378,7 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             }
         }
+        state_file.follow_log(self.dir.disk())?;
         state_file.write_deferred()?;
         let repaired = maintenance::repair(&self.dir, backfill)?;
         let (archived, checked) = {
@@ -458,9 +460,9 @@ impl Store {
         drop(effects);
         let segments = self.log_segments_after(marks.oldest());
         let redo = Redo { dir: &self.dir, segments: &segments, marks, tip: &tip };
-        let Some((ledger, resumption)) = redo.run(state_file)? else { return Ok(None) };
+        let Some((ledger, marks)) = redo.run(state_file)? else { return Ok(None) };
         self.log.lock().0.rebase(tip, commit_proof.clone())?;
-        state_file.resume(resumption)?;
+        state_file.resume(&self.dir, marks)?;
         Ok(Some(RecoveredState {
             ledger,
             commit_proof: Some(commit_proof),

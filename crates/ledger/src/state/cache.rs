@@ -179,14 +179,6 @@ impl Cache {
         slot
     }
 
-    /// Caches a page in any of whose records the file may lack changes made after `since`.
-    pub fn insert_dirty(&mut self, page: PageIndex, frame: Frame, since: Position) {
-        let slot = self.insert(page, frame);
-        (self[slot].pin_state, self[slot].written) =
-            (PinState { pins: 1, dirty_after: Some(since) }, Which::ALL);
-        self.pinned += 1;
-    }
-
     /// Writes a record and returns its old value. The write holds a pin on the page.
     pub fn write(&mut self, slot: Slot, address: u64, record: Record) -> Record {
         self.pinned += usize::from(self[slot].pin_state.pins == 0);

@@ -10,8 +10,6 @@ use super::page::{Page, RECORDS_PER_PAGE};
 pub(super) struct Which(u128);
 
 impl Which {
-    pub const ALL: Self = Self(u128::MAX);
-
     pub fn insert(&mut self, address: u64) {
         self.0 |= 1 << (address % RECORDS_PER_PAGE);
     }

@@ -16,6 +16,8 @@ use super::page::{Damage, PAGE_BYTES, PageIndex, PageSource, join_pages};
 
 /// Pages in one fetch: enough to keep a disk busy, and few enough that a block's are shared among threads.
 const FETCH_PAGES: usize = 128;
+/// Pages in one step of filling the cache, which are mostly one read.
+const WARMING_PAGES: usize = 256;
 
 /// A read of some pages, which any thread can [run](Self::run).
 pub struct PageFetch {
@@ -72,6 +74,29 @@ impl State {
         missing.sort_unstable();
         missing.dedup();
         missing.chunks(FETCH_PAGES).map(|pages| self.fetch_of(pages)).collect()
+    }
+
+    /// Plans one step in filling the cache's free room: the fetch of some pages from `from` on, and where to continue.
+    /// Gives `None` when there is nothing more to load. Sequential reads cost a fraction of what the same pages would
+    /// cost later as misses, with clients waiting.
+    pub fn plan_warming(&self, from: PageIndex) -> Option<(PageFetch, PageIndex)> {
+        let pages: Vec<_> = self.tree.occupied(from).take(self.free_room().min(WARMING_PAGES)).collect();
+        let next = PageIndex(pages.last()?.0 + 1);
+        let missing: Vec<_> = pages.into_iter().filter(|&page| self.cache.peek(page).is_none()).collect();
+        Some((self.fetch_of(&missing), next))
+    }
+
+    /// Caches the pages of such a step, as far as there is still free room.
+    pub fn warm(&mut self, fetched: FetchedPages) -> Result<(), Damage> {
+        let missing =
+            fetched.0.iter().map(|&(page, ..)| page).filter(|&page| self.cache.peek(page).is_none());
+        let missing: Vec<_> = missing.take(self.free_room()).collect();
+        self.offer([fetched]);
+        self.load(&missing)
+    }
+
+    fn free_room(&self) -> usize {
+        self.cache.roomy().saturating_sub(self.cache.len())
     }
 
     /// Offers pages that are about to be used. They wait outside the cache, which could evict them too soon, and

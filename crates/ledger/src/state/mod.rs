@@ -13,7 +13,6 @@ mod hashing;
 mod memory;
 mod page;
 mod prover;
-mod recovered_pages;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -44,7 +43,6 @@ pub use page::{
 };
 use page::{LEAVES_PER_PAGE, join_pages, leaf_in_page};
 use prover::Prover;
-pub use recovered_pages::RecoveredPages;
 use tree::Tree;
 pub use tree::{RootBuilder, state_root};
 use write_back::WriteBack;
@@ -64,6 +62,9 @@ const MIN_BLOCK_PAGES: usize = 2048;
 /// The deltas of evicted dirty pages may take a thirty-second of the cache's size, or this much if that is
 /// more.
 const MIN_DELTA_ONLY_BYTES: usize = 4 << 20;
+
+/// Ascending pages, each with its hash.
+pub type PageHashes = Arc<[(PageIndex, Hash)]>;
 
 /// An authenticated array of 32-byte records, with a page cache, tentative writes and deferred write-back.
 ///
@@ -145,17 +146,6 @@ impl State {
         missing.chunks(READ_BATCH).try_for_each(|pages| self.load(pages))
     }
 
-    /// Loads one batch of pages, starting at `from`, into the cache's free room. Returns where to continue,
-    /// or `None` when there is nothing more to load. Sequential reads cost a fraction of what the same pages
-    /// would cost later as misses, with clients waiting.
-    pub fn warm(&mut self, from: PageIndex) -> Result<Option<PageIndex>, Damage> {
-        let room = self.cache.roomy().saturating_sub(self.cache.len());
-        let pages: Vec<_> = self.tree.occupied(from).take(room.min(READ_BATCH)).collect();
-        let missing: Vec<_> = pages.iter().copied().filter(|&page| self.cache.peek(page).is_none()).collect();
-        self.load(&missing)?;
-        Ok(pages.last().map(|last| PageIndex(last.0 + 1)))
-    }
-
     /// Groups the writes since the last call into one tentative block, and returns its effects and the new
     /// root.
     pub fn end_block(&mut self) -> (Effects, Hash) {
@@ -182,6 +172,11 @@ impl State {
         self.layers.push_back(layer);
         self.shrink();
         (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
+    }
+
+    /// The hashes of the pages that the newest tentative block wrote.
+    pub(crate) fn written_page_hashes(&self) -> PageHashes {
+        self.tree.updated_pages().map(|page| (PageIndex(page), Hash(self.tree.latest(0, page)))).collect()
     }
 
     /// Undoes the writes of a block that will not be ended.

@@ -40,7 +40,7 @@ enum Step {
     /// The flush in flight has reached the file in those words that these bits pick.
     Tear(u64),
     Flushed,
-    /// As after a crash. The pages that the log has changed since are taken over dirty.
+    /// As after a crash. The effects that the file may lack are applied to it first.
     Reopen,
 }
 
@@ -151,9 +151,9 @@ proptest! {
                     log.truncate(committed);
                     in_flight = None;
                     let (at, cache_bytes) = (Position(committed as u64), cache_pages * Cache::BYTES_PER_PAGE);
+                    recovered_pages(&file, &log[redo_from..]).iter().for_each(|(&index, page)| file.insert(index, page));
+                    redo_from = committed;
                     state = State::open(file.clone(), file.hashes(), cache_bytes, at);
-                    let (pages, contents): (Vec<_>, Vec<_>) = recovered_pages(&file, &log[redo_from..]).into_iter().unzip();
-                    state.inherit(RecoveredPages::new(&pages, &contents), Position(redo_from as u64));
                 }
                 Step::Flush(seconds) => {
                     now = now + Duration::from_secs(seconds);

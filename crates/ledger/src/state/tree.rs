@@ -127,6 +127,11 @@ impl Tree {
         self.undo.push_back(Undo(undo));
     }
 
+    /// The pages of the newest tentative update, ascending.
+    pub fn updated_pages(&self) -> impl Iterator<Item = u64> {
+        self.undo.back().expect("an update is tentative").0[0].iter().map(|&(page, _)| page)
+    }
+
     /// Undoes the newest tentative update.
     pub fn roll_back(&mut self) {
         let Undo(undo) = self.undo.pop_back().expect("an update is tentative");

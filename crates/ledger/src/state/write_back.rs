@@ -124,11 +124,6 @@ impl WriteBack {
         self.ahead.len() + self.behind.len()
     }
 
-    /// Notes that the file may lack changes made after `since`, which is before the state was opened.
-    pub fn inherit(&mut self, since: Position) {
-        self.redo_from = since;
-    }
-
     /// Notes a clean page's first committed change.
     pub fn mark(&mut self, page: PageIndex, after: Position) {
         if page < self.cursor { &mut self.behind } else { &mut self.ahead }.insert(page);

@@ -17,6 +17,8 @@ use crate::sync::state::ChunkRequest;
 use crate::{CallError, CallId, Delivery, Response};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
+/// How many fetches fill a cold cache at once.
+const WARMING_FETCHES: usize = 4;
 
 /// Executes blocks and serves reads for one replica. Give it each input with [`Self::handle`], and call
 /// [`Self::advance`] until it is no longer [busy](Self::is_busy).
@@ -40,8 +42,8 @@ struct OpenLedger {
     blocks: VecDeque<Waiting<QueuedBlock>>,
     planned: usize,
     next_flush: Time,
-    /// The next page to read, while the cache is being filled.
-    warming: Option<PageIndex>,
+    /// While the cache is being filled: the next page to read, unless all have been asked for.
+    warming: Option<Waiting<Option<PageIndex>>>,
     /// What the last [`Report::Room`] said.
     room: Option<(bool, usize, u64)>,
 }
@@ -138,7 +140,7 @@ impl Executor {
     /// Whether [`Self::advance`] has more to do before the next input.
     pub fn is_busy(&self) -> bool {
         self.has_ready_query()
-            || self.open.as_ref().is_some_and(|open| open.has_ready_block() || open.warming.is_some())
+            || self.open.as_ref().is_some_and(|open| open.has_ready_block() || open.can_warm())
     }
 
     fn has_ready_query(&self) -> bool {
@@ -169,7 +171,7 @@ impl Executor {
     fn on_command(&mut self, command: Command) {
         match (command, &mut self.open) {
             (Command::Open(ledger, commit_proof), _) => {
-                self.open = Some(OpenLedger::new(ledger, commit_proof))
+                self.open = Some(OpenLedger::new(ledger, commit_proof, &mut self.out))
             }
             (Command::Close, _) => {
                 self.drop_ledger();
@@ -216,9 +218,11 @@ impl Executor {
 
     /// The pages of a block that has been cancelled are dropped.
     fn on_fetched(&mut self, Fetched { ticket, pages }: Fetched) {
-        let mut blocks = self.open.iter_mut().flat_map(|open| &mut open.blocks);
-        if let Some(block) = blocks.find(|block| block.ticket == ticket) {
+        let Some(OpenLedger { blocks, warming, .. }) = &mut self.open else { return };
+        if let Some(block) = blocks.iter_mut().find(|block| block.ticket == ticket) {
             block.on_fetched(pages);
+        } else if let Some(warming) = warming.as_mut().filter(|warming| warming.ticket == ticket) {
+            warming.on_fetched(pages);
         } else if let Some(query) = self.queries.iter_mut().find(|query| query.ticket == ticket) {
             query.on_fetched(pages);
         }
@@ -257,7 +261,7 @@ impl Executor {
 }
 
 impl OpenLedger {
-    fn new(ledger: Box<Ledger>, commit_proof: Option<CommitProof>) -> Self {
+    fn new(ledger: Box<Ledger>, commit_proof: Option<CommitProof>, out: &mut Outputs) -> Self {
         Self {
             ledger,
             commit_proof,
@@ -265,7 +269,7 @@ impl OpenLedger {
             blocks: VecDeque::new(),
             planned: 0,
             next_flush: Time(0),
-            warming: Some(PageIndex(0)),
+            warming: Some(out.enqueue(Some(PageIndex(0)))),
             room: None,
         }
     }
@@ -386,12 +390,26 @@ impl OpenLedger {
         }
     }
 
-    /// Fills the cache of a ledger that has just been opened, a little at each idle turn. Left cold, it would make the
-    /// next seconds slow for every client.
+    fn can_warm(&self) -> bool {
+        self.warming.as_ref().is_some_and(|warming| !warming.fetched.is_empty() || warming.is_ready())
+    }
+
+    /// Has the page readers fill the cache of a ledger that has just been opened, and takes in a little at each idle
+    /// turn. Left cold, it would make the next seconds slow for every client.
     fn warm_cache(&mut self, out: &mut Outputs) -> Result<(), Fatal> {
-        let Some(next) = self.warming else { return Ok(()) };
-        self.warming = self.ledger.state().warm(next)?;
-        if self.warming.is_none() {
+        let (Some(warming), state) = (&mut self.warming, self.ledger.state()) else { return Ok(()) };
+        if let Some(pages) = warming.fetched.pop() {
+            state.warm(pages)?;
+        }
+        while warming.outstanding + warming.fetched.len() < WARMING_FETCHES
+            && let Some(from) = warming.work.take()
+            && let Some((fetch, next)) = state.plan_warming(from)
+        {
+            warming.work = Some(next);
+            out.fetch(warming, vec![fetch], false);
+        }
+        if warming.is_ready() && warming.fetched.is_empty() {
+            self.warming = None;
             out.report(Report::Warm);
         }
         Ok(())

@@ -20,6 +20,8 @@ use crate::{Milestone, Task, limits};
 
 /// The longest that a node which has just started puts off voting in order to fill its cache.
 const MAX_WARM_UP: Duration = Duration::from_secs(8);
+/// If nothing has committed for this long, the others may be waiting for this node, so it votes with a cold cache.
+const STALL: Duration = Duration::from_millis(200);
 
 /// The ledger as the replica knows it.
 pub(crate) struct ExecutorHandle {
@@ -282,9 +284,9 @@ impl ExecutorHandle {
             (is_congested, block_pages, state_bytes);
     }
 
-    /// Whether the cache is full, or has had its time.
+    /// Whether the cache is full, or has had its time, or the network cannot spare this node any longer.
     pub fn is_warm(&self, now: Time) -> bool {
-        self.warming_since.is_none_or(|since| now - since >= MAX_WARM_UP)
+        self.warming_since.is_none_or(|since| now - since >= MAX_WARM_UP || now - self.committed_at >= STALL)
     }
 
     pub fn on_warm(&mut self) {

@@ -6,17 +6,18 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex, page_hashes};
+use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex};
 use epochal_protocol::{Hash, Position, codec};
 
 use crate::Disk;
+use crate::data_dir::DataDir;
 use crate::disk::double_slot::DoubleSlot;
 use crate::error::Result;
-use crate::state::dirty_words::{DirtyWords, Word};
+use crate::state::dirty_words::Word;
+use crate::state::hash_journal::{self, HashJournal};
 use crate::state::pages::{self, ChunkBuffer, Pages};
-use crate::state::patches::Patches;
 use crate::state::sync_effects;
-use crate::state::write_back::{EffectsQueue, Watermarks, WriteBack};
+use crate::state::write_back::{ChangeQueue, Watermarks, WriteBack, Writes};
 
 const REDO_FILE: &str = "state.redo";
 /// The name of the journal of a state sync.
@@ -25,11 +26,15 @@ pub const JOURNAL_FILE: &str = "state.sync";
 const MAX_UNSYNCED_PAGES: usize = 2048;
 /// Write-back of single words is used for a state that is more than this many times the size of its cache.
 const DEFERRED_FROM: u64 = 2;
+/// Hashes are journaled in a state that has more than this many times the pages of one batch of them. A smaller one is
+/// read quickly enough.
+const JOURNALED_FROM: u64 = 8;
 
 /// Whether a file of the data folder belongs to the state, and not to the history.
 pub fn is_state_file(name: &str) -> bool {
     [REDO_FILE, sync_effects::FILE, JOURNAL_FILE].contains(&name)
         || pages::file_names().any(|own| own == name)
+        || hash_journal::parse(name).is_some()
 }
 
 /// Reads [`StateFile::redo_from`] without writing to the disk.
@@ -51,35 +56,37 @@ fn decode(mut bytes: &[u8]) -> Option<Watermarks> {
     if bytes.is_empty() { Some(Watermarks::all_at(oldest)) } else { codec::decode(bytes).ok() }
 }
 
-/// What the watermarks may claim of a file on which a ledger has just been opened.
-pub enum Resumption {
-    /// It holds all effects up to here, and the ledger's dirty pages hold the rest.
-    From(Position),
-    /// The saved hashes, and the pages with their dirty words, are the state at the watermark for the hashes.
-    Deferred(Box<Watermarks>),
-}
-
 /// The writer of the state's files. It belongs to the background lane.
 pub struct StateFile {
     /// The pages, which the ledger reads directly.
     pub pages: Arc<Pages>,
-    /// The queue on which the log lane passes committed effects to the write-back.
-    pub effects_queue: EffectsQueue,
+    /// The queue on which the log lane passes on what has committed.
+    pub changes: ChangeQueue,
+    /// The hashes of the pages that have changed since their hashes were saved.
+    pub hash_journal: HashJournal,
     redo: DoubleSlot,
     /// As last saved, or `None` if the pages are not a valid state.
     marks: Option<Watermarks>,
+    /// There is one for as long as a ledger is open on the file.
     write_back: Option<WriteBack>,
     unsynced_pages: usize,
 }
 
 impl StateFile {
-    /// Opens the files, creating any that are missing. It redoes nothing.
-    pub fn open(disk: &dyn Disk) -> Result<Self> {
+    /// Opens the files, creating any that are missing. It redoes nothing. `names` lists the folder.
+    pub fn open(disk: &dyn Disk, names: &[String]) -> Result<Self> {
         let pages = Pages::open(|name| Ok(disk.open(name)?.map_or_else(|| disk.create(name), Ok)?))?;
         pages.expect_scattered_reads();
         let (redo, marks) = DoubleSlot::open(disk, REDO_FILE)?;
-        let (marks, effects_queue) = (marks.and_then(|bytes| decode(&bytes)), EffectsQueue::default());
-        Ok(Self { pages: Arc::new(pages), effects_queue, redo, marks, write_back: None, unsynced_pages: 0 })
+        Ok(Self {
+            pages: Arc::new(pages),
+            changes: ChangeQueue::default(),
+            hash_journal: HashJournal::find(names),
+            redo,
+            marks: marks.and_then(|bytes| decode(&bytes)),
+            write_back: None,
+            unsynced_pages: 0,
+        })
     }
 
     /// The saved watermarks, or `None` if the pages are not a valid state.
@@ -94,7 +101,7 @@ impl StateFile {
 
     /// Ends any write-back, syncs the files, and then sets every watermark to `position`.
     pub fn set_redo_from(&mut self, position: Option<Position>) -> Result<()> {
-        self.write_back = None;
+        self.end_write_back();
         self.pages.write_all_dirty()?;
         self.save(position.map(Watermarks::all_at))
     }
@@ -102,9 +109,15 @@ impl StateFile {
     /// Marks the file as invalid and drops the dirty words, which the log still has. To write them could mean
     /// rewriting most of the file.
     pub fn invalidate_without_writing(&mut self) -> Result<()> {
-        self.write_back = None;
-        *self.pages.dirty.lock() = DirtyWords::default();
+        self.end_write_back();
+        self.pages.dirty.clear();
         self.save(None)
+    }
+
+    fn end_write_back(&mut self) {
+        self.write_back = None;
+        self.changes.reset(false);
+        self.hash_journal.stop();
     }
 
     /// Syncs the pages and their hashes.
@@ -120,49 +133,72 @@ impl StateFile {
         Ok(())
     }
 
-    /// Whether the state is so much larger than its cache that it calls for [`WriteBack`].
+    fn count_pages(&self) -> Result<u64> {
+        Ok(self.pages.extents()?.iter().map(|extent| extent.end.0 - extent.start.0).sum())
+    }
+
+    /// Whether the state is so much larger than its cache that its writes are deferred.
     pub fn outgrows(&self, cache_bytes: usize) -> Result<bool> {
-        let pages: u64 = self.pages.extents()?.iter().map(|extent| extent.end.0 - extent.start.0).sum();
-        Ok(pages > DEFERRED_FROM * (cache_bytes / PAGE_BYTES) as u64)
+        Ok(self.count_pages()? > DEFERRED_FROM * (cache_bytes / PAGE_BYTES) as u64)
     }
 
-    /// Syncs the files, and then saves the watermarks that recovery found. The log must hold all later effects.
-    pub fn resume(&mut self, resumption: Resumption) -> Result<()> {
-        assert!(self.write_back.is_none(), "writes are already deferred");
-        match resumption {
-            Resumption::From(position) => self.set_redo_from(Some(position)),
-            Resumption::Deferred(marks) => {
-                self.write_back = Some(WriteBack::new(*marks, marks.hashes, self.effects_queue.clone()));
-                self.save(Some(*marks))
-            }
-        }
-    }
-
-    /// Writes a flush's pages, or under write-back only their hashes. Once this returns, they can be read back.
-    pub fn flush(&mut self, flush: &Flush) -> Result<()> {
-        let Some(write_back) = &mut self.write_back else {
-            let pages = flush.whole_pages(|shed| self.pages.scattered(shed))?;
-            return self.write(pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)));
+    /// Syncs the files, and then saves the watermarks that recovery found. The saved hashes, and the pages with their
+    /// dirty words, must be the state at the watermark for the hashes. The log must hold all later effects.
+    pub fn resume(&mut self, dir: &DataDir, marks: Watermarks) -> Result<()> {
+        assert!(self.write_back.is_none(), "a ledger is already open");
+        let (options, pages) = (dir.options(), self.count_pages()?);
+        let writes = if self.outgrows(options.cache_bytes)? {
+            Writes::Deferred { words_per_page: options.words_per_page }
+        } else {
+            Writes::Direct { pages }
         };
-        write_back.advance(&self.pages, flush.as_of);
-        let hashes: Vec<_> = flush.pages.iter().map(|(index, _, hash)| (*index, *hash)).collect();
-        self.pages.write_apart(&[], &hashes)
+        self.write_back = Some(WriteBack::new(marks, writes));
+        self.changes.reset(true);
+        self.save(Some(marks))?;
+        self.hash_journal.clear(dir.disk())?;
+        if pages / JOURNALED_FROM >= options.unjournaled_hashes as u64 {
+            self.hash_journal.begin(marks.hashes, options.unjournaled_hashes);
+        }
+        Ok(())
+    }
+
+    /// Takes what the log lane has committed since the last call.
+    pub fn follow_log(&mut self, disk: &dyn Disk) -> Result<()> {
+        let (Some(write_back), changes) = (&mut self.write_back, self.changes.take()) else { return Ok(()) };
+        for (until, _, hashes) in &changes.blocks {
+            self.hash_journal.note(disk, *until, hashes)?;
+        }
+        write_back.note(changes);
+        self.marks.map_or(Ok(()), |marks| self.hash_journal.sweep(disk, marks.hashes))
+    }
+
+    /// Writes a flush's pages, or only their hashes where writes are deferred. Once this returns, they can be read back.
+    /// The log must have been [followed](Self::follow_log) as far as the flush.
+    pub fn flush(&mut self, flush: &Flush) -> Result<()> {
+        if let Some(write_back) = &mut self.write_back
+            && let Writes::Deferred { words_per_page } = write_back.writes
+        {
+            write_back.defer(&self.pages, flush.as_of, words_per_page);
+            let hashes = flush.pages.iter().map(|(index, _, hash)| (*index, *hash));
+            return self.pages.write_hashes(&Vec::from_iter(hashes));
+        }
+        let pages = flush.whole_pages(|shed| self.pages.scattered(shed))?;
+        self.write(pages.iter().map(|(index, page, hash)| (*index, &**page, *hash)))?;
+        // The words that a start left dirty are older than these pages.
+        pages.iter().for_each(|(index, ..)| self.pages.dirty.forget_page(*index));
+        Ok(())
     }
 
     /// Advances the watermarks after a flush, and syncs if that is due. Call it once the ledger has been told of
     /// the flush.
     pub fn flushed(&mut self, redo_from: Option<Position>) -> Result<()> {
-        match (&mut self.write_back, redo_from) {
-            (Some(WriteBack { marks, .. }), Some(position)) => {
-                marks.hashes = position;
-                self.write_deferred()
-            }
-            (None, Some(position)) => self.save(Some(Watermarks::all_at(position))),
-            (_, None) => self.settle(),
+        if let (Some(write_back), Some(position)) = (&mut self.write_back, redo_from) {
+            write_back.flushed(position);
         }
+        self.settle()
     }
 
-    /// Writes as many of the dirty words as are due.
+    /// Writes as many of the dirty words as are due, and saves the watermarks if they have moved.
     pub fn write_deferred(&mut self) -> Result<()> {
         while let Some(write_back) = &mut self.write_back {
             let (written, marks) = (write_back.write_next(&self.pages)?, Some(write_back.marks));
@@ -184,24 +220,6 @@ impl StateFile {
     pub fn rewrite(&mut self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<()> {
         self.unsynced_pages += self.pages.write_and_hash(words, buffer)?;
         self.settle()
-    }
-
-    /// Visits each page once, in the order of the file, and leaves `patches` empty.
-    ///
-    /// After a crash most pages already have their effects, and are not written again. Their hashes are, since
-    /// a page can reach the disk without its hash.
-    pub fn apply(&mut self, patches: &mut Patches) -> Result<()> {
-        let pages = self.pages.clone();
-        pages.announced(patches.take()).try_for_each(|patch| {
-            let before = pages.contents(&patch.pages)?;
-            let contents = patch.applied_to(before.clone());
-            let after = patch.pages.iter().copied().zip(&contents);
-            let changed = after.zip(&before).filter(|((_, new), old)| new != old).map(|(page, _)| page);
-            let (changed, hashes) = (Vec::from_iter(changed), page_hashes(&contents));
-            pages.write_apart(&changed, &Vec::from_iter(patch.pages.into_iter().zip(hashes)))?;
-            self.unsynced_pages += changed.len();
-            self.settle()
-        })
     }
 
     /// Syncs the pages if many are unsynced. Call it after each write.

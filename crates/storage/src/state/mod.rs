@@ -12,6 +12,7 @@
 mod dirty_words;
 pub mod effects;
 pub mod file;
+pub mod hash_journal;
 pub mod pages;
 mod parallel;
 mod patches;

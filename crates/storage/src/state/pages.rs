@@ -11,7 +11,6 @@ use epochal_ledger::{
     Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
 };
 use epochal_protocol::Hash;
-use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::state::dirty_words::{BANDS, DirtyWords, Word};
@@ -36,7 +35,7 @@ pub fn file_names() -> impl Iterator<Item = String> {
 pub struct Pages {
     regions: [Region; 2],
     /// The changed words that the files lack.
-    pub dirty: Mutex<DirtyWords>,
+    pub dirty: DirtyWords,
 }
 
 struct Region {
@@ -65,7 +64,7 @@ impl Pages {
                 hashes: file(&format!("{name}.hashes"))?,
             })
         });
-        Ok(Self { regions: [ledger?, accounts?], dirty: Mutex::default() })
+        Ok(Self { regions: [ledger?, accounts?], dirty: DirtyWords::default() })
     }
 
     fn locate(&self, page: PageIndex) -> (&Region, u64) {
@@ -76,10 +75,8 @@ impl Pages {
     /// Reads consecutive pages of one region.
     pub fn read_run(&self, first: PageIndex, into: &mut [Page]) -> Result<()> {
         // Take the dirty words before reading the file: one that is no longer dirty has already been written.
-        let words: Vec<_> = {
-            let dirty = self.dirty.lock();
-            (first.0..).take(into.len()).flat_map(|page| dirty.in_page(PageIndex(page))).collect()
-        };
+        let mut words = Vec::new();
+        (first.0..).take(into.len()).for_each(|page| self.dirty.copy_page(PageIndex(page), &mut words));
         let (region, nth) = self.locate(first);
         region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?;
         for (page, offset, value) in words {
@@ -88,11 +85,12 @@ impl Pages {
         Ok(())
     }
 
-    /// Puts the ascending dirty words of one chunk into the file, and says how many pages it wrote.
+    /// Puts all the dirty words of one chunk, ascending, into the file, and says how many pages it wrote.
     pub fn write_dirty(&self, words: &[Word], buffer: &mut ChunkBuffer) -> Result<usize> {
         let written = self.write_words(words, buffer, |_, _| Ok(()))?;
-        let mut dirty = self.dirty.lock();
-        words.iter().for_each(|&word| dirty.remove(word));
+        if let Some(&(page, ..)) = words.first() {
+            self.dirty.forget_chunk(page);
+        }
         Ok(written)
     }
 
@@ -102,7 +100,7 @@ impl Pages {
         self.write_words(words, buffer, |words, pages| {
             let changed: Vec<_> = words.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
             let hashes = page_hashes(changed.iter().map(|page| &pages[(page.0 - changed[0].0) as usize]));
-            self.write_apart(&[], &Vec::from_iter(changed.iter().copied().zip(hashes)))
+            self.write_hashes(&Vec::from_iter(changed.iter().copied().zip(hashes)))
         })
     }
 
@@ -113,10 +111,8 @@ impl Pages {
         ChunkBuffer(buffer): &mut ChunkBuffer,
         mut written: impl FnMut(&[Word], &[Page]) -> Result<()>,
     ) -> Result<usize> {
-        let stretches = || words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1);
-        let length = |words: &[Word]| (words[words.len() - 1].0.0 + 1 - words[0].0.0) as usize;
-        stretches().for_each(|words| self.announce_run(words[0].0, length(words)));
-        for words in stretches() {
+        self.announce_words(words);
+        for words in stretches(words) {
             let (first, pages) = (words[0].0, &mut buffer[..length(words)]);
             self.read_run(first, pages)?;
             for (page, offset, value) in words {
@@ -126,14 +122,19 @@ impl Pages {
             region.pages.write_at(nth * PAGE_BYTES as u64, pages.as_flattened())?;
             written(words, pages)?;
         }
-        Ok(stretches().map(length).sum())
+        Ok(stretches(words).map(length).sum())
+    }
+
+    /// Prefetches the pages that must be read in order to write these ascending words of one chunk.
+    pub fn announce_words(&self, words: &[Word]) {
+        stretches(words).for_each(|words| self.announce_run(words[0].0, length(words)));
     }
 
     /// Writes every dirty word to the files.
     pub fn write_all_dirty(&self) -> Result<()> {
         let mut buffer = ChunkBuffer::default();
         for band in 0..BANDS {
-            let next = || self.dirty.lock().next_chunk(band, PageIndex(0));
+            let next = || self.dirty.next_chunk(band, PageIndex(0));
             while self.write_dirty(&next(), &mut buffer)? > 0 {}
         }
         Ok(())
@@ -182,20 +183,10 @@ impl Pages {
         self.contents(pages)
     }
 
-    /// Writes ascending pages with their hashes.
+    /// Writes ascending pages with their hashes. Neighbours share a write.
     pub fn write<'a>(&self, pages: impl IntoIterator<Item = (PageIndex, &'a Page, Hash)>) -> Result<()> {
         let (pages, hashes): (Vec<_>, Vec<_>) =
             pages.into_iter().map(|(index, page, hash)| ((index, page), (index, hash))).unzip();
-        self.write_apart(&pages, &hashes)
-    }
-
-    /// Writes ascending pages and ascending hashes, which need not be of the same pages. Neighbours share a write.
-    pub fn write_apart(&self, pages: &[(PageIndex, &Page)], hashes: &[(PageIndex, Hash)]) -> Result<()> {
-        // A hash is a small part of a block of its file, so to write it the system must first read the rest.
-        for sharing in hashes.chunk_by(|a, b| a.0.0 / HASHES_PER_BLOCK == b.0.0 / HASHES_PER_BLOCK) {
-            let (region, nth) = self.locate(sharing[0].0);
-            region.hashes.advise(Advice::Soon(nth * HASH_BYTES as u64..(nth + 1) * HASH_BYTES as u64));
-        }
         let mut bytes = Vec::new();
         for run in pages.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
             let (region, nth) = self.locate(run[0].0);
@@ -203,11 +194,34 @@ impl Pages {
             run.iter().for_each(|(_, page)| bytes.extend_from_slice(*page));
             region.pages.write_at(nth * PAGE_BYTES as u64, &bytes)?;
         }
-        for run in hashes.chunk_by(|a, b| are_neighbours(a.0, b.0)) {
-            let (region, nth) = self.locate(run[0].0);
-            bytes.clear();
-            run.iter().for_each(|(_, hash)| bytes.extend_from_slice(&hash.0));
-            region.hashes.write_at(nth * HASH_BYTES as u64, &bytes)?;
+        self.write_hashes(&hashes)
+    }
+
+    /// Saves the hashes of ascending pages.
+    ///
+    /// A hash is a small part of a block of its file, which the system reads and writes whole in any case. So hashes in
+    /// the same or in adjacent blocks share one read and one write.
+    pub fn write_hashes(&self, hashes: &[(PageIndex, Hash)]) -> Result<()> {
+        let block = |page: PageIndex| page.0 / HASHES_PER_BLOCK;
+        let runs = || {
+            let together = |a: PageIndex, b: PageIndex| {
+                block(b) - block(a) <= 1 && a.0 / HASHES_AT_ONCE as u64 == b.0 / HASHES_AT_ONCE as u64
+            };
+            hashes.chunk_by(move |a, b| together(a.0, b.0)).map(|run| {
+                let (region, nth) = self.locate(run[0].0);
+                let count = run[run.len() - 1].0.0 + 1 - run[0].0.0;
+                (run, &region.hashes, nth * HASH_BYTES as u64..(nth + count) * HASH_BYTES as u64)
+            })
+        };
+        runs().for_each(|(_, file, bytes)| file.advise(Advice::Soon(bytes)));
+        let mut saved = Vec::new();
+        for (run, file, bytes) in runs() {
+            saved.resize((bytes.end - bytes.start) as usize / HASH_BYTES, [0; HASH_BYTES]);
+            if saved.len() > run.len() {
+                file.read_at(bytes.start, saved.as_flattened_mut())?;
+            }
+            run.iter().for_each(|(page, hash)| saved[(page.0 - run[0].0.0) as usize] = hash.0);
+            file.write_at(bytes.start, saved.as_flattened())?;
         }
         Ok(())
     }
@@ -239,7 +253,7 @@ impl Pages {
     pub fn extents(&self) -> Result<Vec<Range<PageIndex>>> {
         let extent = |(region, limit): (&Region, PageIndex)| {
             let filed = region.first.0 + region.pages.size()?.div_ceil(PAGE_BYTES as u64);
-            let dirty = self.dirty.lock().last_page(region.first..limit);
+            let dirty = self.dirty.last_page(region.first..limit);
             Ok(region.first..PageIndex(dirty.map_or(filed, |last| filed.max(last.0 + 1))))
         };
         self.regions.iter().zip([PageIndex::FIRST_ACCOUNT, PageIndex::END]).map(extent).collect()
@@ -296,6 +310,16 @@ impl Pages {
     }
 }
 
+/// Divides ascending words into stretches of nearby pages, each of which is worth one write.
+fn stretches(words: &[Word]) -> impl Iterator<Item = &[Word]> {
+    words.chunk_by(|a, b| b.0.0 - a.0.0 <= MAX_GAP + 1)
+}
+
+/// How many pages a stretch spans.
+fn length(stretch: &[Word]) -> usize {
+    (stretch[stretch.len() - 1].0.0 + 1 - stretch[0].0.0) as usize
+}
+
 fn are_neighbours(a: PageIndex, b: PageIndex) -> bool {
     a.0 + 1 == b.0 && b != PageIndex::FIRST_ACCOUNT
 }
@@ -314,6 +338,8 @@ impl PageSource for Pages {
 #[cfg(test)]
 mod tests {
     use std::io;
+
+    use parking_lot::Mutex;
 
     use super::*;
 

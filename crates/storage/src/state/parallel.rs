@@ -21,3 +21,13 @@ pub fn for_each<T>(
         others.into_iter().map(join).fold(work(), Result::and)
     })
 }
+
+/// Runs two jobs, side by side unless there is only one thread.
+pub fn join<A: Send, B>(threads: usize, first: impl Fn() -> A + Sync, second: impl FnOnce() -> B) -> (A, B) {
+    std::thread::scope(|scope| {
+        let other =
+            if threads > 1 { std::thread::Builder::new().spawn_scoped(scope, &first).ok() } else { None };
+        let second = second();
+        (other.map_or_else(&first, |other| other.join().expect("a thread panicked")), second)
+    })
+}

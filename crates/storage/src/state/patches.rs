@@ -56,11 +56,6 @@ impl Dealt {
 }
 
 impl Patches {
-    /// Adds the next effects.
-    pub fn add(&mut self, effects: &Effects) {
-        self.add_where(effects, |_| true);
-    }
-
     /// Adds the next effects, but only for the pages that are wanted.
     pub fn add_where(&mut self, effects: &Effects, is_wanted: impl Fn(PageIndex) -> bool) {
         for (page, offset, value) in effects.words().filter(|&(page, ..)| is_wanted(page)) {
@@ -81,11 +76,6 @@ impl Patches {
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    /// How many pages they change.
-    pub fn pages(&self) -> usize {
-        self.by_chunk.values().map(|dealt| dealt.pages().count()).sum()
     }
 
     /// Forgets the higher half of the chunks, if there are two, and gives the first page that was forgotten.

@@ -1,27 +1,23 @@
 //! Opens a ledger on a state file that lacks some effects, after a crash or at the end of a state sync.
 //!
-//! No client should wait for pages to be written. So what the file lacks stays in memory, as it was before the
-//! crash: as dirty pages in the cache, or as dirty words if the state is far larger than the cache. The watermarks
-//! then stay where they were, so the same effects can be redone again, however soon the next crash comes.
+//! No client should wait for pages to be read or written. So what the file lacks stays in memory, as dirty words, and the
+//! hashes of those pages come from their [journal](super::hash_journal). The pages' watermarks stay where they were, so
+//! the same effects can be redone again, however soon the next crash comes.
 
-use epochal_ledger::{Effects, Ledger, RecoveredPages, State, Tip, page_hashes};
+use std::ops::Range;
+
+use epochal_ledger::{Effects, Ledger, Tip, page_hashes};
 use epochal_protocol::Position;
-use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::state::dirty_words::DirtyWordsBuilder;
 use crate::state::effects::{self, LogSegment};
-use crate::state::file::{Resumption, StateFile};
+use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
 use crate::state::parallel;
-use crate::state::patches::Patches;
 use crate::state::write_back::Watermarks;
-
-/// Only a node that keeps crashing before it has flushed its cache once has more effects than this to redo. It
-/// writes them, or its starts would get ever longer.
-const MAX_UNWRITTEN_EFFECTS_BYTES: usize = 512 << 20;
 
 /// The inputs of one redo.
 pub struct Redo<'a> {
@@ -38,107 +34,73 @@ pub struct Redo<'a> {
 impl Redo<'_> {
     /// Gives the ledger, and what its file's watermarks may claim. Gives `None` if the pages and the effects do not
     /// make the tip's state.
-    pub fn run(&self, file: &mut StateFile) -> Result<Option<(Ledger, Resumption)>> {
-        let resumption = if file.outgrows(self.dir.options().cache_bytes)? {
-            if !self.recall(&file.pages)? {
-                return Ok(None);
-            }
-            Resumption::Deferred(Box::new(Watermarks { hashes: self.position(), ..self.marks }))
-        } else {
-            let Some((mut patches, may_stay_dirty)) = self.gather(file)? else { return Ok(None) };
-            if may_stay_dirty {
-                if let Some(ledger) = self.open(file, &mut patches)? {
-                    return Ok(Some((ledger, Resumption::From(self.marks.oldest()))));
-                }
-                // Hashing the pages afresh may yet help, once they are all on file.
-                let Some((again, _)) = self.gather(file)? else { return Ok(None) };
-                patches = again;
-            }
-            file.apply(&mut patches)?;
-            Resumption::From(self.position())
-        };
-        let mut ledger = self.open(file, &mut Patches::default())?;
+    pub fn run(&self, file: &StateFile) -> Result<Option<(Ledger, Watermarks)>> {
+        let (options, pages) = (self.dir.options(), &file.pages);
+        let span = self.marks.hashes..self.position();
+        let restore =
+            || file.hash_journal.restore(self.dir.disk(), pages, span.clone(), options.redo_threads);
+        let (hashed, is_whole) = parallel::join(options.redo_threads, restore, || self.recall_words(pages));
+        if !is_whole? || !self.hash_pages_changed_after(hashed?, pages)? {
+            return Ok(None);
+        }
+        let mut ledger = self.open(file)?;
         if ledger.is_none() {
             tracing::warn!("the saved page hashes do not give the certified state root; hashing the pages");
-            file.pages.rehash()?;
-            ledger = self.open(file, &mut Patches::default())?;
+            pages.rehash()?;
+            ledger = self.open(file)?;
         }
-        Ok(ledger.map(|ledger| (ledger, resumption)))
+        let Some(ledger) = ledger else { return Ok(None) };
+        if file.outgrows(options.cache_bytes)? || pages.dirty.spans_more_than(options.rewritten_pages) {
+            return Ok(Some((ledger, Watermarks { hashes: self.position(), ..self.marks })));
+        }
+        pages.write_all_dirty()?;
+        Ok(Some((ledger, Watermarks::all_at(self.position()))))
     }
 
     fn position(&self) -> Position {
         self.tip.ledger_head.position
     }
 
-    fn each_effect(&self, visit: impl FnMut(Position, &Effects) -> Result<()>) -> Result<bool> {
-        effects::between(self.dir.disk(), self.segments, self.marks.oldest()..self.position(), visit)
+    fn each_effect(
+        &self,
+        span: Range<Position>,
+        visit: impl FnMut(Position, &Effects) -> Result<()>,
+    ) -> Result<bool> {
+        effects::between(self.dir.disk(), self.segments, span, visit)
     }
 
-    /// The effects that have yet to reach the file, and whether their pages may wait in the cache.
-    ///
-    /// The cache is empty as yet, so they are gathered in its memory. If they outgrow half of it, they are written
-    /// early. The state is at most twice its size, so that costs no more than a few times what was gathered.
-    fn gather(&self, file: &mut StateFile) -> Result<Option<(Patches, bool)>> {
-        let (options, oldest) = (self.dir.options(), self.marks.oldest());
-        // An early pass takes words back to old values, so no band may go on claiming more than the oldest.
-        if file.marks().is_some_and(|marks| marks != Watermarks::all_at(oldest)) {
-            file.set_redo_from(Some(oldest))?;
-        }
-        let (mut patches, mut bytes, mut wrote) = (Patches::default(), 0, false);
-        let whole = self.each_effect(|_, effects| {
-            patches.add(effects);
-            bytes += effects.bytes();
-            if patches.bytes() >= options.cache_bytes / 2 {
-                wrote = true;
-                file.apply(&mut patches)?;
-            }
-            Ok(())
+    /// Makes dirty the words that the file lacks, and says whether the log had them all.
+    fn recall_words(&self, pages: &Pages) -> Result<bool> {
+        let mut lacking = DirtyWordsBuilder::new(self.marks, self.dir.options().redo_threads);
+        let is_whole = self.each_effect(self.marks.oldest()..self.position(), |until, effects| {
+            lacking.push(until, effects)
         })?;
-        let pages = patches.pages();
-        let may_stay_dirty = !wrote
-            && bytes <= MAX_UNWRITTEN_EFFECTS_BYTES
-            && pages > options.rewritten_pages
-            && pages <= RecoveredPages::room_in(options.cache_bytes);
-        Ok(whole.then_some((patches, may_stay_dirty)))
+        lacking.finish(&pages.dirty)?;
+        Ok(is_whole)
     }
 
-    /// Rebuilds the dirty words that the file lacks. It reads only the pages whose saved hashes may be stale.
-    fn recall(&self, pages: &Pages) -> Result<bool> {
-        let (mut lacking, mut stale) = (DirtyWordsBuilder::default(), FxHashSet::default());
-        let whole = self.each_effect(|until, effects| {
-            effects
-                .words()
-                .filter(|word| self.marks.lacks(word.0, until))
-                .for_each(|word| lacking.push(word));
-            if self.marks.hashes < until {
-                stale.extend(effects.words().map(|(page, ..)| page));
-            }
+    /// Reads the pages that changed after a position, and saves their hashes. Says whether the log had every change.
+    fn hash_pages_changed_after(&self, hashed: Position, pages: &Pages) -> Result<bool> {
+        let mut stale = FxHashSet::default();
+        let is_whole = self.each_effect(hashed..self.position(), |_, effects| {
+            stale.extend(effects.words().map(|(page, ..)| page));
             Ok(())
         })?;
-        let threads = self.dir.options().redo_threads;
-        *pages.dirty.lock() = lacking.build(threads)?;
         let mut stale = Vec::from_iter(stale);
         stale.sort_unstable();
-        parallel::for_each(threads, pages.announced(stale.chunks(PAGES_AT_ONCE)), |batch| {
+        let batches = pages.announced(stale.chunks(PAGES_AT_ONCE));
+        parallel::for_each(self.dir.options().redo_threads, batches, |batch| {
             let hashes = page_hashes(&pages.contents(batch)?);
-            pages.write_apart(&[], &Vec::from_iter(batch.iter().copied().zip(hashes)))
+            pages.write_hashes(&Vec::from_iter(batch.iter().copied().zip(hashes)))
         })?;
-        Ok(whole)
+        Ok(is_whole)
     }
 
-    /// Opens the ledger, leaving the patched pages dirty. Gives `None` unless their hashes and the saved ones make
-    /// the tip's state root.
-    fn open(&self, StateFile { pages, .. }: &StateFile, patches: &mut Patches) -> Result<Option<Ledger>> {
-        let (mut failure, options) = (Ok(()), self.dir.options());
-        let state =
-            State::open(pages.clone(), pages.hashes(&mut failure), options.cache_bytes, self.position());
-        failure?;
-        let state = Mutex::new(state);
-        parallel::for_each(options.redo_threads, pages.announced(patches.take()), |patch| {
-            let redone = RecoveredPages::new(&patch.pages, &patch.applied_to(pages.contents(&patch.pages)?));
-            state.lock().inherit(redone, self.marks.oldest());
-            Ok(())
-        })?;
-        Ok(Ledger::resume(state.into_inner(), self.tip.clone()).ok())
+    /// Gives `None` unless the saved hashes make the tip's state root.
+    fn open(&self, StateFile { pages, .. }: &StateFile) -> Result<Option<Ledger>> {
+        let mut failure = Ok(());
+        let cache_bytes = self.dir.options().cache_bytes;
+        let ledger = Ledger::open(pages.clone(), pages.hashes(&mut failure), self.tip.clone(), cache_bytes);
+        failure.map(|()| ledger.ok())
     }
 }

@@ -1,15 +1,18 @@
-//! Write-back of single words, for a state that is far larger than its cache.
+//! Write-back of single words, which wait in memory as *dirty words*. Every read of the file applies them.
 //!
-//! Nearly every transfer then evicts two pages from the cache, each with one changed word, and disks are at their
-//! worst with small scattered writes. So evicted pages are dropped, and only their hashes are saved. The changed
-//! words stay in memory as *dirty words*, which every read of the file applies. *Rounds* write them out, one band
-//! of chunks at a time, at a pace that leaves about one word for each page by the time that a round reaches it.
+//! *Rounds* write them out, one band of chunks at a time, in long writes. There are two sources of dirty words.
+//!
+//! - A start leaves dirty all that the file lacks, so that no client waits for pages to be read or written. Rounds then
+//!   write those within about a flush cycle.
+//! - In a state that is far larger than its cache, nearly every transfer evicts two pages, each with one changed word,
+//!   and disks are at their worst with small scattered writes. So writes are *deferred*: evicted pages are dropped, and
+//!   only their hashes are saved. Rounds keep a pace that leaves a few words for each page by the time they reach it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_ledger::{Effects, PAGES_PER_CHUNK, PageIndex};
+use epochal_ledger::{Effects, PAGES_PER_CHUNK, PageHashes, PageIndex};
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
@@ -18,10 +21,14 @@ use crate::state::dirty_words::{BANDS, band_of};
 use crate::state::pages::{ChunkBuffer, Pages};
 use crate::task::Committed;
 
-/// A round advances by a page for each word that becomes dirty, which bounds their memory. It also advances for
-/// words that change again, and for commits, which bounds the log that a start must read.
-const REPEATS_PER_PAGE: usize = 8;
-const PAGES_PER_COMMIT: usize = 8;
+/// Rounds advance for each word that becomes dirty, which bounds their memory. They also advance for words that change
+/// again, and for commits, which bounds the log that a start must read.
+const REPEATS_PER_PAGE: f64 = 8.0;
+const PAGES_PER_COMMIT: f64 = 8.0;
+/// Where writes are not deferred, the words that a start left dirty are written within this many commits, or changes of
+/// a page. At full load either is about a flush cycle.
+const COMMITS_TO_DRAIN: f64 = 16_000.0;
+const CHANGES_TO_DRAIN: f64 = 20_000_000.0;
 
 /// How much of the log the files reflect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,39 +56,67 @@ impl Watermarks {
     }
 }
 
-/// Carries committed effects from the log lane to the write-back, and is inert if there is none. Flushes drain it,
-/// and the ledger flushes at least once in each cycle through its cache.
+/// Carries what blocks changed from the log lane to the background lane, which empties it whenever it runs. It is inert
+/// while there is no ledger.
 #[derive(Clone, Default)]
-pub struct EffectsQueue(Arc<Mutex<Option<Logged>>>);
+pub struct ChangeQueue(Arc<Mutex<Option<Changes>>>);
 
+/// What has committed since the queue was last emptied.
 #[derive(Default)]
-struct Logged {
-    effects: VecDeque<(Position, Effects)>,
-    commits: usize,
+pub struct Changes {
+    /// For each block, oldest first: the position at which it ends, its effects and the hashes of their pages.
+    pub blocks: Vec<(Position, Effects, PageHashes)>,
+    /// How many commits there were, with or without entries.
+    pub commits: usize,
 }
 
-impl EffectsQueue {
-    /// Queues the effects of a commit.
+impl ChangeQueue {
+    /// Queues the changes of a commit.
     pub fn note(&self, committed: &Committed) {
-        if let Some(logged) = &mut *self.0.lock() {
-            let effects =
-                committed.executions.iter().map(|(_, run)| (run.ledger_head.position, run.effects.clone()));
-            logged.effects.extend(effects);
-            logged.commits += 1;
+        if let Some(changes) = &mut *self.0.lock() {
+            let executions = committed.executions.iter().map(|(_, execution)| execution);
+            changes.blocks.extend(
+                executions
+                    .map(|run| (run.ledger_head.position, run.effects.clone(), run.page_hashes.clone())),
+            );
+            changes.commits += 1;
         }
     }
+
+    /// Empties the queue, and says whether it is to take changes from now on.
+    pub fn reset(&self, is_open: bool) {
+        *self.0.lock() = is_open.then(Changes::default);
+    }
+
+    /// Takes all that is queued.
+    pub fn take(&self) -> Changes {
+        self.0.lock().as_mut().map(std::mem::take).unwrap_or_default()
+    }
+}
+
+/// What becomes of the pages that the ledger flushes.
+#[derive(Clone, Copy, Debug)]
+pub enum Writes {
+    /// They are written, in a state of so many pages.
+    Direct { pages: u64 },
+    /// Their changed words become dirty, and rounds advance by a page for so many of those.
+    Deferred { words_per_page: u32 },
 }
 
 /// The progress and the pace of the rounds.
 pub struct WriteBack {
     /// The watermarks that will hold once the pages have been synced.
     pub marks: Watermarks,
-    effects_queue: EffectsQueue,
-    /// The file and the dirty words together are the state at this position.
+    /// Whether flushed pages are written or deferred.
+    pub writes: Writes,
+    /// The file and the dirty words together hold every effect up to this position.
     position: Position,
+    /// Where writes are deferred, the effects that are not yet dirty words. Flushes drain them, and the ledger flushes at
+    /// least once in each cycle through its cache.
+    unflushed: VecDeque<(Position, Effects)>,
     round: Option<Round>,
     /// How many pages the rounds are due to advance.
-    owed: usize,
+    owed: f64,
     buffer: ChunkBuffer,
 }
 
@@ -93,59 +128,86 @@ struct Round {
 }
 
 impl WriteBack {
-    /// Starts the write-back. The words that the file lacks at `position` must already be dirty.
-    pub fn new(marks: Watermarks, position: Position, effects_queue: EffectsQueue) -> Self {
-        *effects_queue.0.lock() = Some(Logged::default());
-        Self { marks, effects_queue, position, round: None, owed: 0, buffer: ChunkBuffer::default() }
+    /// Starts the write-back at the watermark for the hashes. The words that the file lacks there must be dirty.
+    pub fn new(marks: Watermarks, writes: Writes) -> Self {
+        let (unflushed, buffer) = Default::default();
+        Self { marks, writes, position: marks.hashes, unflushed, round: None, owed: 0.0, buffer }
     }
 
-    /// Turns the queued effects up to `to` into dirty words, instead of writing a flush's pages. It must go no
-    /// further than the flush: a chunk that was drafted for a peer is read later, and must find its pages as they
-    /// were.
-    pub fn advance(&mut self, pages: &Pages, to: Position) {
-        let due = |logged: &mut Logged| logged.effects.pop_front_if(|(until, _)| *until <= to);
-        let mut repeats = 0;
-        while let Some((_, effects)) = { self.effects_queue.0.lock().as_mut().and_then(due) } {
-            let mut dirty = pages.dirty.lock();
+    /// Takes what has committed.
+    pub fn note(&mut self, Changes { blocks, commits }: Changes) {
+        let least = commits as f64 * PAGES_PER_COMMIT;
+        self.owed += match self.writes {
+            Writes::Direct { pages } => {
+                let changes: usize = blocks.iter().map(|(_, _, hashes)| hashes.len()).sum();
+                let share = f64::max(commits as f64 / COMMITS_TO_DRAIN, changes as f64 / CHANGES_TO_DRAIN);
+                least.max(share * pages as f64)
+            }
+            Writes::Deferred { .. } => {
+                self.unflushed.extend(blocks.into_iter().map(|(until, effects, _)| (until, effects)));
+                least
+            }
+        };
+    }
+
+    /// Turns the effects up to `to` into dirty words, instead of writing a flush's pages. It must go no further than the
+    /// flush: a chunk that was drafted for a peer is read later, and must find its pages as they were.
+    pub fn defer(&mut self, pages: &Pages, to: Position, words_per_page: u32) {
+        while let Some((_, effects)) = self.unflushed.pop_front_if(|(until, _)| *until <= to) {
             for word in effects.words() {
-                *(if dirty.insert(word) { &mut self.owed } else { &mut repeats }) += 1;
+                let is_new = pages.dirty.insert(word);
+                self.owed += 1.0 / if is_new { f64::from(words_per_page) } else { REPEATS_PER_PAGE };
             }
         }
-        self.owed += repeats / REPEATS_PER_PAGE;
         self.position = to;
+    }
+
+    /// The ledger has flushed every change up to `position`.
+    pub fn flushed(&mut self, position: Position) {
+        self.marks.hashes = position;
+        self.follow_flushes();
+    }
+
+    /// Where pages are written directly, a band that has no dirty words left is as far on as the flushes.
+    fn follow_flushes(&mut self) {
+        if let Writes::Direct { .. } = self.writes {
+            let Watermarks { hashes, bands } = &mut self.marks;
+            bands.iter_mut().filter(|band| **band >= self.position).for_each(|band| *band = *hashes);
+        }
     }
 
     /// Writes one chunk if one is due, and says how many pages that was. A band's watermark moves when its round
     /// ends.
     pub fn write_next(&mut self, pages: &Pages) -> Result<Option<usize>> {
-        let commits =
-            self.effects_queue.0.lock().as_mut().map_or(0, |logged| std::mem::take(&mut logged.commits));
-        self.owed += commits * PAGES_PER_COMMIT;
-        while self.owed >= PAGES_PER_CHUNK {
+        // A deferred round keeps its pace through the file, however few of a chunk's pages it has to write.
+        let least_cost = match self.writes {
+            Writes::Direct { .. } => 1,
+            Writes::Deferred { .. } => PAGES_PER_CHUNK,
+        };
+        while self.owed >= least_cost as f64 {
             let bands = &mut self.marks.bands;
             let Some(oldest) =
                 (0..BANDS).filter(|&band| bands[band] < self.position).min_by_key(|&band| bands[band])
             else {
-                self.owed = 0;
+                self.owed = 0.0;
                 break;
             };
             let round =
                 self.round.get_or_insert(Round { band: oldest, next: PageIndex(0), began_at: self.position });
-            let words = pages.dirty.lock().next_chunk(round.band, round.next);
+            let words = pages.dirty.next_chunk(round.band, round.next);
             if let Some(&(last, ..)) = words.last() {
-                round.next = PageIndex((last.0 + 1).next_multiple_of(PAGES_PER_CHUNK as u64));
-                self.owed -= PAGES_PER_CHUNK;
-                return pages.write_dirty(&words, &mut self.buffer).map(Some);
+                round.next = PageIndex(last.0 + 1);
+                // The disk reads the next chunk while this one is written, and while the lane does other work.
+                let upcoming = pages.dirty.next_chunk(round.band, round.next);
+                pages.announce_words(&upcoming);
+                let written = pages.write_dirty(&words, &mut self.buffer)?;
+                self.owed -= written.max(least_cost) as f64;
+                return Ok(Some(written));
             }
             bands[round.band] = round.began_at;
             self.round = None;
+            self.follow_flushes();
         }
         Ok(None)
-    }
-}
-
-impl Drop for WriteBack {
-    fn drop(&mut self) {
-        *self.effects_queue.0.lock() = None;
     }
 }

@@ -154,7 +154,7 @@ fn the_last_effects_of_a_copy_reach_a_backup_and_a_verdict_and_are_kept_only_unt
     let mut node = Node::open_with(&disk, hasty()).unwrap();
     write_chunks(&mut node, &server).unwrap();
     assert!(finish(&mut node, SERVED - 2, &effects).unwrap());
-    assert!(node.dirty_pages() > 0);
+    assert!(disk.open("state.trail").unwrap().is_some());
 
     let copied = CHAIN.ledger_head(COPIED);
     assert_eq!(verify_data(&disk, &CHAIN.checkpoint).unwrap().state, Some(copied.position));

@@ -6,6 +6,7 @@ mod chain;
 mod copy;
 mod corruption;
 mod format;
+mod hash_journal;
 mod history;
 mod node;
 mod power_loss;

@@ -40,9 +40,9 @@ pub fn options() -> Options {
     Options { segment_bytes: 8000, cache_bytes: 1 << 20, ..Options::default() }
 }
 
-/// Leaves even a few redone pages dirty.
+/// Leaves even a few redone words in memory, and journals every hash at once.
 pub fn hasty() -> Options {
-    Options { rewritten_pages: 0, redo_threads: 2, ..options() }
+    Options { rewritten_pages: 0, unjournaled_hashes: 0, redo_threads: 2, ..options() }
 }
 
 impl Node {
@@ -127,10 +127,6 @@ impl Node {
     pub fn assert_whole(&mut self) {
         let Some(ledger) = &mut self.ledger else { return };
         (0..ledger.accounts()).for_each(|account| _ = ledger.account(AccountId(account)).unwrap());
-    }
-
-    pub fn dirty_pages(&mut self) -> usize {
-        self.ledger.as_mut().unwrap().state().cached_and_dirty_pages().1
     }
 
     pub fn read(&mut self, from: u64, under: Position, limit: usize) -> Option<ProvedEntries> {

@@ -1,9 +1,8 @@
-//! A start that leaves the pages that it redoes dirty, and reads only the commits of the log.
+//! A start that leaves the words that it redoes in memory, and reads only the commits of the log.
 
-use epochal_protocol::Time;
-use epochal_storage::{Disk, FaultyDisk, Lane, Task};
+use epochal_storage::{Committed, Disk, FaultyDisk, Lane, Task};
 
-use crate::chain::BLOCKS;
+use crate::chain::{BLOCKS, CHAIN};
 use crate::node::{Node, founded, hasty};
 
 /// Its pages are still those of the genesis.
@@ -26,17 +25,25 @@ fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
 }
 
 #[test]
-fn a_start_writes_no_page_and_an_idle_node_has_written_them_all_a_lap_later() {
+fn a_start_writes_no_page_and_an_idle_node_has_written_them_all_some_heartbeats_later() {
     let disk = unflushed(0, BLOCKS);
     let mut node = Node::open_with(&disk, hasty()).unwrap();
-    assert!(node.dirty_pages() >= 8 && account_pages(&disk) == account_pages(&founded(0)));
-    for second in [10, 310] {
-        let flush = node.ledger.as_mut().unwrap().state().flush(Time(second * 1_000_000));
-        node.run(Lane::Background, Vec::from_iter(flush.map(Task::Flush))).unwrap();
+    assert!(account_pages(&disk) == account_pages(&founded(0)));
+    for _ in 0..100 {
+        let heartbeat = Committed { executions: Vec::new(), commit_proof: Some(CHAIN.commit_proof(BLOCKS)) };
+        node.run(Lane::Log, vec![Task::Commit(heartbeat)]).unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
     }
     disk.lose_power();
+    // The file now needs none of the sealed segments' effects.
+    let names = disk.list().unwrap();
+    let logs =
+        Vec::from_iter(names.iter().filter(|name| name.starts_with("log-") && name.ends_with(".index")));
+    assert!(logs.len() > 3);
+    let oldest = logs[0].split(['.']).next().unwrap();
+    names.iter().filter(|name| name.starts_with(oldest)).for_each(|name| disk.remove(name).unwrap());
     let mut node = Node::open_with(&disk, hasty()).unwrap();
-    assert_eq!((node.committed, node.dirty_pages()), (BLOCKS, 0));
+    assert_eq!(node.committed, BLOCKS);
     node.assert_whole();
 }
 
@@ -91,6 +98,6 @@ fn a_start_does_not_read_the_blocks_of_sealed_segments() {
     };
     let (blind, indexes) = (disk.copy(0), disk.list().unwrap());
     indexes.iter().filter(|name| name.ends_with(".index")).for_each(|name| _ = blind.corrupt(name, 80));
-    let blocks: usize = crate::chain::CHAIN.blocks.iter().map(|block| block.payload.bytes().len()).sum();
+    let blocks: usize = CHAIN.blocks.iter().map(|block| block.payload.bytes().len()).sum();
     assert!(read_by_a_start(&disk) + blocks as u64 <= read_by_a_start(&blind));
 }

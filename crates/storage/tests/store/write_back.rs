@@ -14,18 +14,18 @@ use epochal_storage::{
 use crate::chain::{CLIENTS, genesis, key};
 
 /// More chunks than there are bands.
-const ACCOUNTS: u64 = 35 << 15;
-const SMALL_CACHE: usize = 512 << 10;
+pub const ACCOUNTS: u64 = 35 << 15;
+pub const SMALL_CACHE: usize = 512 << 10;
 const PER_BLOCK: u64 = 60;
 
-struct Busy {
-    store: Store,
-    ledger: Ledger,
+pub struct Busy {
+    pub store: Store,
+    pub ledger: Ledger,
     /// Transfers are among this many accounts.
     among: u64,
 }
 
-fn founded() -> (FaultyDisk, Checkpoint) {
+pub fn founded() -> (FaultyDisk, Checkpoint) {
     founded_with(ACCOUNTS)
 }
 
@@ -51,7 +51,7 @@ fn request(n: u64, among: u64) -> Request {
     Request::sign(NetworkId::ZERO, &key(client as u32), id, &operation).unwrap()
 }
 
-fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
+pub fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
     let file = disk.open("accounts.pages").unwrap().unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
@@ -60,17 +60,22 @@ fn account_pages(disk: &FaultyDisk) -> Vec<u8> {
 
 impl Busy {
     fn open(disk: &FaultyDisk, cache_bytes: usize) -> Result<Self, StoreError> {
-        let options = Options { cache_bytes, segment_bytes: 100 << 10, ..Options::default() };
+        // The tests count rounds by one word for each page.
+        Self::open_with(disk, Options { cache_bytes, words_per_page: 1, ..Options::default() })
+    }
+
+    pub fn open_with(disk: &FaultyDisk, options: Options) -> Result<Self, StoreError> {
+        let options = Options { segment_bytes: 100 << 10, ..options };
         let (store, recovered) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
         let ledger = recovered.state.expect("the state was taken for damaged").ledger;
         Ok(Self { store, ledger, among: ACCOUNTS })
     }
 
-    fn position(&self) -> u64 {
+    pub fn position(&self) -> u64 {
         self.ledger.tip().ledger_head.position.0
     }
 
-    fn commit(&mut self) -> Result<(), StoreError> {
+    pub fn commit(&mut self) -> Result<(), StoreError> {
         let requests: Vec<_> =
             (self.position()..).take(PER_BLOCK as usize).map(|n| request(n, self.among)).collect();
         let execution = self.ledger.execute(Epoch(1), Time(2 + self.position()), &requests).unwrap();
@@ -81,7 +86,7 @@ impl Busy {
     }
 
     /// A block takes a second.
-    fn run(&mut self, blocks: usize) -> Result<(), StoreError> {
+    pub fn run(&mut self, blocks: usize) -> Result<(), StoreError> {
         for _ in 0..blocks {
             self.commit()?;
             let (now, state) = (Time(self.position() / PER_BLOCK * 1_000_000), self.ledger.state());
@@ -97,7 +102,7 @@ impl Busy {
     }
 
     /// The ledger holds each page against its tree, whose root the start held against the log.
-    fn assert_whole(&mut self) {
+    pub fn assert_whole(&mut self) {
         for account in (0..self.ledger.accounts()).step_by(RECORDS_PER_PAGE as usize) {
             self.ledger.account(AccountId(account)).unwrap();
         }
@@ -256,4 +261,31 @@ fn pending_words_reach_a_backup_a_verdict_and_the_file_that_a_copy_starts_from()
         .unwrap();
     assert!(account_pages(&disk) == account_pages(&complete));
     node.assert_whole();
+}
+
+#[test]
+fn rounds_that_wait_for_four_words_a_page_move_less_than_half_the_bytes() {
+    let moved_by_rounds = |words_per_page| {
+        let (disk, _) = founded();
+        let options = Options { cache_bytes: SMALL_CACHE, words_per_page, ..Options::default() };
+        let mut node = Busy::open_with(&disk, options).unwrap();
+        node.run(100).unwrap();
+        let mut moved = 0;
+        for _ in 0..100 {
+            node.commit().unwrap();
+            while let Some(flush) = node.ledger.state().flush(Time(0)) {
+                let (before, state) = (disk.bytes_moved(), node.ledger.state());
+                let flushed = |task_result| {
+                    if let TaskResult::Flushed(done) = task_result {
+                        state.flushed(done);
+                    }
+                };
+                node.store.run::<u64>(Lane::Background, vec![Task::Flush(flush)], flushed).unwrap();
+                moved += disk.bytes_moved() - before;
+            }
+        }
+        moved
+    };
+    let (eager, patient) = (moved_by_rounds(1), moved_by_rounds(Options::default().words_per_page));
+    assert!(2 * patient < eager, "{patient} bytes, against {eager}");
 }

@@ -62,6 +62,9 @@ impl Rig {
         let ledger = Ledger::open(source.clone(), hashes, tip, CACHE_BYTES).unwrap();
         let mut rig = Self { executor: Executor::default(), source, fetches: Vec::new(), time: genesis.time };
         rig.command(Command::Open(Box::new(ledger), Some(CommitProof::Checkpoint(Arc::new(ledger_head)))));
+        while let Some(warming) = rig.fetches.pop() {
+            rig.give(ExecutorInput::Fetched(warming.run()));
+        }
         rig
     }
 
