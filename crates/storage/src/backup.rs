@@ -2,21 +2,22 @@
 //!
 //! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
 //! they could lack. Every page of it is hashed and held against the logged state root, and it is then recovered in the
-//! usual way.
+//! usual way. Every segment of it is read back too.
 
 use std::sync::Arc;
 
 use epochal_protocol::{LedgerHead, NetworkId};
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, SegmentFile};
 use crate::error::Result;
-use crate::file_names::{MANIFEST, UNFINISHED};
+use crate::file_names::{INDEX, MANIFEST, SegmentName, UNFINISHED};
+use crate::log::scan::scan_segment;
 use crate::state::file::{self as state_file, StateFile};
 use crate::state::pages;
 use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
 use crate::state::sync_effects;
 use crate::state::write_back::Watermarks;
-use crate::{Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
+use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -48,6 +49,7 @@ pub fn copy_data(
     let names = to.list()?;
     let mut state = StateFile::open(&*to, &names)?;
     let dir = DataDir::new(to.clone(), Options::default(), &names);
+    check_sealed_segments(&dir, &names)?;
     let log = recovery::read_log(&dir, &names)?;
     // Recovery believes the saved hashes, and so would pass a damaged page. This comes before it, because it is
     // recovery that marks the copy as whole.
@@ -60,6 +62,24 @@ pub fn copy_data(
         .ok_or(StoreError::NoState)?;
     to.sync_dir()?;
     Ok(ledger.tip().ledger_head)
+}
+
+/// Fails unless each segment that has an index holds all the entries that it should. Recovery reads only the others.
+fn check_sealed_segments(dir: &DataDir, names: &[String]) -> Result<()> {
+    for index in names {
+        let Some((name, leaves)) = SegmentName::parse_beside(index, INDEX) else { continue };
+        let Some(file) = dir.disk().open(&name.to_string())? else { continue };
+        let mut next = Some(leaves.start);
+        let found = scan_segment(&SegmentFile { name, file: file.clone() }, |_, _, new_nodes| {
+            next = (next == Some(new_nodes.before().leaves())).then(|| new_nodes.after().leaves());
+            Ok(())
+        })?;
+        if found.damaged || next != Some(leaves.end) {
+            return Err(StoreError::Damaged(name.to_string()));
+        }
+        file.advise(Advice::Done);
+    }
+    Ok(())
 }
 
 /// The network to which a data folder belongs, or `None` if it holds no checkpoint.

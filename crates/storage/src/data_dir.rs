@@ -14,6 +14,7 @@ use crate::checkpoints::Checkpoints;
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::Catalog;
+use crate::public::ArchiveOrder;
 use crate::{Advice, Archive, Disk, DiskFile, disk};
 
 /// The settings of a store.
@@ -51,6 +52,8 @@ pub struct Options {
 /// One of the network's public archives.
 #[derive(Clone, Debug)]
 pub struct PublicArchive {
+    /// Where it is. It must stay the same across restarts, since losses are recorded under it.
+    pub name: String,
     /// The object store.
     pub archive: Arc<dyn Archive>,
     /// Whether this node uploads the volumes that it lacks.
@@ -87,6 +90,7 @@ pub struct DataDir {
     /// The segment sealed last, which is left in the page cache for peers that are a little behind.
     last_sealed: Mutex<Option<Arc<dyn DiskFile>>>,
     archive_cache: Arc<ArchiveCache>,
+    archive_order: ArchiveOrder,
     next_number: AtomicU64,
 }
 
@@ -110,6 +114,7 @@ impl DataDir {
             spare: Mutex::default(),
             last_sealed: Mutex::default(),
             archive_cache: Arc::default(),
+            archive_order: ArchiveOrder::default(),
             next_number: segments.map(|name| name.number + 1).max().unwrap_or(0).into(),
         }
     }
@@ -132,6 +137,11 @@ impl DataDir {
     /// The chain of checkpoints.
     pub fn checkpoints(&self) -> &Checkpoints {
         &self.checkpoints
+    }
+
+    /// The order in which to try the public archives.
+    pub fn archive_order(&self) -> &ArchiveOrder {
+        &self.archive_order
     }
 
     /// What was recently read from the archive.

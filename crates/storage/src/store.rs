@@ -30,7 +30,7 @@ use crate::log::record::Head;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
 use crate::log::{effects_reader, maintenance};
-use crate::public::{self, Keeper};
+use crate::public::{self, Keeper, Standing};
 use crate::signing::SigningFolder;
 use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
@@ -48,24 +48,24 @@ use crate::{Archive, Disk, Options, StoreError, recovery};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
-/// A node's storage. It is shared among one thread for each [`Lane`], and one for the archive.
+/// A node's storage. It is shared among one thread for each [`Lane`], and one for each archive.
 pub struct Store {
     dir: Arc<DataDir>,
     log: Mutex<(Log, SigningFolder)>,
     background: Mutex<(StateFile, Backfill, Option<StateSync>)>,
     changes: ChangeQueue,
     archiver: Mutex<Option<Archiver>>,
-    keeper: Mutex<Keeper>,
+    keepers: Vec<Mutex<Keeper>>,
     public: Mutex<PublicState>,
 }
 
-/// What the background lane and the thread for the public archives tell each other.
+/// What the background lane and the threads for the public archives tell each other.
 #[derive(Default)]
 struct PublicState {
     /// From the latest [`Task::Archived`].
     archived: Position,
-    /// The keeper's latest conclusions, and what the caller was last told.
-    latest: ArchiveReport,
+    /// Each keeper's latest conclusions, and what the caller was last told.
+    standings: Vec<Standing>,
     reported: ArchiveReport,
 }
 
@@ -161,16 +161,20 @@ impl Store {
         let commit_proof = end.head.and_then(|head| head.commit_proof);
         let state = ledger.map(|ledger| RecoveredState { ledger, commit_proof, blocks: end.blocks });
         let checkpoints = dir.checkpoints().latest_run()?;
+        let keepers = (0..dir.options().public_archives.len()).map(|nth| Keeper::new(&dir, nth, &names));
+        let (standings, keepers) = keepers.map(|keeper| (keeper.standing(), Mutex::new(keeper))).unzip();
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
             changes: state_file.changes.clone(),
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
-            keeper: Mutex::default(),
-            public: Mutex::default(),
+            keepers,
+            public: Mutex::new(PublicState { standings, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
+        // Nobody heard those reports.
+        store.public.lock().reported = ArchiveReport::default();
         let recovered = Recovered { signing, state, checkpoints, gap: store.gap() };
         Ok((store, recovered))
     }
@@ -225,32 +229,33 @@ impl Store {
         archiver.scrub(&self.dir, archive)
     }
 
-    /// Whether public archives are configured, and so whether [`Self::tend_public_archives`] needs a thread.
-    pub fn has_public_archives(&self) -> bool {
-        !self.dir.options().public_archives.is_empty()
+    /// How many public archives are configured.
+    pub fn public_archives(&self) -> usize {
+        self.keepers.len()
     }
 
-    /// Publishes or checks one volume in each public archive and takes one sample of each. Says whether to call again
-    /// at once; otherwise call in a second. It waits on the network, so it wants a thread of its own. What it finds
-    /// is reported by the background lane.
-    pub fn tend_public_archives(&self) -> Result<bool, StoreError> {
-        let (mut keeper, archived) = (self.keeper.lock(), self.public.lock().archived);
+    /// Publishes or checks one volume in one public archive, and takes a sample of it. Says whether to call again at
+    /// once; otherwise call in a second. It waits on the network, so each archive wants a thread of its own. What it
+    /// finds is reported by the background lane.
+    pub fn tend_public_archive(&self, nth: usize) -> Result<bool, StoreError> {
+        let (mut keeper, archived) = (self.keepers[nth].lock(), self.public.lock().archived);
         let is_busy = keeper.tend(&self.dir, archived)?;
-        self.public.lock().latest = keeper.report(&self.dir);
+        self.public.lock().standings[nth] = keeper.standing();
         Ok(is_busy)
     }
 
-    /// Applies the keeper's latest conclusions, and reports them if they are news. Reports the gap too if they or the
+    /// Applies the keepers' latest conclusions, and reports them if they are news. Reports the gap too if they or the
     /// caller's work may have moved it. The two are taken together, so no gap is ever hidden without the report that
     /// explains it.
     fn report_history<T: Tags>(&self, has_changed: bool, report: impl FnMut(TaskResult<T>)) {
         let mut public = self.public.lock();
         let mut catalog = self.dir.catalog();
         let before = catalog.gap();
-        let exempt = public::exempt(&self.dir, public.archived, public.latest.damaged);
+        let latest = public::report(&self.dir, &public.standings);
+        let exempt = public::exempt(&self.dir, public.archived, latest.damaged);
         catalog.set_exempt(exempt);
         let exempt = if catalog.holds_exempt() { Position(0) } else { exempt };
-        let (archives, gap) = (ArchiveReport { exempt, ..public.latest }, catalog.gap());
+        let (archives, gap) = (ArchiveReport { exempt, ..latest }, catalog.gap());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
         drop((catalog, public));
         // The caller may act between the two reports, and must not find its history complete meanwhile. So a gap is
@@ -383,7 +388,7 @@ impl Store {
         let repaired = maintenance::repair(&self.dir, backfill)?;
         let (archived, checked) = {
             let public = self.public.lock();
-            (public.archived, public.latest.checked)
+            (public.archived, public::report(&self.dir, &public.standings).checked)
         };
         if self.dir.options().forget_pruned && checked >= Some(archived) {
             maintenance::forget_exempt(&self.dir)?;

@@ -99,7 +99,7 @@ pub struct History {
     pub public_s3: BTreeMap<String, BTreeMap<String, String>>,
     /// Forgets pruned segments that the public archives cover.
     pub forget_pruned: bool,
-    /// A volume of a public archive has two to the power of this many entries.
+    /// A volume of a public archive has two to the power of this many entries. Only a `localnet` may change it.
     pub volume_level: u32,
 }
 
@@ -228,6 +228,12 @@ impl Config {
         if !(2..=20).contains(volume_level) {
             return Err("`volume_level` must be from 2 to 20".into());
         }
+        // Members with different volumes would vouch for entries that none of them had compared.
+        if *volume_level != History::default().volume_level && !config.localnet {
+            return Err(
+                "`volume_level` is the same on every real network; remove it, or set `localnet`".into()
+            );
+        }
         if config.history.keep_segments.is_some() && config.history.archive.is_none() {
             return Err("`keep_segments` prunes only what is in an archive; set `archive` too".into());
         }
@@ -289,6 +295,7 @@ mod tests {
             ("threads = 0", "`threads` must be from 1"),
             (r#"history = { public_archives = ["a", "a/"] }"#, "twice"),
             (r#"history = { publish_to = ["a"] }"#, "not among"),
+            ("history = { volume_level = 12 }", "the same on every real network"),
             ("history = { keep_segments = 1 }", "set `archive` too"),
             ("admin_listen = '0.0.0.0:7200'", "must differ"),
             ("routes = { 'a:1' = 'b' }", "`b` is not an address"),

@@ -55,7 +55,11 @@ impl Home {
             let opened =
                 self.open_bucket(location, &history.public_s3.get(location).cloned().unwrap_or_default());
             let archive = opened.unwrap_or_else(|error| Arc::new(Unopened(format!("{location}: {error}"))));
-            PublicArchive { archive, is_published_to: history.publish_to.contains(location) }
+            PublicArchive {
+                name: location.clone(),
+                archive,
+                is_published_to: history.publish_to.contains(location),
+            }
         };
         history.public_archives.iter().map(open).collect()
     }

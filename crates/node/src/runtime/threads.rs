@@ -1,5 +1,5 @@
 //! The threads that keep slow work off the replica's: the executor and its page readers, workers for computation, one
-//! thread for each lane of the store, and one for the archive. They sleep when they have nothing to do, and if one fails
+//! thread for each lane of the store, and one for each archive. They sleep when they have nothing to do, and if one fails
 //! the node stops.
 
 use std::collections::BTreeMap;
@@ -33,7 +33,7 @@ pub struct Threads {
     executor: Arc<Queue<ExecutorInput>>,
     fetches: Arc<Queue<Fetch>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
-    /// Nothing is ever queued here. Closing it wakes the archive's thread.
+    /// Nothing is ever queued here. Closing it wakes the archives' threads.
     stop: Arc<Queue<()>>,
     running: Vec<JoinHandle<()>>,
 }
@@ -88,9 +88,9 @@ impl Threads {
             let name = format!("{lane:?}").to_lowercase();
             threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, inbox))?;
         }
-        if store.has_public_archives() {
+        for nth in 0..store.public_archives() {
             let (store, stop) = (store.clone(), threads.stop.clone());
-            threads.spawn("public-archives".into(), move |_| run_public_archives(&store, &stop))?;
+            threads.spawn("public-archive".into(), move |_| run_public_archive(&store, nth, &stop))?;
         }
         if store.has_archive() {
             let stop = threads.stop.clone();
@@ -251,9 +251,9 @@ fn run_archive(store: &Store, stop: &Queue<()>) -> Result<()> {
 }
 
 /// The store absorbs the failures of public archives, so an error here is the local disk's.
-fn run_public_archives(store: &Store, stop: &Queue<()>) -> Result<()> {
+fn run_public_archive(store: &Store, nth: usize, stop: &Queue<()>) -> Result<()> {
     while !stop.is_closed() {
-        if !store.tend_public_archives().map_err(Error::DiskFailed)? {
+        if !store.tend_public_archive(nth).map_err(Error::DiskFailed)? {
             stop.take_all(Some(Instant::now() + limits::UPKEEP));
         }
     }

@@ -420,7 +420,9 @@ impl World {
     pub(crate) fn do_upkeep(&mut self, id: MachineId) {
         let Process { incarnation, lanes, store, .. } = self.machines[id].process.as_mut().expect("running");
         // A disk that fails here fails the background lane's next write too, which stops the process.
-        while store.has_public_archives() && matches!(store.tend_public_archives(), Ok(true)) {}
+        for nth in 0..store.public_archives() {
+            while matches!(store.tend_public_archive(nth), Ok(true)) {}
+        }
         let queue = lanes.entry(Lane::Background).or_default();
         if queue.running.is_none() {
             queue.running = Some(Vec::new());

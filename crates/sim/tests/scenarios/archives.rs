@@ -19,9 +19,13 @@ const GROWTH_BYTES_PER_S: u64 = 12_500;
 /// Five equal founders, whose newcomers can fill in ten days of history in a day.
 fn with(archives: impl Iterator<Item = Arc<dyn Archive>>) -> Verdict<World> {
     let calm = Plan::calm(&[20; SEATS]);
-    let public = |archive| PublicArchive { archive, is_published_to: true };
-    let store =
-        Options { public_archives: archives.map(public).collect(), volume_level: 5, ..calm.store.clone() };
+    let public =
+        |(nth, archive): (usize, _)| PublicArchive { name: nth.to_string(), archive, is_published_to: true };
+    let store = Options {
+        public_archives: archives.enumerate().map(public).collect(),
+        volume_level: 5,
+        ..calm.store.clone()
+    };
     let tuning = Tuning { backfill_bytes_per_s: 10 * GROWTH_BYTES_PER_S, ..calm.tuning.clone() };
     running(Plan { store, tuning, audit: 0, ..calm })
 }

@@ -1,7 +1,9 @@
 //! Publishes volumes, checks every new one in full, and keeps sampling the old ones.
 //!
-//! Nothing here is saved. After a start, checking begins where the ledger says that a quorum has got to, and no archive
-//! is sound until it has passed its samples again.
+//! Each archive has a keeper of its own, on a thread of its own, so a slow archive delays only its own comparison.
+//!
+//! Only a loss is saved. After a start, checking begins where the ledger says that a quorum has got to, and no archive is
+//! sound until it has passed its samples again.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,16 +28,25 @@ const MIN_SOUND_ARCHIVES: usize = 2;
 /// How many old volumes a publisher looks for in one round, so that new ones do not wait long.
 const SEARCHED_AT_ONCE: usize = 16;
 
-/// What this node has seen of each public archive.
-#[derive(Default)]
+/// What this node has seen of one public archive.
 pub struct Keeper {
-    archives: Vec<Seen>,
-    /// The volume that was built last, which several archives are about to be compared with.
+    /// The archive's place among the options.
+    nth: usize,
+    seen: Seen,
+    /// The volume that was built last, which the archive may not have yet.
     built: Option<(u64, Arc<dyn DiskFile>)>,
     draws: u64,
 }
 
-#[derive(Clone, Default)]
+/// A keeper's conclusions.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    /// How many volumes have been checked in full, if the archive is sound.
+    checked: Option<u64>,
+    is_damaged: bool,
+}
+
+#[derive(Default)]
 struct Seen {
     /// The first volume that neither this node nor a quorum has checked in full.
     unchecked: u64,
@@ -47,6 +58,7 @@ struct Seen {
     unanswered: Option<u64>,
     /// The old volumes that this node, as the publisher, has yet to look for. The last is looked for first.
     unsearched: Vec<Range<u64>>,
+    is_untried: bool,
     is_unreachable: bool,
 }
 
@@ -58,74 +70,86 @@ pub fn exempt(dir: &DataDir, archived: Position, damaged: usize) -> Position {
     Position(if has_enough { archived.0 - archived.0 % entries } else { 0 })
 }
 
-impl Seen {
-    fn is_sound(&self) -> bool {
-        let is_answering = !self.is_unreachable && self.unanswered.is_none();
-        self.lost.is_none() && is_answering && (self.unchecked == 0 || self.passed >= SAMPLES)
+/// Sums up the standings of all the archives. Its `exempt` is left for [`exempt`] to work out.
+pub fn report(dir: &DataDir, standings: &[Standing]) -> ArchiveReport {
+    let entries = Layout { level: dir.options().volume_level }.entries();
+    let mut checked = Vec::from_iter(standings.iter().filter_map(|standing| standing.checked));
+    checked.sort_unstable_by(|a, b| b.cmp(a));
+    ArchiveReport {
+        configured: standings.len(),
+        sound: checked.len(),
+        damaged: standings.iter().filter(|standing| standing.is_damaged).count(),
+        checked: checked.get(MIN_SOUND_ARCHIVES - 1).map(|volumes| Position((volumes + 1) * entries - 1)),
+        exempt: Position(0),
     }
 }
 
+/// The empty file that records a loss is called this, followed by the number of the volume.
+fn loss_prefix(public: &PublicArchive) -> String {
+    format!("lost-volume-{}-", &blake3::hash(public.name.as_bytes()).to_hex()[..16])
+}
+
 impl Keeper {
-    /// Does one round for each archive, and says whether to call again at once. A quorum has checked the archives
-    /// through `archived`.
+    /// Makes the keeper of one archive, which remembers any loss that `names`, a listing of the folder, records.
+    pub fn new(dir: &DataDir, nth: usize, names: &[String]) -> Self {
+        let prefix = loss_prefix(&dir.options().public_archives[nth]);
+        let lost = names.iter().find_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+        Self { nth, seen: Seen { lost, is_untried: true, ..Seen::default() }, built: None, draws: 0 }
+    }
+
+    /// Does one round, and says whether to call again at once. A quorum has checked the archives through `archived`.
     pub fn tend(&mut self, dir: &DataDir, archived: Position) -> Result<bool> {
-        let (layout, archives) =
-            (Layout { level: dir.options().volume_level }, &dir.options().public_archives);
-        self.archives.resize(archives.len(), Seen::default());
-        let mut is_busy = false;
-        for (nth, public) in archives.iter().enumerate() {
-            let mut seen = std::mem::take(&mut self.archives[nth]);
-            let skipped = seen.unchecked..archived.0 / layout.entries();
-            if !skipped.is_empty() {
-                // The earlier samples say nothing about these volumes, and the quorum may have found them elsewhere.
-                (seen.unchecked, seen.passed) = (skipped.end, 0);
-                seen.unsearched.extend(public.is_published_to.then_some(skipped));
-            }
-            let outcome = self.tend_one(dir, layout, public, &mut seen);
-            let was_unreachable = std::mem::take(&mut seen.is_unreachable);
-            match outcome {
-                Ok(has_more) => is_busy |= has_more,
-                Err(Fault::Disk(error)) => return Err(error),
-                Err(Fault::NoRoot) => seen.is_unreachable = was_unreachable,
-                Err(Fault::Unreachable(error)) => {
-                    if !was_unreachable {
-                        tracing::warn!(%error, "the public archive {:?} cannot be reached", public.archive);
-                    }
-                    seen.is_unreachable = true;
-                }
-                Err(Fault::Lost(volume)) => {
-                    if seen.lost.replace(volume).is_none() {
-                        tracing::warn!(
-                            "the public archive {:?} has lost {}",
-                            public.archive,
-                            layout.name(volume)
-                        );
-                    }
-                    seen.passed = 0;
-                    if public.is_published_to && seen.unsearched.is_empty() {
-                        // More may be gone than samples would ever find.
-                        seen.unsearched.push(0..seen.unchecked);
-                    }
-                }
-            }
-            self.archives[nth] = seen;
+        let layout = Layout { level: dir.options().volume_level };
+        let (public, mut seen) = (&dir.options().public_archives[self.nth], std::mem::take(&mut self.seen));
+        let skipped = seen.unchecked..archived.0 / layout.entries();
+        if !skipped.is_empty() {
+            // The earlier samples say nothing about these volumes, and the quorum may have found them elsewhere.
+            (seen.unchecked, seen.passed) = (skipped.end, 0);
+            seen.unsearched.extend(public.is_published_to.then_some(skipped));
         }
+        let (recorded, round) = (seen.lost, dir.archive_order().begin_round());
+        let outcome = self.tend_one(dir, layout, public, &mut seen);
+        let (was_unreachable, is_busy) =
+            (std::mem::take(&mut seen.is_unreachable), matches!(outcome, Ok(true)));
+        match outcome {
+            Ok(_) => {}
+            Err(Fault::Disk(error)) => return Err(error),
+            Err(Fault::NoRoot) => seen.is_unreachable = was_unreachable,
+            Err(Fault::Unreachable(error)) => {
+                if !was_unreachable {
+                    tracing::warn!(%error, "the public archive {} cannot be reached", public.name);
+                }
+                seen.is_unreachable = true;
+            }
+            Err(Fault::Lost(volume)) => {
+                if seen.lost.replace(volume).is_none() {
+                    tracing::warn!("the public archive {} has lost {}", public.name, layout.name(volume));
+                }
+                seen.passed = 0;
+                if public.is_published_to && seen.unsearched.is_empty() {
+                    // More may be gone than samples would ever find.
+                    seen.unsearched.push(0..seen.unchecked);
+                }
+            }
+        }
+        if seen.lost != recorded {
+            // Samples would seldom find that volume again after a restart.
+            let name = |volume| format!("{}{volume}", loss_prefix(public));
+            seen.lost.map(|volume| dir.disk().create(&name(volume))).transpose()?;
+            recorded.map_or(Ok(()), |volume| dir.disk().remove(&name(volume)))?;
+            dir.disk().sync_dir()?;
+        }
+        self.seen = Seen { is_untried: false, ..seen };
+        dir.archive_order().end_round(self.nth, self.standing().checked.and(Some(round)));
         Ok(is_busy)
     }
 
-    /// What the node has seen so far. Its `exempt` is left for [`exempt`] to work out.
-    pub fn report(&self, dir: &DataDir) -> ArchiveReport {
-        let entries = Layout { level: dir.options().volume_level }.entries();
-        let mut checked =
-            Vec::from_iter(self.archives.iter().filter(|seen| seen.is_sound()).map(|seen| seen.unchecked));
-        checked.sort_unstable_by(|a, b| b.cmp(a));
-        ArchiveReport {
-            configured: self.archives.len(),
-            sound: checked.len(),
-            damaged: self.archives.iter().filter(|seen| seen.lost.is_some()).count(),
-            checked: checked.get(MIN_SOUND_ARCHIVES - 1).map(|volumes| Position((volumes + 1) * entries - 1)),
-            exempt: Position(0),
-        }
+    /// What it has concluded so far.
+    pub fn standing(&self) -> Standing {
+        let Seen { unchecked, passed, lost, unanswered, is_untried, is_unreachable, .. } = self.seen;
+        let is_answering = !is_untried && !is_unreachable && unanswered.is_none();
+        let is_sound = lost.is_none() && is_answering && (unchecked == 0 || passed >= SAMPLES);
+        Standing { checked: is_sound.then_some(unchecked), is_damaged: lost.is_some() }
     }
 
     fn tend_one(
@@ -243,7 +267,8 @@ impl Keeper {
     ) -> Result<Option<Arc<dyn DiskFile>>> {
         if self.built.as_ref().is_none_or(|(built, _)| *built != volume) {
             self.built = None;
-            let (file, under) = (dir.disk().create(&format!("volume{UNFINISHED}"))?, dir.catalog().synced());
+            let file = dir.disk().create(&format!("volume-{}{UNFINISHED}", self.nth))?;
+            let under = dir.catalog().synced();
             let read = |from, limit, max_bytes| {
                 let proved = reading::proved_entries(dir, reader, from, under, limit, max_bytes)?;
                 Ok(proved.map(|proved| (proved.entries, proved.proof.before)))
@@ -256,7 +281,9 @@ impl Keeper {
     /// A number that no archive can foresee, since the salt is secret.
     fn draw(&mut self, dir: &DataDir) -> u64 {
         self.draws += 1;
-        let hash = blake3::hash([dir.options().salt.to_le_bytes(), self.draws.to_le_bytes()].as_flattened());
+        let hash = blake3::hash(
+            [dir.options().salt, self.nth as u64, self.draws].map(u64::to_le_bytes).as_flattened(),
+        );
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }

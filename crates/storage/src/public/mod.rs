@@ -13,8 +13,10 @@
 //! 3. The node does without old entries only while at least two archives are not known to have lost any.
 
 mod keeper;
+mod order;
 mod reading;
 mod volume;
 
-pub use keeper::{Keeper, exempt};
+pub use keeper::{Keeper, Standing, exempt, report};
+pub use order::ArchiveOrder;
 pub use reading::proved_entries;

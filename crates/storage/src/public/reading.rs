@@ -58,8 +58,8 @@ pub fn proved_entries(
     }
     let (layout, archives) = (Layout { level: dir.options().volume_level }, &dir.options().public_archives);
     let wanted = Wanted { first: from.0 - 1, under: under.0, limit, max_bytes };
-    for public in archives {
-        match read(reader, &*public.archive, layout, wanted) {
+    for nth in dir.archive_order().ranked(archives.len()) {
+        match read(reader, &*archives[nth].archive, layout, wanted) {
             Ok(proved) => return Ok(Some(proved)),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::NoRoot) => break,

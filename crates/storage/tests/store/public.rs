@@ -2,12 +2,13 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 
 use epochal_protocol::Position;
 use epochal_storage::{
-    ArchiveReport, Disk, DiskFile, FaultyDisk, Lane, Options, PublicArchive, Task, TaskResult,
+    Archive, ArchiveReport, Disk, DiskFile, FaultyDisk, Lane, Options, PublicArchive, Store, Task, TaskResult,
 };
 
 use crate::archive::{archived, pruning};
@@ -18,9 +19,18 @@ use crate::node::{Node, finished};
 const VOLUME_ENTRIES: u64 = 16;
 
 fn with_public(archives: &[FaultyDisk], is_published_to: bool, options: Options) -> Options {
-    let public = |disk: &FaultyDisk| PublicArchive { archive: Arc::new(disk.clone()), is_published_to };
-    let public_archives = archives.iter().map(public).collect();
+    let public = |(nth, disk): (usize, &FaultyDisk)| PublicArchive {
+        name: nth.to_string(),
+        archive: Arc::new(disk.clone()),
+        is_published_to,
+    };
+    let public_archives = archives.iter().enumerate().map(public).collect();
     Options { public_archives, volume_level: VOLUME_ENTRIES.ilog2(), forget_pruned: true, ..options }
+}
+
+/// Does one round for each archive, and says whether any has more to do.
+fn tend_each(store: &Store) -> bool {
+    (0..store.public_archives()).filter(|&nth| store.tend_public_archive(nth).unwrap()).count() > 0
 }
 
 /// Lets the node look at the archives for so many seconds' worth of rounds, and returns its last report.
@@ -32,7 +42,7 @@ fn tend(node: &mut Node, archived: Position, rounds: usize) -> Option<ArchiveRep
                 last = Some(report);
             }
         }
-        while node.store.tend_public_archives().unwrap() {}
+        while tend_each(&node.store) {}
     }
     last
 }
@@ -150,16 +160,16 @@ fn a_node_that_lacks_old_entries_never_seems_to_hold_them_all() {
             }
             assert!(has_gap || exempt > Position(0), "in round {round}");
         }
-        while node.store.tend_public_archives().unwrap() {}
+        while tend_each(&node.store) {}
     }
     assert!(has_found_loss);
 }
 
 /// An archive that never admits a loss. Asked for an object that it lacks, it fails as if it could not be reached.
 #[derive(Debug)]
-struct Evasive(Arc<dyn epochal_storage::Archive>);
+struct Evasive(Arc<dyn Archive>);
 
-impl epochal_storage::Archive for Evasive {
+impl Archive for Evasive {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
         self.0.put(name, file)
     }
@@ -206,14 +216,109 @@ fn a_publisher_uploads_the_volumes_that_the_archived_position_passed_without_it(
     let third = archives[0].copy(0);
     let missed = format!("volume-4-{:012}", end.0 / VOLUME_ENTRIES - 2);
     third.remove(&missed).unwrap();
-    options.public_archives.push(PublicArchive { archive: Arc::new(third.clone()), is_published_to: true });
+    options.public_archives.push(PublicArchive {
+        name: "third".into(),
+        archive: Arc::new(third.clone()),
+        is_published_to: true,
+    });
 
     // One round draws one sample, which seldom falls in the missed volume.
     for salt in 0..8 {
         let mut node = Node::open_with(&disk.copy(0), Options { salt, ..options.clone() }).unwrap();
         node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
-        (0..2).for_each(|_| _ = node.store.tend_public_archives().unwrap());
+        (0..2).for_each(|_| _ = tend_each(&node.store));
         assert_eq!(count(&third, &missed), 1, "with salt {salt}");
         third.remove(&missed).unwrap();
     }
+}
+
+#[test]
+fn a_lost_volume_is_remembered_through_a_power_loss_until_it_is_back() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, options, end) = forgetful(&archives);
+    let name = &archives[0].list().unwrap()[0];
+    archives[0].rename(name, "aside").unwrap();
+    assert_eq!(tend(&mut Node::open_with(&disk, options.clone()).unwrap(), end, 400).unwrap().damaged, 1);
+
+    disk.lose_power();
+    let mut node = Node::open_with(&disk, options.clone()).unwrap();
+    node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+    assert_eq!(
+        node.gap.clone().map(|gap| gap.start),
+        Some(Position(1)),
+        "it relies on the archive before any sample"
+    );
+
+    archives[0].rename("aside", name).unwrap();
+    assert_eq!(tend(&mut node, end, 3).unwrap().sound, 2);
+    let mut node = Node::open_with(&disk, options).unwrap();
+    node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+    assert_eq!(node.gap, None);
+}
+
+/// An archive that announces each call, and answers none until the sender of `release` is dropped.
+#[derive(Debug)]
+struct Stuck {
+    called: mpsc::Sender<()>,
+    release: std::sync::Mutex<mpsc::Receiver<()>>,
+    calls: AtomicUsize,
+}
+
+impl Stuck {
+    fn wait<T>(&self) -> io::Result<T> {
+        _ = self.called.send(());
+        // Only the first call waits, so that a test which makes a second fails and does not hang.
+        if self.calls.fetch_add(1, Relaxed) == 0 {
+            _ = self.release.lock().unwrap().recv();
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+}
+
+impl Archive for Stuck {
+    fn put(&self, _: &str, _: &dyn DiskFile) -> io::Result<()> {
+        self.wait()
+    }
+
+    fn get(&self, _: &str, _: Range<u64>) -> io::Result<Vec<u8>> {
+        self.wait()
+    }
+
+    fn size_of(&self, _: &str) -> io::Result<Option<u64>> {
+        self.wait()
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.wait()
+    }
+}
+
+#[test]
+fn an_archive_that_does_not_answer_delays_neither_the_comparison_of_the_others_nor_reads() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, mut options, end) = forgetful(&archives);
+    let ((called, calls), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let stuck = Arc::new(Stuck { called, release: released.into(), calls: AtomicUsize::new(0) });
+    let first = PublicArchive { name: "stuck".into(), archive: stuck.clone(), is_published_to: false };
+    options.public_archives.insert(0, first);
+    let store = Node::open_with(&disk, options).unwrap().store;
+    store.run::<u64>(Lane::Background, vec![Task::Archived(end)], drop).unwrap();
+
+    let mut results = Vec::new();
+    std::thread::scope(|scope| {
+        let _release = release;
+        scope.spawn(|| store.tend_public_archive(0).unwrap());
+        calls.recv().unwrap();
+        for nth in [1, 2] {
+            while store.tend_public_archive(nth).unwrap() {}
+        }
+        store.run::<u64>(Lane::Background, Vec::new(), |result| results.push(result)).unwrap();
+        let read = Task::ReadEntries { requester: 0, from: Position(1), under: end, limit: 1, max_bytes: 0 };
+        store.run::<u64>(Lane::Read, vec![read], |result| results.push(result)).unwrap();
+    });
+    assert!(matches!(
+        &results[..],
+        [TaskResult::Archives(report), TaskResult::Entries { proved: Some(_), .. }] if report.checked >= Some(end)
+    ));
+    assert_eq!(stuck.calls.load(Relaxed), 1);
 }

@@ -7,7 +7,7 @@ use epochal_storage::{Disk, FaultyDisk, StoreError, copy_data, verify_archive, v
 
 use crate::archive::{archived, pruning};
 use crate::chain::{BLOCKS, CHAIN};
-use crate::node::{Node, founded};
+use crate::node::{Node, finished, founded};
 
 /// Holds the whole chain, under genuine certificates, and only the genesis checkpoint.
 fn certified() -> FaultyDisk {
@@ -125,4 +125,22 @@ fn a_backup_that_cannot_be_restored_does_not_pass_verification() {
     backup.remove("state.redo").unwrap();
     assert!(matches!(copy_data(&backup, Arc::new(FaultyDisk::new(0)), |_| ()), Err(StoreError::NoState)));
     assert!(!verify_data(&backup, &CHAIN.checkpoint).unwrap().problems.is_empty());
+}
+
+#[test]
+fn a_backup_fails_on_damage_to_any_old_segment_and_succeeds_once_the_index_is_deleted() {
+    let disk = finished();
+    let (names, mut sealed) = (disk.list().unwrap(), 0);
+    for index in names.iter().filter(|name| name.starts_with("log-") && name.ends_with(".index")) {
+        let (damaged, segment) = (disk.copy(0), index.split('.').next().unwrap());
+        assert!(damaged.corrupt(segment, 1500));
+        let outcome = copy_data(&damaged, Arc::new(FaultyDisk::new(0)), |_| ());
+        assert!(matches!(&outcome, Err(StoreError::Damaged(name)) if name == segment), "{outcome:?}");
+        if sealed == 0 {
+            damaged.remove(index).unwrap();
+            copy_data(&damaged, Arc::new(FaultyDisk::new(0)), |_| ()).unwrap();
+        }
+        sealed += 1;
+    }
+    assert!(sealed > 3);
 }
