@@ -38,8 +38,8 @@ fn run_until_whole(world: &mut World, id: MachineId) -> Verdict {
     world.run_until("it serves the first receipt", PROGRESS_LIMIT, |world| world.is_finished(lookup))
 }
 
-/// It fetched the pages that transfers have changed since this position, and little else.
-fn assert_fetched_only_changes(world: &World, id: MachineId, since: Position) {
+/// Beyond so many bytes, it fetched the pages that transfers have changed since this position, and little else.
+fn assert_fetched_only_changes(world: &World, id: MachineId, since: Position, beyond: u64) {
     let mut pages = BTreeSet::new();
     for (request, outcome) in world.history.entries()[since.0 as usize..].iter().filter_map(Entry::request) {
         if let Operation::Transfers { transfers, .. } = request.operation()
@@ -50,7 +50,10 @@ fn assert_fetched_only_changes(world: &World, id: MachineId, since: Position) {
     }
     let (changed, progress) = (pages.len() as u64 * 4096, progress(world, id));
     assert!(changed < STATE_BYTES * 3 / 4, "too much has changed to tell");
-    assert!(progress.received_bytes < changed + STATE_BYTES / 50, "{progress:?}; {changed} bytes changed");
+    assert!(
+        progress.received_bytes < beyond + changed + STATE_BYTES / 50,
+        "{progress:?}; {changed} bytes changed"
+    );
 }
 
 fn running(plan: Plan) -> Verdict<World> {
@@ -141,7 +144,30 @@ fn a_node_whose_peers_lack_the_entries_copies_instead() -> Verdict {
     }
     world.start(3)?;
     world.run_until("it has copied", PROGRESS_LIMIT, |world| progress(world, 3).finished)?;
-    assert_fetched_only_changes(&world, 3, left);
+    assert_fetched_only_changes(&world, 3, left, 0);
+    Ok(())
+}
+
+/// A node has no effects for the history that it backfilled, so servers that have synced the state themselves lack them.
+#[test]
+fn a_newcomer_whose_servers_have_all_lost_the_effects_makes_another_pass_but_not_another_copy() -> Verdict {
+    // The load is light, so that most pages stay as they were.
+    let mut world = running(Plan { load: Some(ms(100)), ..plan() })?;
+    let newcomer = world.join(10);
+    world.start(newcomer)?;
+    let since = world.history.position();
+    run_until_fetched(&mut world, newcomer, STATE_BYTES / 2)?;
+    world.partition(&[newcomer], true);
+    for id in 0..4 {
+        world.wipe(id);
+        world.start(id)?;
+        run_until_whole(&mut world, id)?;
+    }
+    assert!(!progress(&world, newcomer).finished && world.history.position() > since);
+    world.heal_network();
+    world.run_until("it has copied", PROGRESS_LIMIT, |world| progress(world, newcomer).finished)?;
+    assert_eq!(progress(&world, newcomer).passes, 2);
+    assert_fetched_only_changes(&world, newcomer, since, STATE_BYTES);
     Ok(())
 }
 

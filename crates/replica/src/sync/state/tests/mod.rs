@@ -272,7 +272,7 @@ fn one_block_with_more_effects_than_fit_in_an_answer_does_not_restart_the_copy()
 }
 
 #[test]
-fn one_commit_larger_than_a_message_and_than_all_that_servers_keep_does_not_restart_the_copy() {
+fn one_commit_larger_than_a_message_does_not_restart_the_copy() {
     // The commit has about 9 MB of effects.
     let tuning = StateSyncTuning {
         served_effects_bytes: 2 << 20,
@@ -282,13 +282,35 @@ fn one_commit_larger_than_a_message_and_than_all_that_servers_keep_does_not_rest
     assert_eq!(passes_across_one_commit(10, 20_000, tuning), 1);
 }
 
+/// Leaves only the newest `kept` blocks of a run, which is then still true.
+fn shorten(run: &mut EffectsRun, kept: usize) {
+    for (after, effects) in run.blocks.drain(..run.blocks.len().saturating_sub(kept)) {
+        run.start = effects.extend_hash(after, &run.start);
+    }
+}
+
 #[test]
 fn a_server_whose_effects_never_reach_the_tail_does_not_hold_up_the_copy() {
-    let mut rig = busy(slow());
-    rig.servers[0].tamper = |answer| match answer {
+    let answers_out_of_turn = |answer| match answer {
         StateSyncAnswer::Chunk { .. } => Some(answer),
         _ => Some(StateSyncAnswer::OlderEffects(EffectsRun { start: Hash::ZERO, blocks: Vec::new() })),
     };
-    rig.finish();
-    assert_eq!(progress(&rig).passes, 1);
+    // These two open a gap with a true answer. One then closes it by a block at a time, and the other not at all.
+    fn dawdles<const OLDER_BLOCKS: usize>(mut answer: StateSyncAnswer) -> Option<StateSyncAnswer> {
+        match &mut answer {
+            StateSyncAnswer::Effects { effects: Some(run), .. } => shorten(run, 1),
+            StateSyncAnswer::OlderEffects(run) => shorten(run, OLDER_BLOCKS),
+            _ => {}
+        }
+        Some(answer)
+    }
+    // Honest servers' answers are short too, so that every server is asked to close gaps.
+    for tuning in [slow(), StateSyncTuning { served_effects_bytes: 2000, ..slow() }] {
+        for tamper in [answers_out_of_turn, dawdles::<0>, dawdles::<1>] {
+            let mut rig = busy(tuning.clone());
+            rig.servers[0].tamper = tamper;
+            rig.finish();
+            assert_eq!(progress(&rig).passes, 1);
+        }
+    }
 }
