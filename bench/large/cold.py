@@ -7,6 +7,9 @@ import time
 from pathlib import Path
 
 BIN = Path(os.getenv("BIN", Path(__file__).resolve().parents[2] / "target/release")).resolve()
+NODE = Path(__file__).resolve().with_name("node")
+# Long enough for a large process to end, and for its files to leave the page cache.
+DOWN_SECONDS = 4
 
 
 def drop_page_cache(folder):
@@ -15,6 +18,20 @@ def drop_page_cache(folder):
         with open(path, "rb") as file:
             os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def after_exit(action):
+    """Has a watcher call `action` once this process has ended."""
+    pid = os.getpid()
+    if os.fork() == 0:
+        # It must not hold the caller's pipes open.
+        try:
+            os.closerange(0, os.sysconf("SC_OPEN_MAX"))
+            while Path(f"/proc/{pid}").exists():
+                time.sleep(0.05)
+            action()
+        finally:
+            os._exit(0)
 
 
 def limit_memory(mib):
@@ -28,35 +45,24 @@ def limit_memory(mib):
     group = Path(f"/sys/fs/cgroup/memory{parent}/epochal-{pid}")
     group.mkdir()
     (group / "memory.limit_in_bytes").write_text(f"{mib}M")
-    if os.fork() == 0:
-        # A watcher outside the group tidies up. It must not hold the caller's pipes open.
-        try:
-            os.closerange(0, os.sysconf("SC_OPEN_MAX"))
-            while Path(f"/proc/{pid}").exists():
-                time.sleep(0.2)
-            with open(os.getenv("PEAKS", os.devnull), "a") as peaks:
-                print(f"peak {int((group / 'memory.max_usage_in_bytes').read_text()) >> 20} MiB", file=peaks)
-            group.rmdir()
-        finally:
-            os._exit(0)
+
+    def tidy_up():
+        with open(os.getenv("PEAKS", os.devnull), "a") as peaks:
+            print(f"peak {int((group / 'memory.max_usage_in_bytes').read_text()) >> 20} MiB", file=peaks)
+        group.rmdir()
+
+    # The watcher stays outside the group.
+    after_exit(tidy_up)
     (group / "cgroup.procs").write_text(str(pid))
 
 
-def become_node(arguments, mib=None):
-    """Replaces this process with `epochal node --home DIR`, so that the lab's signals reach the node."""
-    drop_page_cache(Path(arguments[2], "data"))
-    if mib:
-        limit_memory(mib)
-    os.execv(BIN / "epochal", ["epochal", *arguments])
-
-
-def run_with_restart(out, node, kill_at, flags):
-    """Runs four validators, kills all of them at a second, and starts them at the next. Returns the lab's status."""
+def run_with_restart(out, kill_at, flags):
+    """Runs four validators, kills all of them at a second, and starts them again. Returns the lab's status."""
     out.mkdir(parents=True, exist_ok=True)
-    restart_at = kill_at + 1
+    restart_at = kill_at + DOWN_SECONDS
     events = f"at_ms,action,validators,value\n{kill_at}000,kill,0 1 2 3,\n{restart_at}000,start,0 1 2 3,\n"
     (out / "events.csv").write_text(events)
-    command = [BIN / "epochal-lab", "run", "--out", out / "run", "--events", out / "events.csv", "--epochal", node]
+    command = [BIN / "epochal-lab", "run", "--out", out / "run", "--events", out / "events.csv", "--epochal", NODE]
     status = subprocess.run([*command, "--validators", "4", "--seed", "1", *flags]).returncode
 
     with open(out / "run/transfers.csv") as transfers:

@@ -36,7 +36,8 @@ fn main() -> Result<()> {
     match &arguments[..] {
         [home, accounts] => found(home.as_ref(), accounts.parse()?),
         [home, accounts, skew, cache_mib, seconds] => {
-            let options = Options { cache_bytes: cache_mib.parse::<usize>()? << 20, ..Options::default() };
+            let cache_bytes = cache_mib.parse::<usize>()? << 20;
+            let options = Options { cache_bytes, redo_threads: PAGE_READERS, ..Options::default() };
             measure(home.as_ref(), options, accounts.parse()?, skew == "zipf", seconds.parse()?)
         }
         _ => Err("give DIR ACCOUNTS [zipf|uniform CACHE_MIB SECONDS]".into()),

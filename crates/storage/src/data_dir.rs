@@ -66,7 +66,7 @@ impl Default for Options {
             cache_bytes: 64 << 20,
             rewritten_pages: 2048,
             unjournaled_hashes: 8192,
-            words_per_page: 4,
+            words_per_page: 12,
             redo_threads: 1,
             segment_bytes: 64 << 20,
             salt: 0,

@@ -79,7 +79,8 @@ impl Effects {
 
     /// Encodes words as [`Self::words`] gives them. They must strictly ascend.
     pub fn from_words(words: impl IntoIterator<Item = (PageIndex, usize, [u8; 8])>) -> Self {
-        let mut writer = EffectsWriter::with_room_for(0);
+        let words = words.into_iter();
+        let mut writer = EffectsWriter::with_room_for(words.size_hint().0);
         for (page, offset, value) in words {
             writer.push(page.0 * WORDS_PER_PAGE + offset as u64 / 8, value);
         }

@@ -45,8 +45,8 @@ use page::{LEAVES_PER_PAGE, join_pages, leaf_in_page};
 use prover::Prover;
 use tree::Tree;
 pub use tree::{RootBuilder, state_root};
-use write_back::WriteBack;
 pub use write_back::{Flush, Flushed, Update};
+use write_back::{MAX_BATCH, MAX_BATCH_OF_HASHES, WriteBack};
 
 use crate::parallel;
 
@@ -282,12 +282,18 @@ impl State {
             return None;
         }
         let (mut pages, mut slots) = (Vec::new(), Vec::new());
-        for page in self.write_back.due(now, hurry) {
+        let omits_contents = self.source.follows_effects();
+        for page in
+            self.write_back.due(now, hurry, if omits_contents { MAX_BATCH_OF_HASHES } else { MAX_BATCH })
+        {
             let slot = self.cache.peek(page).unwrap_or_default();
             self.write_back.cleaned(self.cache.dirty_after(page, slot).take().expect("the page is dirty"));
-            let update = match self.committed_changes(page) {
-                Some(changes) => Update::Changes(changes),
-                None => Update::Whole(Arc::new(self.committed_page(page, slot))),
+            let update = if omits_contents {
+                Update::Effects
+            } else if let Some(changes) = self.committed_changes(page) {
+                Update::Changes(changes)
+            } else {
+                Update::Whole(Arc::new(self.committed_page(page, slot)))
             };
             pages.push((page, update, Hash(self.tree.committed(0, page.0))));
             slots.push((page, slot));

@@ -74,6 +74,11 @@ pub trait PageSource: Send + Sync {
     fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
         pages.iter().zip(into).try_for_each(|(&page, into)| self.read(page, into))
     }
+
+    /// Whether the source brings its pages up to date from the effects, so that a flush need not carry their contents.
+    fn follows_effects(&self) -> bool {
+        false
+    }
 }
 
 /// The hash of the tree's node that covers the page's leaves.

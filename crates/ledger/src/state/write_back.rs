@@ -21,7 +21,10 @@ const REDO_INTERVAL: Duration = Duration::from_secs(5);
 /// A smaller batch waits for more pages, or for the end of the cycle.
 const MIN_BATCH: usize = 64;
 /// Copying a batch takes the executor's thread about a microsecond a page.
-const MAX_BATCH: usize = 512;
+pub(super) const MAX_BATCH: usize = 512;
+/// One batch is in flight at a time, and each waits for a sync of the log. With syncs 20 ms apart, this many pages allow
+/// 100,000 cold transfers a second. Only batches without contents can be so large.
+pub(super) const MAX_BATCH_OF_HASHES: usize = 4096;
 
 /// A batch of pages to write to the state file.
 pub struct Flush {
@@ -39,6 +42,8 @@ pub enum Update {
     Whole(Arc<Page>),
     /// A delta to apply to the page in the file, because the cache no longer holds the rest of it.
     Changes(Changes),
+    /// Whatever the effects make of it, for a source that [follows them](super::PageSource::follows_effects).
+    Effects,
 }
 
 /// A token which says that the pages of a [`Flush`] can be read back. It is for `State::flushed`.
@@ -61,6 +66,7 @@ impl Flush {
                 changes.apply(&mut page);
                 Arc::new(page)
             }
+            Update::Effects => unreachable!("a source that follows the effects asks for no contents"),
         };
         Ok(self.pages.iter().map(|(index, update, hash)| (*index, whole(update), *hash)).collect())
     }
@@ -135,8 +141,8 @@ impl WriteBack {
         self.cycle.iter_mut().for_each(|cycle| cycle.records += records as u64);
     }
 
-    /// Takes the pages that are due. The caller reports each to [`Self::cleaned`].
-    pub fn due(&mut self, now: Time, hurry: bool) -> Vec<PageIndex> {
+    /// Takes the pages that are due, up to `most`. The caller reports each to [`Self::cleaned`].
+    pub fn due(&mut self, now: Time, hurry: bool, most: usize) -> Vec<PageIndex> {
         if self.ahead.is_empty() {
             std::mem::swap(&mut self.ahead, &mut self.behind);
             self.cursor = PageIndex(0);
@@ -149,11 +155,11 @@ impl WriteBack {
         let gone = cycle.share_gone(now);
         let count = if hurry || gone >= 1.0 {
             cycle.paced = gone;
-            MAX_BATCH
+            most
         } else {
             let share_per_page = (1.0 - cycle.paced) / self.ahead.len() as f64;
             let owed = ((gone - cycle.paced) / share_per_page) as usize;
-            let count = if owed < MIN_BATCH { 0 } else { owed.min(MAX_BATCH) };
+            let count = if owed < MIN_BATCH { 0 } else { owed.min(most) };
             cycle.paced += share_per_page * count as f64;
             count
         };
@@ -188,10 +194,10 @@ mod tests {
     fn heavy_traffic_ends_a_lap_early_and_at_an_even_pace() {
         let mut write_back = WriteBack::new(Position(0));
         (0..10_000).for_each(|page| write_back.mark(PageIndex(page), Position(0)));
-        write_back.due(Time(0), false);
+        write_back.due(Time(0), false, MAX_BATCH);
         for hundredth in 1..=100 {
             write_back.count(CYCLE_RECORDS as usize / 100);
-            write_back.due(Time(0), false);
+            write_back.due(Time(0), false, MAX_BATCH);
             assert!(
                 write_back.dirty().abs_diff(10_000 - 100 * hundredth) <= MIN_BATCH,
                 "{}",

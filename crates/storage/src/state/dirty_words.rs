@@ -1,4 +1,8 @@
-//! Changed words that the state file lacks. A word takes 12 bytes here, and its page would take over 4,096.
+//! Changed words that the state file lacks.
+//!
+//! They are kept in the encoding of effects, in which an account's change takes about ten bytes. The fewer bytes a word
+//! takes, the more of them can gather before a page must be rewritten. A *group* of neighbouring pages shares one
+//! encoding, which is decoded whole to find a page's words, and made anew when words are added.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,6 +11,7 @@ use epochal_ledger::{Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
+use crate::Options;
 use crate::error::Result;
 use crate::state::parallel;
 use crate::state::write_back::Watermarks;
@@ -14,33 +19,38 @@ use crate::state::write_back::Watermarks;
 /// Chunks are assigned round-robin to this many bands, so that a band is an even share of a state of any size.
 pub const BANDS: usize = 32;
 const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;
-/// Recovery deals effects to its threads once it has read this many bytes of them.
-const DEALT_AT_ONCE_BYTES: usize = 8 << 20;
-/// Recovery does not look for overwritten words in a chunk that has fewer than this.
-const MIN_SETTLED_WORDS: usize = 4096;
+const GROUP_PAGES: u64 = 8;
+const GROUPS_PER_CHUNK: usize = (CHUNK_PAGES / GROUP_PAGES) as usize;
+/// Recovery sorts effects in batches, so that each group is encoded once for many words. Sorting takes about four times a
+/// batch's bytes. The cache is empty as yet, so a batch has a fraction of its size, within these bounds.
+const BATCH_BYTES: (usize, usize) = (16 << 20, 96 << 20);
+const CACHE_BYTES_PER_BATCH_BYTE: usize = 32;
+/// In a very long redo, a batch is this fraction of all that came before it.
+const BATCH_FRACTION: usize = 16;
 
 /// A page, an offset in it, and the value there.
 pub type Word = (PageIndex, usize, [u8; 8]);
 
-/// A word's offset in its chunk, and its value.
-type Placed = (u32, [u8; 8]);
-/// The words of each chunk that has any, by ascending offset.
-type Band = BTreeMap<u64, Vec<Placed>>;
+/// A word's byte address in the state, and its value.
+type Placed = (u64, [u8; 8]);
+/// The groups of each chunk that has any dirty word.
+type Band = BTreeMap<u64, Box<[Effects; GROUPS_PER_CHUNK]>>;
 
 /// The dirty words. Any thread may read them, but only the background lane changes them. Each band has its own lock, so
 /// the page readers seldom wait.
 #[derive(Default)]
 pub struct DirtyWords([Mutex<Band>; BANDS]);
 
-/// Collects many words at recovery, on several threads. Sorting them once is far quicker than inserting each in order.
-pub struct DirtyWordsBuilder {
+/// Makes dirty, on several threads, the words that a file lacks at recovery.
+pub struct Recall<'a> {
+    dirty: &'a DirtyWords,
     marks: Watermarks,
     threads: usize,
-    /// Effects that have yet to be dealt, each with the position at which it ends, and their size.
-    undealt: Vec<(Position, Effects)>,
-    undealt_bytes: usize,
-    /// Unlike in [`DirtyWords`], a chunk's latest words are in the order in which they were written.
-    bands: [Band; BANDS],
+    least_batch_bytes: usize,
+    /// The effects of this batch, each with the position at which it ends.
+    batch: Vec<(Position, Effects)>,
+    batch_bytes: usize,
+    earlier_bytes: usize,
 }
 
 /// The band to which a page belongs.
@@ -52,103 +62,98 @@ fn chunk_of(page: PageIndex) -> u64 {
     page.0 / CHUNK_PAGES
 }
 
+/// The place of a page's group in its chunk.
+fn group_of(page: PageIndex) -> usize {
+    (page.0 % CHUNK_PAGES / GROUP_PAGES) as usize
+}
+
 fn placed((page, offset, value): Word) -> Placed {
-    (((page.0 % CHUNK_PAGES) as usize * PAGE_BYTES + offset) as u32, value)
+    (page.0 * PAGE_BYTES as u64 + offset as u64, value)
 }
 
-fn word(chunk: u64, &(offset, value): &Placed) -> Word {
-    let (page, offset) = (offset as usize / PAGE_BYTES, offset as usize % PAGE_BYTES);
-    (PageIndex(chunk * CHUNK_PAGES + page as u64), offset, value)
+fn word(&(place, value): &Placed) -> Word {
+    (PageIndex(place / PAGE_BYTES as u64), (place % PAGE_BYTES as u64) as usize, value)
 }
 
-/// Where one page's words are among those of its chunk.
-fn span_of(words: &[Placed], page: PageIndex) -> Range<usize> {
-    let (first, _) = placed((page, 0, [0; 8]));
-    let start = words.partition_point(|&(offset, _)| offset < first);
-    start..start + words[start..].partition_point(|&(offset, _)| offset < first + PAGE_BYTES as u32)
+fn words_of(groups: &[Effects; GROUPS_PER_CHUNK]) -> impl Iterator<Item = Word> {
+    groups.iter().flat_map(Effects::words)
 }
 
-/// Sorts words, and keeps the latest for each offset.
-fn settle(words: &mut Vec<Placed>) {
-    words.sort_by_key(|&(offset, _)| offset);
-    words.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
-}
-
-impl DirtyWordsBuilder {
-    /// Collects the words that a file with these watermarks may lack.
-    pub fn new(marks: Watermarks, threads: usize) -> Self {
+impl<'a> Recall<'a> {
+    /// Forgets all dirty words, in order to collect those that a file with these watermarks may lack.
+    pub fn new(dirty: &'a DirtyWords, marks: Watermarks, options: &Options) -> Self {
+        dirty.clear();
         Self {
+            dirty,
             marks,
-            threads: threads.max(1),
-            undealt: Vec::new(),
-            undealt_bytes: 0,
-            bands: Default::default(),
+            threads: options.redo_threads.max(1),
+            least_batch_bytes: (options.cache_bytes / CACHE_BYTES_PER_BATCH_BYTE)
+                .clamp(BATCH_BYTES.0, BATCH_BYTES.1),
+            batch: Vec::new(),
+            batch_bytes: 0,
+            earlier_bytes: 0,
         }
     }
 
     /// Adds the next effects, which end at `until`.
     pub fn push(&mut self, until: Position, effects: &Effects) -> Result<()> {
-        self.undealt_bytes += effects.bytes();
-        self.undealt.push((until, effects.clone()));
-        if self.undealt_bytes >= DEALT_AT_ONCE_BYTES { self.deal() } else { Ok(()) }
+        self.batch_bytes += effects.bytes();
+        self.batch.push((until, effects.clone()));
+        let is_full = self.batch_bytes >= self.least_batch_bytes.max(self.earlier_bytes / BATCH_FRACTION);
+        if is_full { self.end_batch() } else { Ok(()) }
     }
 
-    /// Each thread decodes all the effects, and keeps the words of its own bands.
-    fn deal(&mut self) -> Result<()> {
-        let (undealt, marks) = (std::mem::take(&mut self.undealt), self.marks);
-        self.undealt_bytes = 0;
-        let share = BANDS.div_ceil(self.threads);
-        parallel::for_each(self.threads, self.bands.chunks_mut(share).enumerate(), |(nth, bands)| {
-            for (until, effects) in &undealt {
-                for word @ (page, ..) in effects.words() {
-                    let own = band_of(page).checked_sub(nth * share).and_then(|band| bands.get_mut(band));
-                    let Some(band) = own.filter(|_| marks.lacks(page, *until)) else { continue };
-                    let words = band.entry(chunk_of(page)).or_default();
-                    if words.len() == words.capacity() && words.len() >= MIN_SETTLED_WORDS {
-                        // Overwritten words are dropped before more memory is taken.
-                        settle(words);
-                        words.reserve_exact(words.len());
-                    }
-                    words.push(placed(word));
-                }
+    /// Makes the words that have been added dirty. The threads first share out the effects, and then the bands.
+    pub fn end_batch(&mut self) -> Result<()> {
+        let (batch, marks) = (std::mem::take(&mut self.batch), self.marks);
+        self.earlier_bytes += std::mem::take(&mut self.batch_bytes);
+        let shares = batch.chunks(batch.len().div_ceil(self.threads).max(1));
+        let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
+        parallel::for_each(self.threads, shares.zip(&mut dealt), |(share, bands)| {
+            for (until, effects) in share {
+                let lacking = effects.words().filter(|&(page, ..)| marks.lacks(page, *until));
+                lacking.for_each(|word| bands[band_of(word.0)].push(placed(word)));
             }
             Ok(())
-        })
-    }
-
-    /// Makes the latest value of each word dirty, in place of any words that were.
-    pub fn finish(mut self, into: &DirtyWords) -> Result<()> {
-        self.deal()?;
-        parallel::for_each(self.threads, self.bands.into_iter().zip(&into.0), |(mut band, into)| {
-            for words in band.values_mut() {
-                settle(words);
-                words.shrink_to_fit();
-            }
-            *into.lock() = band;
+        })?;
+        parallel::for_each(self.threads, 0..BANDS, |band| {
+            self.dirty.set(Vec::from_iter(dealt.iter().map(|bands| &bands[band][..])).concat());
             Ok(())
         })
     }
 }
 
 impl DirtyWords {
-    /// Sets a word, and says whether it was clean before.
-    pub fn insert(&self, word: Word) -> bool {
-        let mut band = self.0[band_of(word.0)].lock();
-        let (words, (offset, value)) = (band.entry(chunk_of(word.0)).or_default(), placed(word));
-        match words.binary_search_by_key(&offset, |&(offset, _)| offset) {
-            Ok(found) => {
-                words[found].1 = value;
-                false
+    /// Sets the words of some effects, oldest first. Says how many were clean before, and how many were not.
+    pub fn add(&self, effects: impl Iterator<Item = Effects>) -> (usize, usize) {
+        let mut words = Vec::new();
+        effects.for_each(|effects| words.extend(effects.words().map(placed)));
+        let all = words.len();
+        let fresh = self.set(words);
+        (fresh, all - fresh)
+    }
+
+    /// Sets words, of which later ones replace earlier ones. Says how many were clean before.
+    fn set(&self, mut words: Vec<Placed>) -> usize {
+        words.sort_by_key(|&(place, _)| place);
+        words.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
+        let (mut merged, mut fresh) = (Vec::new(), words.len());
+        for new in words.chunk_by(|a, b| word(a).0.0 / GROUP_PAGES == word(b).0.0 / GROUP_PAGES) {
+            let (page, ..) = word(&new[0]);
+            let mut band = self.0[band_of(page)].lock();
+            let group = &mut band.entry(chunk_of(page)).or_default()[group_of(page)];
+            let mut new = new.iter().copied().peekable();
+            merged.clear();
+            for old in group.words().map(placed) {
+                merged.extend(std::iter::from_fn(|| new.next_if(|new| new.0 < old.0)));
+                let replacement = new.next_if(|new| new.0 == old.0);
+                fresh -= usize::from(replacement.is_some());
+                merged.push(replacement.unwrap_or(old));
             }
-            Err(place) => {
-                if words.len() == words.capacity() {
-                    // Doubling would leave a third of the memory unused.
-                    words.reserve_exact(words.len() / 8 + 8);
-                }
-                words.insert(place, (offset, value));
-                true
-            }
+            merged.extend(new);
+            *group = Effects::from_words(merged.iter().map(word));
         }
+        fresh
     }
 
     /// Forgets the words of the chunk that holds this page, once they have been written.
@@ -159,9 +164,10 @@ impl DirtyWords {
     /// Forgets the words of a page, once a newer version of it has been written.
     pub fn forget_page(&self, page: PageIndex) {
         let mut band = self.0[band_of(page)].lock();
-        let Some(words) = band.get_mut(&chunk_of(page)) else { return };
-        words.drain(span_of(words, page));
-        if words.is_empty() {
+        let Some(groups) = band.get_mut(&chunk_of(page)) else { return };
+        let group = &mut groups[group_of(page)];
+        *group = Effects::from_words(group.words().filter(|word| word.0 != page));
+        if groups.iter().all(Effects::is_empty) {
             band.remove(&chunk_of(page));
         }
     }
@@ -171,39 +177,43 @@ impl DirtyWords {
         self.0.iter().for_each(|band| band.lock().clear());
     }
 
-    /// Appends the dirty words of one page, ascending.
-    pub fn copy_page(&self, page: PageIndex, into: &mut Vec<Word>) {
-        if let Some(words) = self.0[band_of(page)].lock().get(&chunk_of(page)) {
-            into.extend(words[span_of(words, page)].iter().map(|placed| word(chunk_of(page), placed)));
+    /// The dirty words of consecutive pages, ascending.
+    pub fn in_pages(&self, pages: Range<PageIndex>) -> Vec<Word> {
+        let mut found = Vec::new();
+        for first in (pages.start.0 - pages.start.0 % GROUP_PAGES..pages.end.0).step_by(GROUP_PAGES as usize)
+        {
+            let first = PageIndex(first);
+            if let Some(groups) = self.0[band_of(first)].lock().get(&chunk_of(first)) {
+                let words = groups[group_of(first)].words().skip_while(|word| word.0 < pages.start);
+                found.extend(words.take_while(|word| word.0 < pages.end));
+            }
         }
+        found
     }
 
     /// The words of the band's first chunk that has any and begins at `from` or later, ascending.
     pub fn next_chunk(&self, band: usize, from: PageIndex) -> Vec<Word> {
         let band = self.0[band].lock();
-        let Some((&chunk, words)) = band.range(from.0.div_ceil(CHUNK_PAGES)..).next() else {
-            return Vec::new();
-        };
-        words.iter().map(|placed| word(chunk, placed)).collect()
+        let next = band.range(from.0.div_ceil(CHUNK_PAGES)..).next();
+        next.map_or_else(Vec::new, |(_, groups)| words_of(groups).collect())
     }
 
     /// The highest page that has a dirty word, in a range of whole chunks.
     pub fn last_page(&self, among: Range<PageIndex>) -> Option<PageIndex> {
         let last = |band: &Mutex<Band>| {
             let band = band.lock();
-            let (&chunk, words) = band.range(chunk_of(among.start)..chunk_of(among.end)).next_back()?;
-            Some(word(chunk, words.last()?).0)
+            let (_, groups) = band.range(chunk_of(among.start)..chunk_of(among.end)).next_back()?;
+            words_of(groups).last().map(|(page, ..)| page)
         };
         self.0.iter().filter_map(last).max()
     }
 
     /// Whether more than `pages` pages have dirty words.
     pub fn spans_more_than(&self, pages: usize) -> bool {
-        let same_page = |a: &Placed, b: &Placed| a.0 / PAGE_BYTES as u32 == b.0 / PAGE_BYTES as u32;
-        let mut seen = 0;
+        let (mut seen, mut last) = (0, None);
         self.0.iter().any(|band| {
-            band.lock().values().any(|words| {
-                seen += words.chunk_by(same_page).count();
+            band.lock().values().flat_map(|groups| words_of(groups)).any(|(page, ..)| {
+                seen += usize::from(last.replace(page) != Some(page));
                 seen > pages
             })
         })

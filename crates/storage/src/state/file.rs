@@ -4,6 +4,7 @@
 //! watermark makes them consistent.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use epochal_ledger::{Flush, PAGE_BYTES, Page, PageIndex};
@@ -152,6 +153,7 @@ impl StateFile {
         } else {
             Writes::Direct { pages }
         };
+        self.pages.is_deferred.store(matches!(writes, Writes::Deferred { .. }), Ordering::Relaxed);
         self.write_back = Some(WriteBack::new(marks, writes));
         self.changes.reset(true);
         self.save(Some(marks))?;

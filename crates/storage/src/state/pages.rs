@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochal_ledger::{
     Damage, PAGE_BYTES, PAGES_PER_CHUNK, Page, PageIndex, PageSource, page_hashes, zero_page_hash,
@@ -36,6 +37,8 @@ pub struct Pages {
     regions: [Region; 2],
     /// The changed words that the files lack.
     pub dirty: DirtyWords,
+    /// Whether writes are deferred. It is set before the ledger that reads these pages makes its first flush.
+    pub is_deferred: AtomicBool,
 }
 
 struct Region {
@@ -64,7 +67,11 @@ impl Pages {
                 hashes: file(&format!("{name}.hashes"))?,
             })
         });
-        Ok(Self { regions: [ledger?, accounts?], dirty: DirtyWords::default() })
+        Ok(Self {
+            regions: [ledger?, accounts?],
+            dirty: DirtyWords::default(),
+            is_deferred: AtomicBool::new(false),
+        })
     }
 
     fn locate(&self, page: PageIndex) -> (&Region, u64) {
@@ -75,8 +82,7 @@ impl Pages {
     /// Reads consecutive pages of one region.
     pub fn read_run(&self, first: PageIndex, into: &mut [Page]) -> Result<()> {
         // Take the dirty words before reading the file: one that is no longer dirty has already been written.
-        let mut words = Vec::new();
-        (first.0..).take(into.len()).for_each(|page| self.dirty.copy_page(PageIndex(page), &mut words));
+        let words = self.dirty.in_pages(first..PageIndex(first.0 + into.len() as u64));
         let (region, nth) = self.locate(first);
         region.pages.read_at(nth * PAGE_BYTES as u64, into.as_flattened_mut())?;
         for (page, offset, value) in words {
@@ -332,6 +338,10 @@ impl PageSource for Pages {
     fn read_many(&self, pages: &[PageIndex], into: &mut [Page]) -> Result<(), Damage> {
         self.announce(pages);
         self.read_each(pages, into).map_err(|error| Damage::new(error.to_string()))
+    }
+
+    fn follows_effects(&self) -> bool {
+        self.is_deferred.load(Ordering::Relaxed)
     }
 }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
-use crate::state::dirty_words::DirtyWordsBuilder;
+use crate::state::dirty_words::Recall;
 use crate::state::effects::{self, LogSegment};
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
@@ -36,6 +36,7 @@ impl Redo<'_> {
     /// make the tip's state.
     pub fn run(&self, file: &StateFile) -> Result<Option<(Ledger, Watermarks)>> {
         let (options, pages) = (self.dir.options(), &file.pages);
+        tracing::debug!(from = self.marks.oldest().0, to = self.position().0, "redoing effects");
         let span = self.marks.hashes..self.position();
         let restore =
             || file.hash_journal.restore(self.dir.disk(), pages, span.clone(), options.redo_threads);
@@ -43,6 +44,7 @@ impl Redo<'_> {
         if !is_whole? || !self.hash_pages_changed_after(hashed?, pages)? {
             return Ok(None);
         }
+        tracing::debug!("building the tree");
         let mut ledger = self.open(file)?;
         if ledger.is_none() {
             tracing::warn!("the saved page hashes do not give the certified state root; hashing the pages");
@@ -71,11 +73,11 @@ impl Redo<'_> {
 
     /// Makes dirty the words that the file lacks, and says whether the log had them all.
     fn recall_words(&self, pages: &Pages) -> Result<bool> {
-        let mut lacking = DirtyWordsBuilder::new(self.marks, self.dir.options().redo_threads);
+        let mut lacking = Recall::new(&pages.dirty, self.marks, self.dir.options());
         let is_whole = self.each_effect(self.marks.oldest()..self.position(), |until, effects| {
             lacking.push(until, effects)
         })?;
-        lacking.finish(&pages.dirty)?;
+        lacking.end_batch()?;
         Ok(is_whole)
     }
 

@@ -4,7 +4,7 @@
 //!
 //! - A start leaves dirty all that the file lacks, so that no client waits for pages to be read or written. Rounds then
 //!   write those within about a flush cycle.
-//! - In a state that is far larger than its cache, nearly every transfer evicts two pages, each with one changed word,
+//! - In a state that is far larger than its cache, nearly every transfer evicts two pages, each with one changed account,
 //!   and disks are at their worst with small scattered writes. So writes are *deferred*: evicted pages are dropped, and
 //!   only their hashes are saved. Rounds keep a pace that leaves a few words for each page by the time they reach it.
 
@@ -23,7 +23,7 @@ use crate::task::Committed;
 
 /// Rounds advance for each word that becomes dirty, which bounds their memory. They also advance for words that change
 /// again, and for commits, which bounds the log that a start must read.
-const REPEATS_PER_PAGE: f64 = 8.0;
+const REPEATS_PER_WORD: f64 = 2.0;
 const PAGES_PER_COMMIT: f64 = 8.0;
 /// Where writes are not deferred, the words that a start left dirty are written within this many commits, or changes of
 /// a page. At full load either is about a flush cycle.
@@ -153,12 +153,9 @@ impl WriteBack {
     /// Turns the effects up to `to` into dirty words, instead of writing a flush's pages. It must go no further than the
     /// flush: a chunk that was drafted for a peer is read later, and must find its pages as they were.
     pub fn defer(&mut self, pages: &Pages, to: Position, words_per_page: u32) {
-        while let Some((_, effects)) = self.unflushed.pop_front_if(|(until, _)| *until <= to) {
-            for word in effects.words() {
-                let is_new = pages.dirty.insert(word);
-                self.owed += 1.0 / if is_new { f64::from(words_per_page) } else { REPEATS_PER_PAGE };
-            }
-        }
+        let due = std::iter::from_fn(|| self.unflushed.pop_front_if(|(until, _)| *until <= to));
+        let (fresh, repeats) = pages.dirty.add(due.map(|(_, effects)| effects));
+        self.owed += (fresh as f64 + repeats as f64 / REPEATS_PER_WORD) / f64::from(words_per_page);
         self.position = to;
     }
 

@@ -264,7 +264,7 @@ fn pending_words_reach_a_backup_a_verdict_and_the_file_that_a_copy_starts_from()
 }
 
 #[test]
-fn rounds_that_wait_for_four_words_a_page_move_less_than_half_the_bytes() {
+fn rounds_that_wait_for_many_words_a_page_move_a_fraction_of_the_bytes() {
     let moved_by_rounds = |words_per_page| {
         let (disk, _) = founded();
         let options = Options { cache_bytes: SMALL_CACHE, words_per_page, ..Options::default() };
@@ -287,5 +287,5 @@ fn rounds_that_wait_for_four_words_a_page_move_less_than_half_the_bytes() {
         moved
     };
     let (eager, patient) = (moved_by_rounds(1), moved_by_rounds(Options::default().words_per_page));
-    assert!(2 * patient < eager, "{patient} bytes, against {eager}");
+    assert!(3 * patient < eager, "{patient} bytes, against {eager}");
 }
