@@ -43,6 +43,9 @@ struct Term {
     left_empty: bool,
     /// Our blocks that a client may be waiting on, and that no proposal has yet set out to commit.
     awaited: VecDeque<Height>,
+    /// Whether the last leader handed over in good order, and neither it nor we have left any request uncommitted. Such a
+    /// term needs only its first block and its `last`, whose votes commit the first.
+    is_idle: bool,
     /// Whether the `last` block has been proposed.
     is_over: bool,
     /// When we last asked for a block to be confirmed.
@@ -155,7 +158,11 @@ impl Proposer {
         }
         let base = safety.high_qc().vote_data.block;
         assert!(self.term.is_none() && tree.holds(base));
+        let mut uncommitted = tree.ancestry(base).take_while(|node| node.at.height > tree.root().height);
+        let is_idle = matches!(safety.view_certificate(), ViewCertificate::Qc(qc) if qc.vote_data.last)
+            && uncommitted.all(|node| node.header().payload_len == 0);
         self.term = Some(Term {
+            is_idle,
             ends,
             base: Qc::clone(safety.high_qc()),
             tip: base,
@@ -242,9 +249,12 @@ impl Proposer {
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
         let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
+        let has_requests = !content.body.payload.requests().is_empty();
+        term.is_idle &= !has_requests;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
-        let is_awaited = term.proposed_at.is_none() || !content.body.payload.requests().is_empty();
-        let confirm = (is_awaited || last) && term.wants_confirmation(cx, timing, &content);
+        let is_awaited = has_requests || (term.proposed_at.is_none() && !term.is_idle);
+        let confirm =
+            (is_awaited || (last && !term.is_idle)) && term.wants_confirmation(cx, timing, &content);
         let Content { body, handover, .. } = content;
         let header = Header {
             epoch: cx.epoch(),

@@ -25,6 +25,13 @@ fn a_scenario_gives_the_same_report_every_time_and_another_seed_does_not() -> Ve
 }
 
 #[test]
+fn an_idle_term_has_two_blocks() -> Verdict {
+    let report = run("--rate 10 --seconds 5 --burst 0:5:0")?;
+    assert!(report.blocks < 9 * 5, "{report}");
+    Ok(())
+}
+
+#[test]
 fn a_transfer_across_three_sites_takes_from_four_to_seven_long_hops() -> Verdict {
     let report = run("--validators 6 --stakes 10 --rate 300 --seconds 2 --round-trip-ms 80")?;
     assert!((160.0..280.0).contains(&report.whole.p50_ms), "{report}");

@@ -41,7 +41,9 @@ impl UsualRound {
             self.time += (header.time - proposed).min(LONGEST_ROUND);
         }
         self.awaited.retain(|(block, _)| block.height > justified.height);
-        let is_first = header.justify.vote_data.view < view && header.parent == justified.id;
+        // A first block that follows a `last` one is not awaited if the network is idle.
+        let justify = &header.justify.vote_data;
+        let is_first = justify.view < view && !justify.last && header.parent == justified.id;
         if (is_first || header.payload_len > 0) && self.awaited.len() < limits::WINDOW as usize {
             self.awaited.push_back((at, header.time));
         }
