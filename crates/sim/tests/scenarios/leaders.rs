@@ -117,7 +117,7 @@ fn timeouts_grow_until_a_network_with_very_slow_links_commits() -> Verdict {
 }
 
 #[test]
-fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_and_a_half_seconds() -> Verdict {
+fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_seconds() -> Verdict {
     let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 13]) })?;
     world.run_for(seconds(2))?;
     let row: Vec<_> = world.next_leaders(0).skip(1).take(4).collect();
@@ -130,7 +130,7 @@ fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_and_a_half
     world.run_for(ms(200))?;
     let view = |world: &World| world.status(honest).expect("running").view.0;
     let (first, payment) = (view(&world), world.pay(Some(honest)));
-    world.run_until("the transfer is saved", ms(2500), |world| world.saved(payment).is_some())?;
+    world.run_until("the transfer is saved", seconds(2), |world| world.saved(payment).is_some())?;
     assert!(view(&world) >= first + 4, "they did not all lead");
     Ok(())
 }
@@ -164,7 +164,9 @@ fn while_views_fail_each_leader_is_sent_only_what_its_small_blocks_could_use() -
 /// A heartbeat that carried a QC which voters had heard left them two heartbeats without news.
 #[test]
 fn a_leader_is_not_timed_out_in_the_lull_after_a_transfer() -> Verdict {
-    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&[25; 4]) })?;
+    // The term must be long enough to hold those heartbeats.
+    let tuning = Tuning { term_ms: 1000, ..Tuning::default() };
+    let mut world = running(Plan { tuning, load: None, ..Plan::calm(&[25; 4]) })?;
     wait_for_a_fresh_term_of_m0(&mut world)?;
     let timeouts = world.coverage.count("TimedOut");
     settle(&mut world, Some(1))?;
