@@ -22,7 +22,8 @@ Most of those were random forgers or seeds, which meet a given rule by chance. S
 now have scripts in which the test plays the leader, block by block. Eight more names went stale with the next few changes of timing, and six of those bugs
 have scripts too. Others still rest on a seed, so expect a few searches after any such change.
 
-One bug, by which a flood of reads shuts out a light reader, is no longer caught by the scenario that was written for it, and is left to a unit test.
+Two bugs are no longer caught by the scenarios that were written for them, and are left to unit tests. By one, a flood of reads shuts out a light reader.
+By the other, a leader charges nothing for a turn. Its scenario passed once the first window had been made smaller, presumably since little then queues at the leader.
 
 **The two misses** were about public archives. Members vouched for a range that they had not checked, or that only one archive held, and no entry was lost,
 because a later check found the missing volume and made them keep their own copies. That second guard holds only while someone still has a
