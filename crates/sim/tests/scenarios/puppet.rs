@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
-    Block, BlockRef, Committee, Header, Payload, Proposal, Qc, Rank, Request, SeatIndex, SignatureAggregator,
-    Tc, Time, Timeout, View, Vote, VotingSecret,
+    Block, BlockRef, Certifiable, Checkpoint, Committee, Header, Payload, Proposal, Qc, QuorumSignature,
+    Rank, Request, SeatIndex, SignatureAggregator, Tc, Time, Timeout, View, Vote, VotingSecret,
 };
 use epochal_replica::Message;
 use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
@@ -308,6 +308,32 @@ fn one_validators_timeout_is_no_tc_however_often_it_is_listed() -> Verdict {
         };
         assert!(!puppet.ends_view(Message::Certificate(ViewCertificate::Tc(Arc::new(tc))))?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_rival_block_that_comes_after_its_view_is_still_evidence() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let (first, rival) = (puppet.first_block(&[]), puppet.first_block(&[]));
+    puppet.certify(first)?;
+    puppet.await_turn()?;
+    assert_eq!(puppet.world.coverage.count("FoundEvidence"), 0);
+    puppet.certify(rival)?;
+    assert!(puppet.world.coverage.count("FoundEvidence") > 0);
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_that_nobody_signed_ends_no_epoch() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    let genesis = puppet.world.history.latest_checkpoint().checkpoint.clone();
+    let mut forged = Checkpoint { previous: genesis.digest(), ..genesis };
+    forged.ledger_head.epoch = puppet.committee.epoch();
+    forged.ledger_head.position = forged.ledger_head.position.next();
+    forged.ledger_head.time = forged.ledger_head.time.next();
+    puppet.send(Message::Checkpoints(vec![Arc::new(forged.certified_by(QuorumSignature::NONE))]))?;
+    assert_eq!(puppet.world.status(HONEST.start).expect("running").epoch, puppet.committee.epoch());
     Ok(())
 }
 
