@@ -1,5 +1,6 @@
 # make quick   format, lints and the tests of the pure crates. It installs nothing.
 # make test    every check. It needs Rust and a C compiler, and installs whatever else it lacks.
+# make dist    builds a release into dist/, and runs every part of it. It needs Debian, and root or sudo.
 #
 # Each step of `make test` is a target too, such as `make doc` or `make spec`.
 
@@ -16,7 +17,7 @@ LOCALNET_FOLDERS := sdk/python sdk/java proto deploy crates/node/console
 # Cargo would otherwise look for make's job server, and warn that it is closed.
 RUN := env -u MAKEFLAGS -u MFLAGS
 
-.PHONY: quick test tools format lint doc deny build doctests nextest-tool nextest upgrade
+.PHONY: quick test dist tools format lint doc deny build doctests nextest-tool nextest upgrade
 .PHONY: $(COMPUTED_FOLDERS) $(LOCALNET_FOLDERS)
 
 # Steps that only compute run side by side. Those that run against a real clock come after them, so that no
@@ -31,6 +32,15 @@ test: tools
 quick: format lint
 	$(RUN) cargo test --quiet --locked $(PURE_CRATES:%=--package epochal-%)
 	crates/sim/variants/plant --dry-run
+
+# The folder gets its name only once all that is in it has been run.
+dist:
+	@.ci/tools dist
+	$(RUN) .ci/cargo-tool cyclonedx
+	rm -rf dist dist.unchecked
+	$(RUN) release/build dist.unchecked
+	$(RUN) release/check dist.unchecked
+	mv dist.unchecked dist
 
 tools:
 	@.ci/tools

@@ -18,7 +18,7 @@ pub fn root() -> PathBuf {
 
 /// Every document but the journal, which tells of the past.
 pub fn documents() -> Vec<PathBuf> {
-    let folders = ["", "docs", "sdk/python", "sdk/java", "spec", "fuzz", "bench"]
+    let folders = ["", "docs", "sdk/python", "sdk/java", "spec", "fuzz", "bench", "release"]
         .map(|folder| fs::read_dir(root().join(folder)).unwrap());
     let files = folders.into_iter().flatten().map(|file| file.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|extension| extension == "md")).collect()
