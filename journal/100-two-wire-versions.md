@@ -21,3 +21,21 @@ with a second version, in which no message decodes in the first.
 
 **A trap.** Frames wait for a bulk link already encoded, in the consensus link's version. If the peer has restarted meanwhile, the new link may speak
 another. Such frames are dropped, like all else that was in flight.
+
+**Measured**, with `release/upgrade`: eight planned stops of 1.5 s each, four of them of the leader, with a handover half way. All validators
+shared one 32-core machine with IFMA, on which other work kept the load average between 60 and 185. Every run is listed, and none broke a promise.
+
+| Build, validators, transfers a second | Load average | Longest gap in receipts | Longest latency |
+|---|---|---|---|
+| Debug, 4, 2,000: what `make test` runs | about 60 | 74 ms | 0.22 s |
+| Release, 4, 5,000 | 83, 142 | 161 ms, 593 ms | 0.32 s, 0.80 s |
+| The same, with the seed 619158455 | 126 | **2,377 ms, which fails** | 7.5 s |
+| Release, 7 in three sites 80 ms apart (four are upgraded), 5,000 | 152, 185, 144 | 565, 769 and 749 ms | 2.1, 17.7 and 1.3 s |
+
+The run that failed had its seconds without a receipt from 5 s after the last stop began, with no event left. That points to validators starved of
+a processor, which the lab runs at a low priority, but the run has not been repeated on a quiet machine. A build that speaks only the new version
+fails the rehearsal, as it should.
+
+**Wrong guesses.** That a leader's planned stop would cost a timeout, which is 400 ms: it already ends its term on SIGTERM, and needed no change. And
+that restarting at once was a fair test. The first rehearsal did so, and gave a gap of 81 ms, but a node was back within half a second, so
+it would have passed even if the quorum had needed that node. Each now stays down for longer than the gap that is allowed.

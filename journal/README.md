@@ -125,6 +125,7 @@ a transfer's. The files and types that they name may have moved.
 | 098 | [Reloading, rejections, and fewer steps](098-reloading-and-rejections.md) | |
 | 099 | [Keys in hardware modules and encrypted files](099-keys-in-modules.md) | |
 | 100 | [Two wire versions at once](100-two-wire-versions.md) | |
+| 101 | [A release that was run, and a port that can be scraped](101-a-release-that-was-run.md) | |
 
 ## Testing
 
