@@ -73,7 +73,7 @@ pub struct Header {
     pub rekeyed_at: Time,
     /// How many rekeying closes there have been.
     pub rekeyings: u64,
-    /// The rules from the next epoch, if a motion has changed them.
+    /// The rules from the next ordinary close, if a motion has changed them.
     pub next_rules: Option<Rules>,
     /// How many motions have changed the rules.
     pub rules_revision: u64,
@@ -289,7 +289,7 @@ impl Registry {
         MemberId(self.members.len() as u32 - 1)
     }
 
-    /// Puts into force the rules that the governors have set for the next epoch, if they have.
+    /// Puts into force the rules that the governors have set, if they have.
     pub fn adopt_next_rules(&mut self) {
         let Some(rules) = self.header.next_rules.take() else { return };
         self.header.rules = rules;

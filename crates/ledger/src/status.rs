@@ -52,7 +52,7 @@ pub struct RollCall {
 pub struct Governance {
     /// The rules that are in force.
     pub rules: Rules,
-    /// The rules from the next epoch, if a motion has changed them.
+    /// The rules from the next ordinary close, if a motion has changed them.
     pub next_rules: Option<Rules>,
     /// When the next roll call opens, unless the governors or a validator ask for one sooner.
     pub next_roll_call: Time,

@@ -79,7 +79,7 @@ pub enum Motion {
         /// What is frozen from now on.
         freeze: Freeze,
     },
-    /// Changes some of the network's rules, from the next epoch.
+    /// Changes some of the network's rules, from the next ordinary close.
     SetRules(RuleChange),
     /// Decides a dispute between a member's operator key and its recovery key. It only lets a change go ahead that
     /// one of those keys has asked for, so the governors alone can replace neither.
@@ -185,7 +185,7 @@ impl Display for Motion {
                 write!(f, "the currency {currency}, with {decimals} decimals, issued by {issuer}")
             }
             Self::FreezeMember { member, freeze } => write!(f, "leaving member {member} {freeze}"),
-            Self::SetRules(change) => write!(f, "new rules from the next epoch: {change}"),
+            Self::SetRules(change) => write!(f, "new rules from the next ordinary close: {change}"),
             Self::UpholdKeyChange { member, replaces, key } => {
                 write!(f, "upholding the change of the {replaces} key of member {member} to {key}")
             }

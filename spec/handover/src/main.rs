@@ -42,7 +42,7 @@ fn check_roll_call(cases: &mut Cases) {
 }
 
 fn check_seating(cases: &mut Cases) {
-    use seating::{Flaw::*, HASTY, HELD, STRANDED, Seating, TAKEOVER, TRAPPED, UNREPLACED};
+    use seating::{Flaw::*, HASTY, HELD, STRANDED, Seating, TAKEOVER, TRAPPED, UNREMOVED, UNREPLACED};
     cases.check("seating", Seating(None), None);
     for (flaw, failure) in [
         (NoCeiling, TAKEOVER),
@@ -56,6 +56,8 @@ fn check_seating(cases: &mut Cases) {
         (NeverWait, HASTY),
         (OverdueNeedsNoQuorum, STRANDED),
         (MemberOrder, HASTY),
+        (RekeyingLiftsRemoval, UNREMOVED),
+        (RekeyingAgesLeaves, HASTY),
     ] {
         cases.check(&format!("seating/{flaw:?}"), Seating(Some(flaw)), Some(failure));
     }

@@ -3,7 +3,7 @@
 //! Four honest members each ask for one change, at any time: a cut, a leave, a rise and a join. A
 //! Byzantine member asks for any stake, as often as it likes, even while a roll call is open. Any
 //! set of members may miss any roll call. The governors may remove the Byzantine member and readmit
-//! it, and evidence may evict it.
+//! it, and evidence may evict it. Any number of rekeying closes may come between two ordinary ones.
 //!
 //! Each promise is judged from the committees before and after a close, and from counters that the
 //! rules do not read. The progress of a leave is a bound on closes, so it is checked as safety.
@@ -18,6 +18,7 @@ pub const UNREPLACED: &str = "a leave does not wait for the stake that was to re
 pub const HASTY: &str = "a recent leave is made while over a tenth is absent";
 pub const STRANDED: &str = "a leave leaves no quorum that answered";
 pub const TRAPPED: &str = "absentees put off an answered leave for ever";
+pub const UNREMOVED: &str = "a member that answers no ordinary roll call outlasts its removal";
 
 const MEMBERS: usize = 5;
 const BYZANTINE: usize = 0;
@@ -49,6 +50,10 @@ pub enum Flaw {
     OverdueNeedsNoQuorum,
     /// Leaves are taken in order of member, and not those that have waited longest first.
     MemberOrder,
+    /// An answer to a rekeying roll call lifts a removal, as an answer to an ordinary one does.
+    RekeyingLiftsRemoval,
+    /// A rekeying close counts as one at which a leave has waited.
+    RekeyingAgesLeaves,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -80,6 +85,8 @@ pub struct State {
     sanction: Sanction,
     /// For the promises only: the most that the governors mean the Byzantine member to have.
     allowed: u32,
+    /// For the promises only: the next ordinary roll call is the Byzantine member's last chance to answer.
+    is_last_chance: bool,
     broken: Option<&'static str>,
 }
 
@@ -181,6 +188,22 @@ impl Seating {
         next
     }
 
+    /// The rules of a rekeying close. Of all that this model holds, it changes only the seat of an evicted member.
+    fn rekey(&self, before: &State) -> State {
+        let mut next = *before;
+        match before.sanction {
+            Sanction::Evicted => next.stakes[BYZANTINE] = 0,
+            _ if self.has(Flaw::RekeyingLiftsRemoval) => next.sanction = Sanction::None,
+            _ => {}
+        }
+        if self.has(Flaw::RekeyingAgesLeaves) {
+            for wish in next.wishes.iter_mut().flatten() {
+                wish.waited_for_members = PATIENCE.min(wish.waited_for_members + 1);
+            }
+        }
+        next
+    }
+
     fn make_cuts(&self, before: &State, answered: Answers, next: &mut State) {
         let lacks_stake = before
             .lacks_stake(answered, |member| before.stakes[member] == 0 || !self.has(Flaw::RisesIgnored));
@@ -222,6 +245,8 @@ fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State
     let mut demand = |holds: bool, promise| broken.extend((!holds).then_some(promise));
     demand(next.stakes[BYZANTINE] <= next.allowed, TAKEOVER);
     demand(before.sanction != Sanction::Evicted || next.stakes[BYZANTINE] == 0, HELD);
+    demand(!before.is_last_chance || answered[BYZANTINE] || next.stakes[BYZANTINE] == 0, UNREMOVED);
+    next.is_last_chance = next.sanction == Sanction::RemovalDue;
     for member in before.cutters(answered) {
         let asked = before.wishes[member].expect("it asked for a cut");
         if next.stakes[member] == asked.stake {
@@ -255,6 +280,7 @@ impl Rules for Seating {
             ceiling: CEILINGS[BYZANTINE],
             sanction: Sanction::None,
             allowed: CEILINGS[BYZANTINE],
+            is_last_chance: false,
             broken: None,
         }
     }
@@ -286,7 +312,8 @@ impl Rules for Seating {
 
         if state.sanction == Sanction::None && state.stakes[BYZANTINE] > 0 {
             for sanction in [Sanction::RemovalDecided, Sanction::RemovalDue] {
-                step("the governors", "remove it", State { sanction, ..*state });
+                let is_last_chance = sanction == Sanction::RemovalDue;
+                step("the governors", "remove it", State { sanction, is_last_chance, ..*state });
             }
             let mut next = *state;
             (next.sanction, next.wishes[BYZANTINE]) = (Sanction::Evicted, None);
@@ -297,6 +324,8 @@ impl Rules for Seating {
             (next.ceiling, next.allowed) = (CEILINGS[BYZANTINE], CEILINGS[BYZANTINE]);
             step("the governors", "readmit it", next);
         }
+
+        step("the Byzantine member", "asks for a rekeying close, and answers it", self.rekey(state));
 
         let rejoin = self.ask(state, BYZANTINE, CEILINGS[BYZANTINE]);
         for absent in 0..1 << MEMBERS {

@@ -9,7 +9,7 @@ use crate::FirstRules;
 
 pub struct Epochs {
     rules: FirstRules,
-    /// The rules from the next close.
+    /// The rules from the next close that is no rekeying.
     next: FirstRules,
     phase: Phase,
     reseated_at: Time,
@@ -50,9 +50,9 @@ impl Epochs {
             Content::Close { .. } => {
                 match self.phase {
                     Phase::RollCall { rekeys_only: true } => self.rekeyed_at = entry.time,
-                    _ => self.reseated_at = entry.time,
+                    _ => (self.reseated_at, self.rules) = (entry.time, self.next),
                 }
-                (self.phase, self.rules) = (Phase::Ordering, self.next);
+                self.phase = Phase::Ordering;
             }
             Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::Request { request, outcome } => {

@@ -6,7 +6,8 @@
 //! every node derives the same next committee.
 //!
 //! No voting key changes within an epoch, so a validator that has lost its own can ask for a *rekeying* roll call.
-//! It changes no stake, counts no absence and does not move the schedule, so a Byzantine member gains nothing by it.
+//! It changes no stake or rule, counts neither absence nor attendance, and does not move the schedule, so a Byzantine
+//! member gains nothing by it.
 
 use std::time::Duration;
 
@@ -83,6 +84,11 @@ pub fn awaits_answer(registry: &Registry, id: MemberId, epoch: Epoch) -> bool {
     epoch == registry.header.epoch && registry[id].call.is_some_and(|call| !call.answered)
 }
 
+/// Whether the member has answered an open roll call that will end its run of absences.
+pub fn has_attended(registry: &Registry, member: &Member) -> bool {
+    matches!(registry.header.roll_call, Phase::Open { rekeys_only: false, .. }) && member.offer().is_some()
+}
+
 /// Whether the member is seated, and has not yet sent `Close` in this epoch's roll call.
 pub fn awaits_close(registry: &Registry, id: MemberId, epoch: Epoch) -> bool {
     let member = &registry[id];
@@ -139,21 +145,25 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id])).collect();
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
     for (&id, decision) in called.iter().zip(decisions) {
-        take_seat(&mut registry[id], decision, departure, rekeys_only);
+        take_seat(&mut registry[id], decision, departure);
     }
     let next_version = next_version(registry);
     for id in called {
         let member = &mut registry[id];
-        member.call = None;
-        // An operator must be ready to swap the node key at this moment, so no other member may choose it.
+        // A member chooses when a rekeying happens. It could otherwise answer only those and never be removed, or
+        // swap another's node key at a moment for which that operator is not ready.
         if !rekeys_only {
+            count_attendance(member);
             member.move_node();
         }
+        member.call = None;
         member.settle_bond(unbonded_at);
     }
     history::relieve_leavers(registry);
-    // Stake whose seat has just ended unbonds under the old rules, so a member can leave before a change binds it.
-    registry.adopt_next_rules();
+    // New rules wait for a close at which members can leave, and a seat that ends there unbonds under the old ones.
+    if !rekeys_only {
+        registry.adopt_next_rules();
+    }
 
     let header = &mut registry.header;
     (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
@@ -184,7 +194,7 @@ fn candidate(member: &Member) -> Candidate {
 }
 
 /// Applies the seating decision to one member.
-fn take_seat(member: &mut Member, decision: Decision, departure: Departure, rekeys_only: bool) {
+fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
     // A change that waits is kept, unless the member has since asked for another.
     let postponed = member.frozen().zip(decision.waits_for).map(|(request, wait)| request.postponed(wait));
     member.asked = member.asked.or(postponed);
@@ -204,9 +214,15 @@ fn take_seat(member: &mut Member, decision: Decision, departure: Departure, reke
         member.set_ceiling(Stake(0));
         member.asked = None;
     }
+    if seat.is_none() {
+        (member.absences, member.removal) = (0, None);
+    }
+}
 
-    if seat.is_some() && member.offer().is_none() {
-        member.absences = member.absences.saturating_add(u32::from(!rekeys_only));
+/// Extends a seated member's run of absences, or ends it, and with it any removal.
+fn count_attendance(member: &mut Member) {
+    if member.seat.is_some() && member.offer().is_none() {
+        member.absences = member.absences.saturating_add(1);
     } else {
         (member.absences, member.removal) = (0, None);
     }

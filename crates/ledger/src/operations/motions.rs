@@ -8,6 +8,7 @@ use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Time};
 
 use crate::context::{ExecutionContext, Verdict, require};
+use crate::epoch::roll_call;
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
 use crate::operations::keys;
@@ -71,7 +72,7 @@ pub fn open(registry: &Registry, now: Time) -> Vec<OpenMotion> {
     motions
 }
 
-/// The rules that a change starts from: those of the next epoch, as earlier motions have left them.
+/// The rules that a change starts from: those that are to come, as earlier motions have left them.
 fn latest_rules(registry: &Registry) -> Rules {
     registry.header.next_rules.unwrap_or(registry.header.rules)
 }
@@ -132,8 +133,8 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::Remove { member } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
             require(member.seat.is_some(), Refusal::NotSeated)?;
-            let is_absent =
-                member.absences >= registry.header.rules.absences_to_remove && member.offer().is_none();
+            let is_absent = member.absences >= registry.header.rules.absences_to_remove
+                && !roll_call::has_attended(registry, member);
             require(is_absent, Refusal::NotAbsent)
         }
         Motion::EarlyClose { .. } => Ok(()),

@@ -82,3 +82,38 @@ fn a_rekeying_close_neither_voids_nor_hastens_a_removal() {
     net.hand_over_without(&[3]);
     assert_eq!(net.seats().len(), 3);
 }
+
+#[test]
+fn a_member_that_answers_only_its_own_rekeying_roll_calls_can_still_be_removed() {
+    let (mut net, remove) = (Net::new(&[10; 4]), Approve(Motion::Remove { member: MemberId(3) }));
+    for _ in 0..2 {
+        net.hand_over_without(&[3]);
+        rekey(&mut net, 3, &[]);
+    }
+    assert_eq!(net.member(3).absences, 2);
+
+    // Its answer neither refuses an approval, nor voids one, nor lifts the decision.
+    net.wait(REKEY_SECONDS);
+    assert_eq!(ask(&mut net, 0), Ok(Outcome::Done));
+    net.answer(3);
+    assert_eq!(net.send(governor(0), remove.clone()), Outcome::Approvals(1));
+    net.close_without(&[]);
+    net.does(governor(1), remove);
+    rekey(&mut net, 1, &[]);
+    net.hand_over_without(&[3]);
+    assert_eq!(net.seats().len(), 3);
+}
+
+#[test]
+fn a_rekeying_close_cannot_bind_a_leaver_to_a_longer_unbonding_period_or_put_off_its_close() {
+    let mut net = Net::new(&[10; 4]);
+    let (epoch_seconds, unbonding_seconds) = (Some(500), Some(1_000_000));
+    net.enact(Motion::SetRules(RuleChange { epoch_seconds, unbonding_seconds, ..RuleChange::default() }));
+    net.does(operator(0), Leave);
+    rekey(&mut net, 3, &[]);
+    assert_eq!(net.ledger.committed().governance().rules.unbonding_seconds, RULES_SECONDS[2]);
+
+    net.hand_over_without(&[]);
+    assert_eq!(net.member(0).unbonding[0].until.0, net.now.0 + RULES_SECONDS[2] * SECOND);
+    assert_eq!(net.ledger.committed().governance().rules.unbonding_seconds, 1_000_000);
+}

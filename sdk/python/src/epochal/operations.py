@@ -248,7 +248,7 @@ class FreezeMember:
 
 @dataclass(frozen=True)
 class SetRules:
-    """Changes the network's rules from the next epoch. One that is None stays as it is."""
+    """Changes the network's rules from the next ordinary close. One that is None stays as it is."""
 
     epoch_seconds: U64 | None = None
     trusting_seconds: U64 | None = None

@@ -67,7 +67,7 @@ public sealed interface Motion {
     @Variant(8)
     record FreezeMember(int member, Freeze freeze) implements Motion {}
 
-    /** Changes the network's rules from the next epoch. One that is empty stays as it is. */
+    /** Changes the network's rules from the next ordinary close. One that is empty stays as it is. */
     @Variant(9)
     record SetRules(
             Optional<Long> epochSeconds,
