@@ -5,9 +5,10 @@
 
 use epochal_ledger::Rules;
 use epochal_protocol::{
-    Content, GovernorId, KeyRole, MemberId, Motion, Operation, Outcome, Quota, RequestId, RuleChange,
-    SecretKey, Sender, Stake,
+    Content, Entry, GovernorId, KeyRole, MemberId, Motion, Operation, Outcome, Position, Quota, RequestId,
+    RuleChange, SecretKey, Sender, Stake,
 };
+use epochal_replica::Call;
 
 use crate::{Rng, Verdict, World};
 
@@ -79,10 +80,16 @@ impl World {
         self.administration = Some(administration);
     }
 
-    /// Whether this sender's key is ever replaced, so that a node which is behind may not know it.
-    pub(crate) fn changes_keys(&self, sender: Sender) -> bool {
-        let contested = self.administration.as_ref().map(|administration| administration.member);
-        matches!(sender, Sender::Operator(member) | Sender::Recovery(member) if Some(member) == contested)
+    /// Whether the call is signed with a key that the log set only after this position.
+    pub(crate) fn key_is_newer_than(&self, call: &Call, position: Position) -> bool {
+        let Call::Submit(signed) = call else { return false };
+        let later = self.history.entries().iter().filter(|entry| entry.position > position);
+        later.filter_map(Entry::request).any(|(request, outcome)| match request.operation() {
+            Operation::SetRecoveryKey { key } | Operation::RecoverOperatorKey { key } => {
+                key == signed.key() && *outcome == Outcome::Done
+            }
+            _ => false,
+        })
     }
 
     /// Notes in the coverage what came of each such request.

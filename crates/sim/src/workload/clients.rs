@@ -402,6 +402,12 @@ impl World {
             Ok(answer) => answer
                 .commit_proof()
                 .ok_or_else(|| broken!(OneReply, "{call:?} was answered with {answer:?}"))?,
+            // The SDK retries this refusal only if the node's position shows that it is behind.
+            Err(CallError::WrongKey) if self.key_is_newer_than(&call, reply.position) => {
+                self.coverage.note("client told WrongKey by a node that is behind");
+                self.try_again(number, ms(50));
+                return Ok(());
+            }
             Err(error) => return self.hear_problem(number, &call, *error),
         };
         match self.clients.clients[client].open(commit_proof, self.now) {
@@ -440,9 +446,7 @@ impl World {
                 "a client that had seen {min_position} was denied the receipt of {id:?}"
             );
         }
-        let has_new_key = matches!(call, Call::Submit(request) if self.changes_keys(request.id().sender));
-        let behind = matches!(error, CallError::NotFound | CallError::UnknownSender)
-            || (error == CallError::WrongKey && has_new_key);
+        let behind = matches!(error, CallError::NotFound | CallError::UnknownSender);
         ensure!(behind || error.retry_after().is_some(), Progress, "{call:?} was refused: {error}");
         self.try_again(number, error.retry_after().unwrap_or(ms(50)).min(ms(100)));
         Ok(())

@@ -104,6 +104,7 @@ fn seeds_with_changes_of_keys_and_rules_pass_and_reach_every_outcome() {
         "rules: done",
         "rules: InvalidRules",
         "rekeying: done",
+        "client told WrongKey by a node that is behind",
     ];
     let missing: Vec<_> =
         of_keys.chain(others.map(String::from)).filter(|what| coverage.count(what) == 0).collect();
