@@ -109,6 +109,13 @@ class Schedule:
             self.add(at_ms - 300, "stake" if stake else "leave", [member], stake or "")
         self.add(at_ms, "close-epoch")
 
+    def add_rekeying(self):
+        """Every lost disk takes the voting keys with it, and its validator may ask for a close within a second."""
+        self.flags += ["--rekey-interval", "1"]
+        self.events = [
+            (at_ms, action, whom, "keys" if action == "wipe" else value) for at_ms, action, whom, value in self.events
+        ]
+
     def draw_trace(self, rate):
         """Few accounts are hot and balances are small, so that a change of order changes outcomes."""
         draw, at_us, have_sent = self.draw, 0, set()

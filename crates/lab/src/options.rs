@@ -57,6 +57,9 @@ pub struct Scenario {
     /// Closes an epoch this often [default: only on an event]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub epoch_length: Option<u64>,
+    /// Lets a validator that has lost its voting key ask for a close this often [default: once an hour]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub rekey_interval: Option<u64>,
     /// Faults come from outside too, so the lab cannot tell when a quorum is up, except at the end
     #[arg(long)]
     pub outside_faults: bool,

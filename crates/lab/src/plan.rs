@@ -178,6 +178,7 @@ impl Plan {
             epoch_seconds: self.scenario.epoch_length.unwrap_or(usual.epoch_seconds),
             day_seconds: self.scenario.two_phase.map_or(usual.day_seconds, |_| SHORT_DAY_SECONDS),
             recovery_seconds: 1,
+            rekey_seconds: self.scenario.rekey_interval.unwrap_or(usual.rekey_seconds),
             quota: Quota { windows, ..usual.quota },
             ..usual
         }

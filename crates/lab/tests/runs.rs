@@ -182,6 +182,15 @@ fn a_validator_that_is_told_to_equivocate_loses_its_seat_and_breaks_no_promise()
 }
 
 #[test]
+fn a_validator_that_loses_its_disk_and_keys_under_load_asks_for_a_close_and_completes_the_quorum() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "1000,kill,1,\n1000,wipe,1,keys\n1500,start,1,\n9000,kill,2,\n");
+    let flags = format!("run --out out --seconds 11 --rekey-interval 1 --events events.csv {SMALL}");
+    let summary = summary_of(lab(folder.path(), &flags).output().unwrap());
+    assert_eq!(summary["handovers"].as_array().unwrap().len(), 1, "{summary}");
+}
+
+#[test]
 fn rude_clients_are_counted_apart_and_only_their_valid_calls_are_served() {
     for (case, is_valid) in
         [("many-keys", true), ("batches", true), ("reads", true), ("impersonation", false)]
