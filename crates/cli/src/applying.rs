@@ -101,8 +101,7 @@ impl InviteArgs {
         // Listing the first token would shut everyone else out of an open localnet.
         let is_open = config.localnet && config.credentials.is_empty();
         if let Some(digest) = token_digest.filter(|_| !is_open) {
-            let name = credentials::name_of_bank(&name, node_key);
-            credentials::set(&home, &name, Some(digest.into()), output)?;
+            let name = credentials::list_bank(&home, &name, node_key, digest, output)?;
             output.remark(format_args!("Listed the credential {name:?}."));
         }
         let invitation = Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest() };

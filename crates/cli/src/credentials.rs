@@ -76,7 +76,7 @@ impl Args {
 }
 
 /// Lists or revokes a credential. If the node is running, it returns once that has taken effect.
-pub fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Result<()> {
+fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Result<()> {
     home.set_credential(name, grant)?;
     let began = Instant::now();
     while home.has_applied_config() == Some(false) {
@@ -89,10 +89,24 @@ pub fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Res
     Ok(())
 }
 
-/// The name under which another bank's token is listed. A bank chooses its own name, so that alone could displace
-/// someone else's credential.
-pub fn name_of_bank(name: &str, node_key: PublicKey) -> String {
-    format!("{name} ({node_key:.16})")
+/// Lists another bank's token, and returns the credential's name. The bank chose all that this name is made of, so it
+/// never replaces a credential that is there.
+pub fn list_bank(
+    home: &Home,
+    bank: &str,
+    node_key: PublicKey,
+    digest: Hash,
+    output: Output,
+) -> Result<String> {
+    let name = format!("{bank} ({node_key:.16})");
+    match home.config()?.credentials.get(&name) {
+        None => set(home, &name, Some(digest.into()), output)?,
+        Some(listed) => ensure!(
+            listed.digest == digest,
+            "{name:?} is listed with another token; if that bank confirms the change, revoke the old one first"
+        ),
+    }
+    Ok(name)
 }
 
 /// Writes a new token to a file, and returns its digest.

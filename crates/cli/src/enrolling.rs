@@ -20,6 +20,9 @@ const POLL_PERIOD: Duration = Duration::from_millis(500);
 )]
 pub struct Args {
     stake: Stake,
+    /// The member's number, from the receipt of its admission
+    #[arg(long = "as", value_name = "NUMBER")]
+    member: MemberId,
     /// The operator key: a file, or a pkcs11: URI
     #[arg(long)]
     key: Location,
@@ -37,17 +40,13 @@ impl Args {
 
     async fn enrol(&self, session: &Session, output: Output) -> Result<()> {
         let (operator_key, client_key) = (keygen::open(&self.key)?, keygen::open(&self.client_key.parse()?)?);
-        let operator = |id| Sender::Operator(MemberId(id));
-        let member = session
-            .number_of(operator, operator_key.public())
-            .await
-            .context("is the member admitted yet?")?;
+        let (member, operator) = (self.member, Sender::Operator(self.member));
         let (governance, name) =
             (session.node_status().await?.governance, format!("enrol {}", client_key.public()));
         let currency = governance.context("the node that answered has no ledger yet")?.rules.stake_currency;
 
         let register = Operation::RegisterClient { key: client_key.public() };
-        let draft = Draft::new(operator(member), operator_key.clone(), register).once(name.clone());
+        let draft = Draft::new(operator, operator_key.clone(), register).once(name.clone());
         let client = ClientId(create(session, draft).await?.try_into()?);
         let draft =
             Draft::new(Sender::Client(client), client_key, Operation::OpenAccount { currency }).once(name);
@@ -60,11 +59,10 @@ impl Args {
             self.stake,
             account.printed()
         ));
-        while !self.is_prepared(session, MemberId(member), account).await? {
+        while !self.is_prepared(session, member, account).await? {
             tokio::time::sleep(POLL_PERIOD).await;
         }
-        let ask =
-            Draft::new(operator(member), operator_key, Operation::SetStake { stake: self.stake, account });
+        let ask = Draft::new(operator, operator_key, Operation::SetStake { stake: self.stake, account });
         sending::report(&ask.settle(session).await?, output)
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use epochal_ledger::OpenMotion;
 use epochal_protocol::{
     GovernorId, KeyRole, MemberId, Motion, Operation, Position, PublicKey, Quota, RuleChange, Sender, Stake,
@@ -21,7 +21,7 @@ use crate::session::Session;
 /// command. The approval that reaches the threshold carries the motion out.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the motions that need more approvals, on one node's word
+    /// List the motions that need more approvals. Their texts are proved, and the rest is one node's word
     Motions {
         #[command(flatten)]
         network: NetworkArgs,
@@ -72,7 +72,7 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
-    /// Change the network's rules, from the next epoch
+    /// Change the network's rules, from the next ordinary close
     SetRules {
         #[command(flatten)]
         change: RuleChangeArgs,
@@ -123,7 +123,7 @@ impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         let (motion, signing) = match self {
             Self::Motions { network } => {
-                let motions = network.session(async |session| session.open_motions().await).await?;
+                let motions = network.session(async |session| session.proved_motions().await).await?;
                 return list(&motions, output);
             }
             Self::Approve { number, signing } => {
@@ -254,6 +254,22 @@ impl Session {
         Ok(governance.context("the node that answered has no ledger yet; ask another")?.motions)
     }
 
+    /// The open motions, each with the text that the log has for its number. A governor approves a number on the
+    /// strength of the text beside it, so that must not be a node's word.
+    async fn proved_motions(&self) -> Result<Vec<OpenMotion>> {
+        let mut motions = self.open_motions().await?;
+        for open in &mut motions {
+            let logged = self.motion_at(open.number).await?;
+            ensure!(
+                logged == open.motion,
+                "a node lists motion {} falsely, for the log has another there: {logged}; ask another node",
+                open.number
+            );
+            open.summary = logged.to_string();
+        }
+        Ok(motions)
+    }
+
     /// The motion with this number, from its proved entry. That it is still open is only a node's word, which
     /// guards against a mistyped number and is not relied on.
     async fn motion(&self, number: Position) -> Result<Motion> {
@@ -263,8 +279,13 @@ impl Session {
                 "no motion with the number {number} is open; `epochal governor motions` lists those that are"
             );
         }
+        self.motion_at(number).await
+    }
+
+    async fn motion_at(&self, number: Position) -> Result<Motion> {
         let entries = self.client.log(number, 1, self.timeout).await?;
-        match entries.first().and_then(|entry| entry.request()).map(|(request, _)| request.operation()) {
+        let entry = entries.first().filter(|entry| entry.position == number);
+        match entry.and_then(|entry| entry.request()).map(|(request, _)| request.operation()) {
             Some(Operation::Approve(motion)) => Ok(motion),
             _ => bail!("a node lists motion {number}, but the log has no approval at that position"),
         }

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
 use epochal_node::{Credential, Home, Seed};
-use epochal_protocol::{Hash, LightClient, Seat};
+use epochal_protocol::{CertifiedCheckpoint, Hash, LightClient, Seat};
 
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
@@ -44,7 +45,7 @@ pub struct Args {
 struct Sponsors {
     endpoints: Vec<Endpoint>,
     token: Option<String>,
-    /// Where trust starts.
+    /// Where trust starts. Of several invitations it is the newest, since the keys of an old committee may have leaked.
     digest: Hash,
 }
 
@@ -57,21 +58,12 @@ impl Args {
         }
         let invitations: Vec<Invitation> =
             self.invitations.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
-        let sponsors = match invitations.iter().min_by_key(|invitation| invitation.epoch) {
-            Some(oldest) => Sponsors::invited(&home, &invitations, oldest.digest)?,
+        let sponsors = match invitations.iter().max_by_key(|invitation| invitation.epoch) {
+            Some(newest) => Sponsors::invited(&home, &invitations, newest.digest)?,
             None => Sponsors::given(&self.network)?,
         };
-        let urls = sponsors.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
-        let (checkpoint, light_client) =
-            trust::fetch(sponsors.digest, urls, sponsors.options(), self.network.timeout).await?;
-        for (Invitation { epoch, digest, .. }, path) in invitations.iter().zip(&self.invitations) {
-            ensure!(
-                light_client.known(*epoch).is_some_and(|known| known.digest() == *digest),
-                "{} names a checkpoint that is not in the history of the other invitations; do not join until the banks \
-                 have explained that",
-                path.display()
-            );
-        }
+        self.check_agreement(&sponsors, &invitations).await?;
+        let (checkpoint, light_client) = sponsors.fetch(sponsors.digest, self.network.timeout).await?;
 
         if !home.config_file().exists() {
             let node_key =
@@ -93,9 +85,31 @@ impl Args {
         ));
         Ok(self.node)
     }
+
+    /// Fails unless every invitation's checkpoint follows from the oldest one's.
+    async fn check_agreement(&self, sponsors: &Sponsors, invitations: &[Invitation]) -> Result<()> {
+        let Some(oldest) = invitations.iter().min_by_key(|invitation| invitation.epoch) else {
+            return Ok(());
+        };
+        let (_, light_client) = sponsors.fetch(oldest.digest, self.network.timeout).await?;
+        for (Invitation { epoch, digest, .. }, path) in invitations.iter().zip(&self.invitations) {
+            ensure!(
+                light_client.known(*epoch).is_some_and(|known| known.digest() == *digest),
+                "{} names a checkpoint that is not in the history of the other invitations; do not join until the banks \
+                 have explained that",
+                path.display()
+            );
+        }
+        Ok(())
+    }
 }
 
 impl Sponsors {
+    async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<(CertifiedCheckpoint, LightClient)> {
+        let urls = self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
+        trust::fetch(digest, urls, self.options(), timeout).await
+    }
+
     fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {
         home.config().context("invitations are for the home that `epochal apply` made")?;
         let endpoints = invitations.iter().map(|invitation| invitation.endpoint.clone()).collect();
@@ -127,8 +141,9 @@ impl Sponsors {
             // An earlier run may have been cut short.
             _ = fs::remove_file(home.path().join(token_file));
             files::write_secret(&home.path().join(token_file), token.as_bytes())?;
-            if !home.config()?.localnet {
-                home.set_credential("joining", Some(Credential::digest(token).into()))?;
+            let (config, digest) = (home.config()?, Credential::digest(token));
+            if !config.localnet && config.credentials.values().all(|grant| grant.digest != digest) {
+                home.set_credential("joining", Some(digest.into()))?;
             }
         }
         // A profile accepts either the system's authorities or its own list, and the sponsors' need comes first.

@@ -25,7 +25,7 @@ const MAX_RACES: usize = 16;
 #[command(next_help_heading = "Signing")]
 #[group(skip)]
 pub struct SigningArgs {
-    /// The number of the client, member or governor that signs [default: for a client the profile's, and otherwise the key's]
+    /// The number of the client, member or governor that signs [default: for a client the profile's, and for a governor the key's]
     #[arg(long = "as", value_name = "NUMBER")]
     signer: Option<u32>,
     /// Its secret key: a file, or a pkcs11: URI [default for a client: the profile's]
@@ -74,9 +74,13 @@ impl SigningArgs {
 
     pub async fn send(self, kind: fn(u32) -> Sender, operation: Operation, output: Output) -> Result<()> {
         let key = keygen::open(self.key.as_ref().context("give the signer's secret key, with --key FILE")?)?;
-        let sender = kind(match self.signer {
-            Some(number) => number,
-            None => self.network.session(async |session| session.number_of(kind, key.public()).await).await?,
+        let sender = kind(match (self.signer, kind(0)) {
+            (Some(number), _) => number,
+            (None, Sender::Governor(_)) => {
+                self.network.session(async |session| session.governor_with(key.public()).await).await?
+            }
+            // Any member can name another's public key as its own, and would then get what that key signs.
+            (None, _) => bail!("say who signs, with --as NUMBER"),
         });
         let draft = Draft {
             deadline: self.deadline,

@@ -5,9 +5,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use epochal_client::{Client, Network, Options, trust_file};
-use epochal_protocol::{Hash, LightClient, NetworkId, Position, PublicKey, Sender, Time, TrustError};
+use epochal_protocol::{Hash, LightClient, NetworkId, Position, PublicKey, Time, TrustError};
 use epochal_replica::Status;
 
 use crate::exit::{self, Unsettled};
@@ -58,22 +58,12 @@ impl Session {
         Ok(Self { client: Client::new(network, endpoints, options), timeout, trust_file: None })
     }
 
-    /// The number under which the ledger has this key, for a sender of this kind. It is a node's word, but under any
-    /// other number the request would only be declined.
-    pub async fn number_of(&self, kind: fn(u32) -> Sender, key: PublicKey) -> Result<u32> {
-        let Status { members, governance, .. } = self.node_status().await?;
-        let keys: Vec<_> = match kind(0) {
-            Sender::Operator(_) => members.iter().map(|member| Some(member.operator_key)).collect(),
-            Sender::Recovery(_) => members.iter().map(|member| member.recovery_key).collect(),
-            Sender::Governor(_) => governance.into_iter().flat_map(|it| it.governors).map(Some).collect(),
-            Sender::Client(_) | Sender::Node(_) => Vec::new(),
-        };
-        let holders: Vec<u32> =
-            (0..).zip(keys).filter(|(_, held)| *held == Some(key)).map(|(id, _)| id).collect();
-        match holders[..] {
-            [number] => Ok(number),
-            _ => bail!("the key does not tell who signs; say that with --as NUMBER"),
-        }
+    /// The number of the governor that has this key. It is a node's word, but no two governors have the same key, so
+    /// under any other number the request would only be declined.
+    pub async fn governor_with(&self, key: PublicKey) -> Result<u32> {
+        let governors = self.node_status().await?.governance.into_iter().flat_map(|it| it.governors);
+        let holder = (0..).zip(governors).find(|(_, held)| *held == key);
+        Ok(holder.context("no governor has that key; if one should, name it with --as NUMBER")?.0)
     }
 
     /// What some node says of the network, once it has reached every position that this client has seen. None of it

@@ -49,7 +49,7 @@ impl InstallArgs {
         }
         // A rerun must not undo what the operator has changed since, such as a revocation.
         if !home.path().join(profile::FILE_NAME).exists() {
-            connect(&home, &genesis, founders, digest)?;
+            connect(&home, &genesis, founders, digest, output)?;
         }
         self.files.show(&checkpoint, output)?;
         if self.start {
@@ -78,13 +78,18 @@ impl InstallArgs {
 }
 
 /// Lets the other founders' tokens in, and writes a profile that fails over to their nodes.
-fn connect(home: &Home, genesis: &Genesis, founders: Vec<FounderFile>, digest: Hash) -> Result<()> {
+fn connect(
+    home: &Home,
+    genesis: &Genesis,
+    founders: Vec<FounderFile>,
+    digest: Hash,
+    output: Output,
+) -> Result<()> {
     let (own_key, is_localnet) = (home.node_key()?.public(), home.config()?.localnet);
     let mut endpoints = Vec::from_iter(Endpoint::of(home)?);
     for file in founders.into_iter().filter(|file| file.founder.node_key != own_key) {
         if let Some(digest) = file.token_digest.filter(|_| !is_localnet) {
-            let name = credentials::name_of_bank(&file.founder.name, file.founder.node_key);
-            home.set_credential(&name, Some(digest.into()))?;
+            credentials::list_bank(home, &file.founder.name, file.founder.node_key, digest, output)?;
         }
         endpoints.extend(file.endpoint);
     }

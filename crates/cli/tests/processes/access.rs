@@ -5,10 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Error, Network, Options, Rejection};
-use epochal_node::{ApiTls, Config, Home};
+use epochal_node::{ApiTls, Config, Credential, Home};
 use epochal_protocol::{AccountId, LightClient};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::command::{self, DEADLINE, until};
@@ -216,4 +216,44 @@ fn every_transfer_settles_once_while_tokens_and_certificates_change_and_a_node_i
     }
     traffic.flows();
     traffic.finish(&cluster);
+}
+
+/// Digests are public, and an applicant chooses the one in its application.
+#[test]
+fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
+    let cluster = Cluster::found(&[1000], "");
+    let listed = || Home::at(cluster.path().join("node-0")).config().unwrap().credentials;
+    grant(&cluster, "payroll", 0..1, "--expires 1h");
+    let digest = listed()["payroll"].digest;
+    cluster.fails(&format!("credential other --digest {digest} --home node-0"), 1, "as \"payroll\"");
+    cluster.succeeds(&format!("credential payroll --digest {digest} --home node-0"));
+
+    // A config that was edited by hand may still have two.
+    let home = Home::at(cluster.path().join("node-0"));
+    let mut config = home.config().unwrap();
+    config.credentials.insert("other".into(), digest.into());
+    home.set_config(&config).unwrap();
+    grant(&cluster, "bystander", 0..1, "");
+    cluster.succeeds("credential payroll --revoke --home node-0");
+    assert_eq!(Vec::from_iter(listed().into_keys()), ["bystander"]);
+}
+
+/// An applicant writes both the name and the node key from which its credential's name is made.
+#[test]
+fn an_application_in_another_banks_name_does_not_displace_that_banks_token() {
+    let cluster = secured();
+    let key = cluster.keygen("bank");
+    for (file, token) in [("honest.json", "one"), ("forged.json", "other")] {
+        let application = json!({
+            "name": "Bank A", "address": "a.example:1", "operator_key": key, "node_key": key,
+            "token_digest": Credential::digest(token),
+        });
+        fs::write(cluster.path().join(file), application.to_string()).unwrap();
+    }
+    let invite = |file| format!("invite {file} --home node-0 --out invitation.json --profile epochal.toml");
+    cluster.succeeds(&invite("honest.json"));
+    cluster.fails(&invite("forged.json"), 1, "another token");
+    cluster.succeeds(&invite("honest.json"));
+    let listed = Home::at(cluster.path().join("node-0")).config().unwrap().credentials;
+    assert!(listed.values().any(|grant| grant.digest == Credential::digest("one")));
 }

@@ -178,7 +178,8 @@ impl Cluster {
         );
     }
 
-    fn spawn(&mut self, node: usize, line: &str) {
+    /// Runs a command that becomes the node.
+    pub fn spawn(&mut self, node: usize, line: &str) {
         let log = File::options()
             .create(true)
             .append(true)

@@ -3,13 +3,15 @@
 use std::fs;
 
 use epochal_api::problem::Code;
-use epochal_api::{CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, SequenceResponse};
+use epochal_api::{
+    CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, SequenceResponse, StatusResponse,
+};
 use epochal_node::Home;
 use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
-use crate::command::DEADLINE;
+use crate::command::{DEADLINE, eventually};
 use crate::proxy::{self, rewrite};
 use crate::shell::{shell, succeeds};
 
@@ -130,4 +132,49 @@ fn a_receipt_whose_readable_part_was_altered_is_not_verified() {
         cluster.fails("receipt verify false.json", 1, &field);
         cluster.fails("receipt verify false.json --offline", 1, &field);
     }
+}
+
+#[test]
+fn a_node_cannot_make_a_governor_read_one_motion_and_approve_another() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("governor set-ceiling 0 999999 --as 0 --key governor-0.key");
+    let liar = proxy::start(&cluster, 0, |method, message| match method {
+        "GetStatus" => rewrite(message, |status: &mut StatusResponse| {
+            status.detail = status.detail.replace("999999", "1001");
+        }),
+        _ => message,
+    });
+    assert!(cluster.succeeds("governor motions").contains("a ceiling of 999999"));
+    cluster.fails(&format!("governor motions --endpoint {liar}"), 1, "the log has another");
+}
+
+/// A member need not prove that it holds its operator key, and its recovery key can take the place back.
+#[test]
+fn a_member_that_names_anothers_key_as_its_own_does_not_get_that_banks_clients() {
+    let cluster = Cluster::running(&[1000], "");
+    let [newcomer, client] = ["newcomer", "payments"].map(|name| cluster.keygen(name));
+    cluster.as_operator(0, &format!("member rotate-operator-key {newcomer}"));
+    cluster.fails(&format!("member register-client {client} --key newcomer.key"), 1, "--as NUMBER");
+}
+
+#[test]
+fn one_inviting_bank_cannot_anchor_a_newcomer_to_a_committee_whose_keys_have_retired() {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.close_epoch();
+    let recent = cluster.json("trust show")["digest"].take();
+    for (name, epoch, digest) in [("stale", 0, json!(cluster.genesis)), ("recent", 1, recent.clone())] {
+        let invitation =
+            json!({ "endpoint": { "url": cluster.endpoint(0) }, "epoch": epoch, "digest": digest });
+        fs::write(cluster.path().join(format!("{name}.json")), invitation.to_string()).unwrap();
+    }
+    let (key, address, api) = (cluster.keygen("operator-1"), cluster.address(1), cluster.api_address(1));
+    cluster.succeeds(&format!(
+        "apply --home node-1 --name new --address {address} --operator-key {key} --out new.json --localnet \
+         --peer-listen {address} --api-listen {api}"
+    ));
+    cluster.spawn(1, "join stale.json recent.json");
+    let anchor = eventually("it has a checkpoint", || Home::at(cluster.path().join("node-1")).trusted().ok());
+    assert_eq!(json!(anchor.checkpoint.digest()), recent);
+    let profile = fs::read_to_string(cluster.path().join("node-1/epochal.toml")).unwrap();
+    assert!(profile.contains(recent.as_str().unwrap()), "{profile}");
 }

@@ -93,7 +93,7 @@ impl Banks<'_> {
         self.start(NEWCOMER, "join invitation", &[HOME]);
         until("it has a profile", || self.folder.path().join("e/home/trusted.checkpoint").exists());
 
-        let enrol = self.count(self.manual.take("validator enrol 1", &[]));
+        let enrol = self.count(self.manual.take("validator enrol 1", &[("NUMBER", "4")]));
         let mut enrolling =
             Child(self.shell(NEWCOMER, &format!("exec {enrol}")).stderr(Stdio::piped()).spawn().unwrap());
         let mut remarks = BufReader::new(enrolling.0.stderr.take().unwrap()).lines();

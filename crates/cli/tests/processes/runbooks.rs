@@ -86,7 +86,8 @@ impl Banks {
         self.write("epochal.toml", &fill(&profile, &own));
         self.awaits(A, "voting, ready");
         let home = ("DIR", "node-0");
-        let listed = self.field(&self.manual.take("credential payroll", &[home]), "digest");
+        self.step("credential payroll", &[home]);
+        let listed = self.field("epochal credential other --out other.token", "digest");
         self.step("credential NAME --digest", &[("NAME", "other"), ("DIGEST", &listed), home]);
         self.step("credential NAME --revoke", &[("NAME", "other"), home]);
         let door = [("node.bank.example:7200", &*a), ("bank-ca.pem", "api.pem")];

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use toml_edit::{DocumentMut, InlineTable, Value};
 use zeroize::Zeroizing;
 
-use crate::Error;
+use crate::{Config, Error};
 
 /// A bearer token. A node's config holds only its digest.
 pub struct Credential(Zeroizing<String>);
@@ -104,14 +104,26 @@ impl<'de> Deserialize<'de> for Grant {
 }
 
 /// The text of a config with one credential set, or removed if `grant` is `None`. Its comments are kept.
+///
+/// A token is valid while any name lists it, and another bank chooses the digest that it asks to have listed. So a token
+/// never gets a second name here, and a revocation takes all the names that an edit by hand has given it.
 pub(crate) fn edit(path: &Path, text: &str, name: &str, grant: Option<Grant>) -> Result<String, Error> {
+    let listed = Config::parse(text).map_err(|flaw| Error::bad_file(path, flaw))?.credentials;
+    let names_of =
+        |digest| listed.iter().filter(move |(_, grant)| grant.digest == digest).map(|(name, _)| name);
     let mut config: DocumentMut = text.parse().map_err(|flaw| Error::bad_file(path, flaw))?;
     let credentials = config.entry("credentials").or_insert_with(toml_edit::table).as_table_like_mut();
     let credentials = credentials.ok_or_else(|| Error::bad_file(path, "`credentials` is not a table"))?;
-    match grant {
-        Some(grant) => _ = credentials.insert(name, grant.to_toml().into()),
-        None if credentials.remove(name).is_some() => {}
-        None => return Err(Error::bad_file(path, format!("it lists no credential named {name:?}"))),
+    match (grant, listed.get(name)) {
+        (Some(grant), _) => {
+            if let Some(other) = names_of(grant.digest).find(|other| *other != name) {
+                let flaw = format!("it already lists the token of {name:?}, as {other:?}");
+                return Err(Error::bad_file(path, flaw));
+            }
+            credentials.insert(name, grant.to_toml().into());
+        }
+        (None, Some(revoked)) => names_of(revoked.digest).for_each(|name| _ = credentials.remove(name)),
+        (None, None) => return Err(Error::bad_file(path, format!("it lists no credential named {name:?}"))),
     }
     Ok(config.to_string())
 }

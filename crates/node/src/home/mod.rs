@@ -95,7 +95,8 @@ impl Home {
     }
 
     /// Lists a credential in `config.toml`, in place of any with that name, or removes it if `grant` is `None`. It
-    /// keeps the file's comments. A running node [applies](Self::has_applied_config) it within two seconds.
+    /// refuses a token that another name lists, and keeps the file's comments.
+    /// A running node [applies](Self::has_applied_config) it within two seconds.
     pub fn set_credential(&self, name: &str, grant: Option<Grant>) -> Result<()> {
         self.config()?;
         // Two edits at once could otherwise undo a revocation.

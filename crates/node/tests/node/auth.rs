@@ -10,7 +10,7 @@ use epochal_node::{ApiTls, Credential, Grant};
 use epochal_protocol::{LightClient, Position};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
-use crate::solo::{Solo, http};
+use crate::solo::{Solo, http_with};
 
 #[tokio::test]
 async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
@@ -26,8 +26,11 @@ async fn outside_a_localnet_only_a_credential_over_tls_is_served() {
     std::fs::write(&key_file, issued.signing_key.serialize_pem()).unwrap();
     std::fs::set_permissions(&key_file, PermissionsExt::from_mode(0o600)).unwrap();
     solo.start();
-    let (status, said) = http(solo.config.api_listen, "GET /v1/get_status", "").unwrap();
-    assert!(status == 401 && said.contains("needs TLS"), "{said}");
+    // Nothing is served in the clear, not even for the right token.
+    for headers in [String::new(), format!("authorization: Bearer {}\r\n", credential.token())] {
+        let (status, said) = http_with(solo.config.api_listen, "GET /v1/get_status", &headers, "").unwrap();
+        assert!(status == 401 && said.contains("needs TLS"), "{said}");
+    }
     // That is the year 4096, until which rcgen's certificates last.
     assert!(
         solo.admin("/metrics").1.contains("\nepochal_certificate_expiry_timestamp_seconds 67090118400\n")
