@@ -27,7 +27,7 @@ shared one 32-core machine with IFMA, on which other work kept the load average 
 
 | Build, validators, transfers a second | Load average | Longest gap in receipts | Longest latency |
 |---|---|---|---|
-| Debug, 4, 2,000: what `make test` runs | about 60 | 74 ms | 0.22 s |
+| Debug, 4, 2,000: what `make test` runs | about 60, 131 | 74 ms, 94 ms | 0.22 s, 0.27 s |
 | Release, 4, 5,000 | 83, 142 | 161 ms, 593 ms | 0.32 s, 0.80 s |
 | The same, with the seed 619158455 | 126 | **2,377 ms, which fails** | 7.5 s |
 | Release, 7 in three sites 80 ms apart (four are upgraded), 5,000 | 152, 185, 144 | 565, 769 and 749 ms | 2.1, 17.7 and 1.3 s |
