@@ -7,6 +7,7 @@ use epochal_sim::{Crash, Load, MachineId, Plan, Verdict, World, ms, seconds};
 use crate::script::*;
 
 const LAGGARD: MachineId = 3;
+const STATE_BYTES: u64 = 6 << 20;
 
 /// Four equal validators on finite hardware. The laggard is down while the others log so many entries, and is then started.
 fn laggard_behind_by(entries: u64, flags: &str) -> Verdict<World> {
@@ -68,17 +69,38 @@ fn a_state_sync_turns_from_a_slow_neighbour_to_distant_servers() -> Verdict {
     laggard_is_needed(&mut world)
 }
 
-/// The effects that a repair holds in memory are bounded, so it must be able to end while many accounts are changing.
-#[test]
-fn a_repair_under_load_ends() -> Verdict {
-    const STATE_BYTES: u64 = 6 << 20;
-    let plan = Plan { accounts: STATE_BYTES / 32, load: Some(ms(1)), audit: 0, ..Plan::calm(&[10; 4]) };
+/// A state of several chunks that does not fit in the cache, and whose accounts are all changing.
+fn state_under_uniform_load() -> Verdict<World> {
+    let flags = format!("--stakes 10 --clients 200 --accounts {} --skew uniform", STATE_BYTES / 32);
+    let mut plan = Load::from_flags(&flags).plan();
+    plan.store.cache_bytes = 1 << 20;
+    plan.tuning.copy.serve_mib_per_second = 1;
     let mut world = running(plan)?;
     world.delay_link(LAGGARD, ms(30));
-    for page in (0..STATE_BYTES).step_by(64 << 10) {
+    world.offer(2000);
+    world.run_for(seconds(1))?;
+    Ok(world)
+}
+
+/// A repair holds its effects in memory, up to a bound.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_repair_under_load_ends() -> Verdict {
+    let mut world = state_under_uniform_load()?;
+    for page in (STATE_BYTES - (1 << 20)..STATE_BYTES).step_by(64 << 10) {
         world.corrupt_at(LAGGARD, "accounts.pages", page);
     }
     wait(&mut world, "it has repaired itself", |world| world.coverage.count("StateSyncEnded") > 0)?;
+    laggard_is_needed(&mut world)
+}
+
+/// So does a state sync with the words that have changed since it fetched their chunks.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_state_sync_under_load_ends() -> Verdict {
+    let mut world = state_under_uniform_load()?;
+    world.wipe(LAGGARD);
+    world.start(LAGGARD)?;
     laggard_is_needed(&mut world)
 }
 
