@@ -1,8 +1,8 @@
 //! Scenarios that run into the bounds on catching up, which no other is large enough to reach. `variants/bounds` shows that
 //! they do.
 
-use epochal_replica::{Role, StateSyncTuning, Tuning};
-use epochal_sim::{Crash, Load, MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_replica::{Message, Role, StateSyncTuning, Tuning};
+use epochal_sim::{Crash, Load, MachineId, Plan, Rudeness, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -113,5 +113,26 @@ fn a_state_sync_stops_chasing_a_head_that_keeps_moving() -> Verdict {
     world.delay_link(LAGGARD, ms(30));
     world.wipe(LAGGARD);
     world.start(LAGGARD)?;
+    laggard_is_needed(&mut world)
+}
+
+/// Large batches make each range of the log several pages long, and those of later ranges must wait while the first is stuck.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_backfill_of_large_entries_ends() -> Verdict {
+    let mut world = running(Load::from_flags("--stakes 10 --clients 200 --accounts 10000").plan())?;
+    world.offer(5000);
+    world.offer_rudely(Rudeness::Batches, 100);
+    world.run_for(seconds(4))?;
+    world.offer_rudely(Rudeness::Batches, 0);
+    world.lose_messages(Box::new(
+        |_, _, message| matches!(message, Message::FetchEntries { from, .. } if (2..=4096).contains(&from.0)),
+    ));
+    world.wipe(LAGGARD);
+    world.start(LAGGARD)?;
+    world.run_for(seconds(1))?;
+    assert_eq!(world.coverage.count("HistoryComplete"), 0);
+    world.heal_network();
+    wait(&mut world, "it has the history", |world| world.coverage.count("HistoryComplete") > 0)?;
     laggard_is_needed(&mut world)
 }
