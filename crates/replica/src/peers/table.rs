@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_ledger::Contact;
+use epochal_ledger::limits::MAX_OBSERVERS;
 use epochal_protocol::{Committee, Epoch, PublicKey, SeededRng, Stake, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -367,10 +368,12 @@ impl Peers {
         rng: &mut SeededRng,
     ) -> Option<PublicKey> {
         let lightest = cx.committee.seats().iter().map(|seat| seat.stake).min()?;
-        let stake =
-            |peer: &PublicKey| cx.committee.seat_of(peer).map_or(lightest, |seat| cx.committee[seat].stake);
-        let drawn =
-            (0..DRAWS).filter_map(|_| peers.choose_weighted(rng, |peer| u128::from(stake(peer).0)).ok());
+        // All of a member's observers together count for no more than the lightest seat.
+        let weight = |peer: &PublicKey| match cx.committee.seat_of(peer) {
+            Some(seat) => u128::from(cx.committee[seat].stake.0) * MAX_OBSERVERS as u128,
+            None => u128::from(lightest.0),
+        };
+        let drawn = (0..DRAWS).filter_map(|_| peers.choose_weighted(rng, weight).ok());
         drawn.copied().min_by_key(|peer| self.waited_for(peer, service).max(PROMPT + cx.round_trip))
     }
 

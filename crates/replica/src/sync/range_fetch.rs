@@ -21,6 +21,9 @@ use crate::peers::{Peers, Service};
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 /// A link that is in use is far quicker than a new one. But a peer that dawdles must not keep the job.
 const PAGES_PER_PEER: u32 = 16;
+/// A page of so many entries or more may take so many round trips on a link that has been idle.
+const LARGE_PAGE_ENTRIES: u32 = 1024;
+const LARGE_PAGE_ROUND_TRIPS: u32 = 8;
 /// Each silence lengthens the wait by this factor, up to the cap. Late pages are used, so the cap costs no progress.
 const BACKOFF: f64 = 1.25;
 const MAX_BACKOFF: f64 = 4.0;
@@ -112,8 +115,7 @@ impl RangeFetch {
             None => peers.pick_quick_server(cx, Service::Entries, &mut out.rng),
         };
         match peer {
-            // A new link takes several round trips to open, and several more to come up to speed.
-            Some(peer) => self.ask(cx.now, peer, timeout + 8 * cx.round_trip),
+            Some(peer) => self.ask(cx.now, peer, timeout + self.transfer_time(cx)),
             None => self.next = cx.now + 10 * ASK_AGAIN,
         }
         out.wake_at(self.next);
@@ -137,6 +139,13 @@ impl RangeFetch {
         if let Some(page) = self.answered(now, peer, under, page, peers) {
             out.work(Work::Entries(self.from, page, self.under));
         }
+    }
+
+    /// A new link takes several round trips to come up to speed. That matters less to a page of few entries, which is also
+    /// cheap to be sent twice.
+    fn transfer_time(&self, cx: &Context) -> Duration {
+        let entries = (self.through.0 - self.from.0 + 1).min(LARGE_PAGE_ENTRIES.into()) as u32;
+        LARGE_PAGE_ROUND_TRIPS * cx.round_trip * entries / LARGE_PAGE_ENTRIES
     }
 
     /// Notes a request to the peer, and sets the time at which to try another.
@@ -261,6 +270,20 @@ mod tests {
             fixture.advance(fetch.next - fixture.cx.now);
         }
         assert!((1..=3).contains(&waits), "{waits} waits");
+    }
+
+    #[test]
+    fn a_page_of_few_entries_is_waited_for_less_long() {
+        let mut fixture = Fixture::new();
+        fixture.connect_all();
+        fixture.cx.round_trip = Duration::from_millis(80);
+        let waits = [128, 1024, 4096].map(|entries| {
+            let Fixture { cx, peers, out, .. } = &mut fixture;
+            let mut fetch = RangeFetch { through: Position(entries), ..fetch() };
+            fetch.poll(cx, peers, PATIENCE, out).expect("it is due");
+            (fetch.next - cx.now).as_millis()
+        });
+        assert_eq!(waits, [480, 1040, 1040]);
     }
 
     #[test]

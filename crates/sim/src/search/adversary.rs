@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, PublicKey, Time, View};
+use epochal_protocol::{Epoch, Header, PublicKey, Time, View};
 use epochal_replica::limits::MAX_MESSAGE_BYTES;
 use epochal_replica::{Event, Message, Milestone};
 
@@ -165,6 +165,11 @@ impl<'a> Adversary<'a> {
         if !is_honest && self.is_suppressed(message) {
             return;
         }
+        // On finite hardware we see a puppet's block before its turn has ended, and so before the safety checker does. That
+        // would take it for the work of the first validator to store it.
+        if let Some(header) = header_of(message).filter(|_| !is_honest) {
+            world.safety_checker.saw_header(header);
+        }
         self.forge.remember(message, size(message));
         for recipient in world.machines() {
             let is_ours = !is_honest || !self.honest.contains(&recipient);
@@ -188,12 +193,7 @@ impl<'a> Adversary<'a> {
 
     /// Whether a puppet's message would give the adversary away against its will.
     fn is_suppressed(&self, message: &Message) -> bool {
-        let header = match message {
-            Message::Block(block) => block.header(),
-            Message::Shard(shard) => &shard.proposal.header,
-            Message::Header(proposal) => &proposal.header,
-            _ => return is_accusation(message),
-        };
+        let Some(header) = header_of(message) else { return is_accusation(message) };
         header.epoch == self.forge.known.committee.epoch() && self.forge.usurped.contains(&header.view)
     }
 
@@ -335,4 +335,14 @@ impl<'a> Adversary<'a> {
         }
         world.post(to, incarnation, Event::Message { from, message: monitor.on_delivery(to, message) });
     }
+}
+
+/// The header of the block that a message spreads, if it does.
+fn header_of(message: &Message) -> Option<&Header> {
+    Some(match message {
+        Message::Block(block) => block.header(),
+        Message::Shard(shard) => &shard.proposal.header,
+        Message::Header(proposal) => &proposal.header,
+        _ => return None,
+    })
 }
