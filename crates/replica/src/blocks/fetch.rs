@@ -13,9 +13,9 @@ use crate::{Message, Milestone};
 
 /// What a peer may take to answer, beside the round trip.
 const SERVICE_TIME: Duration = Duration::from_millis(30);
-/// How much of the QC latency is allowed for at first, while not even a header has come. It doubles with each attempt.
-/// A Byzantine leader can raise that latency to seconds, and a block of which nothing has come is seldom just slow.
-const UNSEEN_ALLOWANCE: Duration = Duration::from_millis(100);
+/// How much of the QC latency a silence is allowed at first. It doubles with each attempt. That latency includes our own
+/// waits, so allowing all of it would let Byzantine relays make each round longer than the last.
+const FIRST_ALLOWANCE: Duration = Duration::from_millis(100);
 
 /// The fetch that is under way, if any.
 #[derive(Debug, Default)]
@@ -56,8 +56,8 @@ impl BlockFetcher {
         self.fetch = None;
     }
 
-    /// Whether to [ask](Self::ask) for it now. Shards that are merely slow will come within about the latency of a QC,
-    /// and asking sooner would feed the congestion that delays them. But there is no waiting for a block that its leader
+    /// Whether to [ask](Self::ask) for it now. Shards that are merely slow keep coming, for up to a few QC latencies,
+    /// and asking meanwhile would feed the congestion that delays them. But there is no waiting for a block that its leader
     /// has evidently kept from us, since the next leader may need our vote before its own time runs out.
     pub fn poll(
         &mut self,
@@ -71,10 +71,7 @@ impl BlockFetcher {
         let arrival_times = pending.arrival_times(missing);
         let attempts =
             self.fetch.as_ref().filter(|fetch| fetch.block == missing).map_or(0, |fetch| fetch.attempts);
-        let allowance = match arrival_times {
-            Some(_) => qc_latency,
-            None => qc_latency.min(UNSEEN_ALLOWANCE.saturating_mul(2u32.saturating_pow(attempts))),
-        };
+        let allowance = qc_latency.min(FIRST_ALLOWANCE.saturating_mul(2u32.saturating_pow(attempts)));
         let interval = SERVICE_TIME + cx.round_trip + allowance;
         let first_seen = arrival_times.map_or(cx.now, |(first_seen, _)| first_seen);
         let mut fetch = match self.fetch.take() {
@@ -85,8 +82,8 @@ impl BlockFetcher {
             _ => Fetch::new(missing, first_seen + interval),
         };
         if let Some((_, last_shard)) = arrival_times {
-            fetch.next_attempt =
-                fetch.next_attempt.max((last_shard + interval).min(first_seen + 3 * interval));
+            let latest = first_seen + 3 * (SERVICE_TIME + cx.round_trip + qc_latency);
+            fetch.next_attempt = fetch.next_attempt.max((last_shard + interval).min(latest));
         }
         let is_due = out.poll_every(interval, &mut fetch.next_attempt);
         fetch.attempts += u32::from(is_due);

@@ -108,6 +108,22 @@ fn silent_history_servers_that_seem_near_do_not_each_cost_a_wait() -> Verdict {
     Ok(())
 }
 
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn relays_that_drop_their_shards_do_not_make_each_round_longer_than_the_last() -> Verdict {
+    let stalls = stalls(include_str!("../strategies/silent-relays-and-an-early-flood.toml"), 7)?;
+    assert!(stalls[stalls.len() / 2] < 6000, "{stalls:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn members_that_flood_the_next_leader_do_not_fill_a_term_of_small_blocks() -> Verdict {
+    let stalls = stalls(include_str!("../strategies/deaf-members-that-flood.toml"), 11)?;
+    assert!(stalls[stalls.len() / 2] < 10_000, "{stalls:?}");
+    Ok(())
+}
+
 /// With no limit on what the adversary holds back, this took gigabytes of the simulator's own memory.
 #[test]
 #[ignore = "for toy signatures, with which it takes several seconds"]

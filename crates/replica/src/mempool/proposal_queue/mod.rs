@@ -197,9 +197,12 @@ impl ProposalQueue {
 
     /// Has signatures checked, a few blocks of `block_bytes` ahead of those that are being proposed at this `pace`.
     pub fn check_signatures(&mut self, now: Time, pace: Duration, block_bytes: usize, out: &mut Outbox) {
+        // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
+        // forwarded early could fill them all.
+        let blocks_ahead = if block_bytes < FULL_BLOCK_BYTES { 1 } else { BLOCKS_AHEAD };
         while self.unchecked.len() > 0
-            && self.jobs < MAX_JOBS
-            && self.ready_bytes < BLOCKS_AHEAD * block_bytes
+            && self.jobs < MAX_JOBS.min(blocks_ahead)
+            && self.ready_bytes < blocks_ahead * block_bytes
             && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
         {
             self.next_check = now + pace / 8;
