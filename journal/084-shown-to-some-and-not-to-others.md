@@ -78,3 +78,19 @@ The search after that broke no bound, but its two best strategies came near, and
 the QC latency to seconds, which was the wait for each server, and silent voters were asked first. So voters too are now drawn by stake after the first,
 and a block of which nothing has come is allowed 100 ms of that latency, doubled at each attempt. Over 30 seeds of the worse one, the median went from 7.2 to
 5.1 s and the worst from 20.2 to 14.4. What remains is Byzantine leaders' own turns, and the luck of the draws.
+
+## After terms were shortened
+
+A third search found a replay that drew three silent members in a row, and waited eight round trips for each though it wanted a few dozen entries.
+That wait now goes by the number of entries, and all of a member's observers count in the draw as one light seat.
+
+Terms of 250 ms landed meanwhile. With them one of that search's best strategies, which had stayed within the bound, broke it in 17 of 24 seeds. Byzantine
+relays dropped their shards. Voters waited one QC latency for those before they fetched the block, and that wait is part of the QC latency, so rounds grew
+to a second. A term then had about four small blocks. The leader checks requests four blocks ahead and proposes them in that order, so
+members that flooded it before its term filled them all.
+
+| The longest wait in seconds, median and worst of 18 to 24 seeds | Silent relays | Deaf members that flood |
+|---|---|---|
+| Before | at the bound of 22.8 | 18.5, and the bound |
+| A silence is allowed 100 ms of the QC latency, for shards too | 5.1, 6.2 | 14.1, 18.3 |
+| And while blocks are shrunk, the leader checks only one ahead | 3.8, 4.9 | 4.5, 14.5 |

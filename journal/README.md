@@ -139,6 +139,7 @@ a transfer's. The files and types that they name may have moved.
 | 058 | [The checks, and toy signatures](058-the-checks.md) | |
 | 059 | [A simulator that sees load](059-a-simulator-that-sees-load.md) | |
 | 063 | [An adversary that searches](063-an-adversary-that-searches.md) | |
+| 085 | [The simulator's own memory, its last bounds, and its distance from the lab](085-what-the-simulator-still-lacked.md) | |
 | 082 | [Each fault that the attacks found, and its test](082-each-fault-and-its-test.md) | |
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |

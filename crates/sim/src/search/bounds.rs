@@ -11,7 +11,7 @@ use crate::{Promise, Verdict, Violation, ms, seconds};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
-/// What a leader can add to its turn by making its rounds slow. With production's timers a turn is then five seconds.
+/// What a leader can add to its turn by making its rounds slow. With production's timers a turn is then 4.25 s.
 const TURN_STRETCH: Duration = ms(3200);
 /// The time to fetch two windows of full blocks with half of one block server's rate.
 const FETCH_TIME: Duration = seconds(8);
