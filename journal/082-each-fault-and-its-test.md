@@ -26,7 +26,7 @@ without it. Figures are what it reported with the bug.
 | A leader could make everyone relay whole blocks | `a_leader_cannot_make_a_relay_send_more_than_the_limit_for_a_block` | `stripes_may_have_any_length`: 234 MB in one view |
 | Clocks that were all an hour ahead stopped the network for the hour | `the_network_goes_on_once_clocks_that_were_all_an_hour_ahead_are_corrected` | `every_vote_waits_for_the_clock` |
 | Byzantine validators could force a change of version | `the_version_moves_no_further_than_the_governors_allow` | `the_governors_have_no_say_in_the_version` |
-| One large commit restarted every state sync | `one_commit_larger_than_a_message_and_than_all_that_servers_keep_does_not_restart_the_copy` | `effects_beyond_one_answer_are_gone` |
+| One large commit restarted every state sync | `effects_too_many_for_one_answer_come_in_several` | `effects_beyond_one_answer_are_gone` |
 | A page of the log that came late was thrown away | `a_restarted_validator_catches_up_even_if_every_page_of_the_log_comes_late` | `a_late_page_is_thrown_away` |
 | A peer that was only behind counted as lacking the entries | `a_peer_that_is_behind_does_not_count_as_lacking_the_entries` | `a_peer_that_is_behind_lacks_the_entries` |
 | Changes of address kept validators from reconnecting | `members_that_keep_moving_to_dead_names_delay_nobody_else` | `all_members_share_sixteen_name_look_ups`: no link in 30 s |
@@ -105,6 +105,7 @@ without it. Figures are what it reported with the bug.
 - **The scenario that was written for the whispered answer passes with the fault put back.** Its slow validator now takes a turn as leader soon after the grace, and logs
   the answers itself. It is kept, since it runs the `whisper` attack, but the proof rests on the scenario in the table.
 - **The test of relaying passed without the rule on the length of shards**, because a limit at the relay was added later. The bug now breaks both.
+- **The test of one large commit** failed with its bug at first, and passed with it after later changes to state sync and its tests. The table names one that still fails.
 - The guess beforehand was that the tests of fair shares were the weak ones, since none had been seen to fail. Every one of them failed at the first try.
 
 The same attacks showed that leavers might wait for ever for the history to be held, that a pause restarted a state sync, and that there was no way to recover

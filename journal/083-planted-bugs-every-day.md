@@ -25,6 +25,9 @@ have scripts too. Others still rest on a seed, so expect a few searches after an
 Two bugs are no longer caught by the scenarios that were written for them, and are left to unit tests. By one, a flood of reads shuts out a light reader.
 By the other, a leader charges nothing for a turn. Its scenario passed once the first window had been made smaller, presumably since little then queues at the leader.
 
+Two later bugs, about silent servers that are near and about words that a start leaves dirty, were also given to unit tests. No scenario had caught them
+when the search was stopped, after about two minutes.
+
 **The two misses** were about public archives. Members vouched for a range that they had not checked, or that only one archive held, and no entry was lost,
 because a later check found the missing volume and made them keep their own copies. That second guard holds only while someone still has a
 copy. A new scenario asserts the first: the archived position stops at the volume.
