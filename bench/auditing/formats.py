@@ -149,6 +149,7 @@ CONTENT = Choice([
     struct("Close", seats=List(SEAT), version="u32"),
     struct("Expired", hold=HOLD),
     struct("DayEnd", cutoff="u64"),
+    struct("DisasterRecovery"),
 ])  # fmt: skip
 ENTRY = Raw(struct("Entry", position="u64", epoch="u64", time="u64", content=CONTENT))
 HEAD = struct("Head", epoch="u64", position="u64", time="u64", log_root=32, state_root=32, effects=32)

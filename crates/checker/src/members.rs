@@ -37,6 +37,12 @@ impl Members {
             Content::RollCall if self.rekey_requested => self.rekey_requested = false,
             Content::RollCall => self.frozen = self.asked.clone(),
             Content::Close { next, .. } => self.seat(next),
+            // Those that a recovery unseats keep their bonds, and are taken to ask for their seats back.
+            Content::DisasterRecovery => {
+                for seat in self.seats.values() {
+                    self.asked.entry(seat.member).or_insert(seat.stake);
+                }
+            }
             Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::Request { request, outcome } => match request.id().sender {
                 Sender::Client(_) => {}

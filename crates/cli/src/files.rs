@@ -23,7 +23,11 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub fn write_text(path: &Path, text: &str) -> Result<()> {
-    write(File::create(path), text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    write_bytes(path, text.as_bytes())
+}
+
+pub fn write_bytes(path: &Path, bytes: &[u8]) -> Result<()> {
+    write(File::create(path), bytes).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Never overwrites a file, which might be the only copy of another secret.

@@ -7,6 +7,7 @@ mod contact;
 mod credentials;
 mod currencies;
 mod data;
+mod disaster;
 mod enrolling;
 mod evidence;
 mod exit;
@@ -141,6 +142,9 @@ enum Command {
     Backup(data::BackupArgs),
     /// Put a backup into a stopped node's home
     Restore(data::RestoreArgs),
+    /// Carry the log on after a quorum has been lost for good
+    #[command(subcommand)]
+    Disaster(disaster::Command),
     /// A bank's clients and its offline keys
     #[command(subcommand)]
     Member(membership::MemberCommand),
@@ -213,6 +217,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Verify(args) => args.run(output),
         Command::Backup(args) => args.run(output),
         Command::Restore(args) => args.run(output),
+        Command::Disaster(command) => command.run(output),
         Command::Member(command) => block_on(command.run(output)),
         Command::Validator(command) => block_on(command.run(output)),
         Command::Governor(command) => block_on(command.run(output)),

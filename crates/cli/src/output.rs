@@ -75,6 +75,7 @@ pub fn entry_line(entry: &Entry) -> String {
             let Transfer { from, amount, .. } = hold.transfer;
             format!("hold {} expires, and {amount} goes back to account {from}", hold.id)
         }
+        Content::DisasterRecovery => "the members recover from the loss of a quorum".into(),
         Content::DayEnd { cutoff } => format!("the business day ends, as of {}", date(*cutoff)),
     };
     format!("{:>9}  epoch {}  {}  {content}", entry.position, entry.epoch, date(entry.time))

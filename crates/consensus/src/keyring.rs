@@ -6,7 +6,8 @@
 
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Epoch, QuorumSignature, Request, VotingKey, VotingSecret,
+    BlsSignature, CertifiedCheckpoint, Checkpoint, Epoch, MemberId, NetworkId, QuorumSignature, Request,
+    SeededRng, VotingKey, VotingSecret,
 };
 use zeroize::Zeroizing;
 
@@ -21,6 +22,37 @@ pub struct Keyring {
     /// alone.
     pub(crate) witnessed_close: Epoch,
     keys: Vec<HeldKey>,
+    standby: Option<Standby>,
+}
+
+/// What a validator keeps from when it stands down after a disaster until it is seated again.
+#[derive(Clone, Debug)]
+pub struct Standby {
+    /// The key that it offers for a recovery checkpoint. It signs nothing until a checkpoint names it.
+    secret: VotingSecret,
+    erased: Vec<VotingKey>,
+}
+
+impl Standby {
+    /// The key that is offered.
+    pub fn key(&self) -> VotingKey {
+        self.secret.public()
+    }
+
+    /// Proves possession of that key. No roll call has epoch 0, so the proof is good for no answer to one.
+    pub fn prove_possession(&self, network: NetworkId) -> BlsSignature {
+        self.secret.prove_possession(network, MemberId(0), Epoch(0))
+    }
+
+    /// Verifies the output of [`Self::prove_possession`].
+    pub fn is_possessed(key: &VotingKey, proof: &BlsSignature, network: NetworkId) -> bool {
+        key.is_possessed(proof, network, MemberId(0), Epoch(0))
+    }
+
+    /// The keys that were erased on standing down. The signing record covers all that they ever signed.
+    pub fn erased(&self) -> &[VotingKey] {
+        &self.erased
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +73,7 @@ impl Keyring {
     }
 
     pub(crate) fn empty(checkpoint: CertifiedCheckpoint) -> Self {
-        Self { checkpoint, witnessed_close: Epoch(0), keys: Vec::new() }
+        Self { checkpoint, witnessed_close: Epoch(0), keys: Vec::new(), standby: None }
     }
 
     /// The latest certified checkpoint that this validator has known.
@@ -52,6 +84,20 @@ impl Keyring {
     /// The public halves of the keys that are held.
     pub fn public_keys(&self) -> impl Iterator<Item = VotingKey> {
         self.keys.iter().map(|key| key.secret.public())
+    }
+
+    /// What is kept for a recovery checkpoint, if this validator has stood down.
+    pub fn standby(&self) -> Option<&Standby> {
+        self.standby.as_ref()
+    }
+
+    /// Erases every key that could sign, those offered for the next epoch included. A second call keeps the standby key.
+    pub(crate) fn stand_down(&mut self, rng: &mut SeededRng) -> &Standby {
+        let fresh = || Standby { secret: VotingSecret::generate(rng), erased: Vec::new() };
+        let standby = self.standby.get_or_insert_with(fresh);
+        standby.erased.extend(self.keys.iter().map(|key| key.secret.public()));
+        self.keys.clear();
+        standby
     }
 
     pub(crate) fn secret(&self, public: &VotingKey) -> Option<&VotingSecret> {
@@ -67,10 +113,16 @@ impl Keyring {
     }
 
     /// Advances to a checkpoint, and erases every key that it could have named and did not. A key that was
-    /// offered for a later epoch is kept.
+    /// offered for a later epoch is kept. So is the standby key, until the checkpoint seats this validator with it or
+    /// with another.
     pub(crate) fn move_to(&mut self, certified: CertifiedCheckpoint) {
         let next = &certified.checkpoint.next;
         let is_named = |key: &HeldKey| next.iter().any(|seat| seat.voting_key == key.secret.public());
+        if let Some(standby) = &self.standby {
+            let offered_for = certified.checkpoint.epoch().next();
+            self.keys.push(HeldKey { secret: standby.secret.clone(), offered_for, answer: None });
+            self.standby.take_if(|_| self.keys.iter().any(is_named));
+        }
         self.keys.retain(|key| is_named(key) || key.offered_for > certified.checkpoint.epoch().next());
         self.checkpoint = certified;
     }
@@ -79,10 +131,14 @@ impl Keyring {
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
         let public: Vec<_> = self.keys.iter().map(|key| (key.offered_for, &key.answer)).collect();
         let public = codec::encode(&(&self.checkpoint, self.witnessed_close, public));
+        let erased = self.standby.as_ref().map(|standby| codec::encode(&standby.erased)).unwrap_or_default();
         // Sized once, since a vector that grows leaves copies of the secrets behind.
-        let mut bytes = Zeroizing::new(Vec::with_capacity(public.len() + 64 * self.keys.len()));
+        let capacity = public.len() + 64 * (self.keys.len() + 1) + erased.len();
+        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
         bytes.extend(public);
         self.keys.iter().for_each(|key| bytes.extend(key.secret.seed()));
+        self.standby.iter().for_each(|standby| bytes.extend(standby.secret.seed()));
+        bytes.extend(erased);
         bytes
     }
 
@@ -90,14 +146,20 @@ impl Keyring {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let (checkpoint, witnessed_close, public): (_, _, Vec<_>) =
             borsh::BorshDeserialize::deserialize(&mut bytes)?;
-        if bytes.len() != 64 * public.len() {
-            return Err(Malformed("the keyring's secrets do not match its keys".into()));
-        }
-        let keys = public.into_iter().zip(bytes.as_chunks().0).map(|((offered_for, answer), seed)| HeldKey {
+        let mismatch = || Malformed("the keyring's secrets do not match its keys".into());
+        let (seeds, rest) = bytes.split_at_checked(64 * public.len()).ok_or_else(mismatch)?;
+        let standby = match rest.split_first_chunk() {
+            Some((seed, erased)) => {
+                Some(Standby { secret: VotingSecret::from_seed(seed), erased: codec::decode(erased)? })
+            }
+            None if rest.is_empty() => None,
+            None => return Err(mismatch()),
+        };
+        let keys = public.into_iter().zip(seeds.as_chunks().0).map(|((offered_for, answer), seed)| HeldKey {
             secret: VotingSecret::from_seed(seed),
             offered_for,
             answer,
         });
-        Ok(Self { checkpoint, witnessed_close, keys: keys.collect() })
+        Ok(Self { checkpoint, witnessed_close, keys: keys.collect(), standby })
     }
 }

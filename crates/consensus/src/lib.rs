@@ -60,7 +60,7 @@ mod votes;
 
 pub use block_size_limit::BlockSizeLimit;
 pub use block_tree::{BlockNode, BlockTree};
-pub use keyring::Keyring;
+pub use keyring::{Keyring, Standby};
 pub use pacemaker::{Pacemaker, Timeouts};
 pub use pledge::{Pledge, Signed};
 pub use safety::{Safety, SafetyError};

@@ -9,7 +9,7 @@ use epochal_protocol::{
 };
 
 use crate::signing_record::LastSigned;
-use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, ViewCertificate};
+use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, Standby, ViewCertificate};
 
 /// Why the safety rules refused to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -307,6 +307,14 @@ impl Safety {
         self.keyring.offer(secret, epoch.next(), answer.clone());
         self.keyring_changed = true;
         (self.pledge(Signed::Answer(answer)), Some(key))
+    }
+
+    /// Stops voting for good, after a disaster: erases every voting key, and makes one for a recovery checkpoint to
+    /// name. Nothing about it may be reported until the pledge has been persisted.
+    pub fn stand_down(&mut self, rng: &mut SeededRng) -> (Pledge, Standby) {
+        let standby = self.keyring.stand_down(rng).clone();
+        self.keyring_changed = true;
+        (self.pledge(Signed::Nothing), standby)
     }
 
     /// Saves the record without signing anything.

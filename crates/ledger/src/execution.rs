@@ -15,6 +15,7 @@ use epochal_protocol::{
 
 use crate::context::{ExecutionContext, Failure, Verdict};
 use crate::eligibility::{self, Pass, Skip};
+use crate::epoch::disaster::{self, FreshKeys};
 use crate::epoch::{evidence, history, roll_call};
 use crate::member::Offer;
 use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
@@ -73,16 +74,35 @@ impl<'a> Run<'a> {
         meter::note(Usage::Execute(requests.len()));
         self.entries.reserve(requests.len());
         if self.is_open() {
-            self.end_day();
-            for hold in holds::expire(&mut self.context)? {
-                self.append(Content::Expired(Box::new(hold)));
-            }
+            self.pass_time()?;
             self.move_roll_call()?;
         }
         (0..)
             .step_by(STRIDE)
             .zip(requests.chunks(STRIDE))
             .try_for_each(|(first, stride)| self.stride(first, stride))
+    }
+
+    /// Executes the block that closes the epoch after a disaster. It has no requests.
+    pub fn recover(&mut self, keys: &FreshKeys) -> Result<(), Damage> {
+        if self.is_open() {
+            self.pass_time()?;
+            self.append(Content::DisasterRecovery);
+            let position = self.next_position();
+            let close = disaster::close(&mut self.context, position, keys)?;
+            self.append(close);
+            self.governs = true;
+        }
+        Ok(())
+    }
+
+    /// Appends the entries that are due at the block's time, with which every block begins.
+    fn pass_time(&mut self) -> Result<(), Damage> {
+        self.end_day();
+        for hold in holds::expire(&mut self.context)? {
+            self.append(Content::Expired(Box::new(hold)));
+        }
+        Ok(())
     }
 
     /// Executes a run of requests, of which the first has index `first` in the block.

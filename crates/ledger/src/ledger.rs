@@ -10,12 +10,13 @@ use std::sync::Arc;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
-    Account, AccountId, CurrencyStatus, Epoch, Hash, Hold, LedgerHead, PublicKey, Request, RequestId, Sender,
-    Time,
+    Account, AccountId, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, PublicKey, Request, RequestId,
+    Sender, Time,
 };
 
 use crate::context::ExecutionContext;
 use crate::eligibility::{self, Skip};
+use crate::epoch::disaster::{self, FreshKeys};
 use crate::execution::{Execution, Run};
 use crate::layout::Committed;
 use crate::operations::accounts::transfers_in;
@@ -68,6 +69,34 @@ impl Ledger {
     /// # Panics
     /// If the epoch before `epoch` has not closed.
     pub fn execute(&mut self, epoch: Epoch, time: Time, requests: &[Request]) -> Result<Execution, Damage> {
+        self.run_block(epoch, time, |run| run.execute(requests))
+    }
+
+    /// Like [`Self::execute`], for the block that closes `epoch` after a disaster. The sitting members that have a key
+    /// in `keys` keep their seats. The caller must have verified that those keys are possessed, and differ.
+    pub fn recover(&mut self, epoch: Epoch, time: Time, keys: &FreshKeys) -> Result<Execution, Damage> {
+        self.run_block(epoch, time, |run| run.recover(keys))
+    }
+
+    /// Executes again the block that made these entries, of which `requests` are the requests. The caller compares the
+    /// result with the entries.
+    ///
+    /// # Panics
+    /// If there are no entries, and as [`Self::execute`] does.
+    pub fn replay(&mut self, entries: &[Entry], requests: &[Request]) -> Result<Execution, Damage> {
+        let Entry { epoch, time, .. } = entries[0];
+        match disaster::keys_in(entries) {
+            Some(keys) => self.recover(epoch, time, &keys),
+            None => self.execute(epoch, time, requests),
+        }
+    }
+
+    fn run_block(
+        &mut self,
+        epoch: Epoch,
+        time: Time,
+        block: impl FnOnce(&mut Run) -> Result<(), Damage>,
+    ) -> Result<Execution, Damage> {
         let Snapshot { tip, registry: before } = self.tentative.back().unwrap_or(&self.committed);
         assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
 
@@ -75,7 +104,7 @@ impl Ledger {
         let mut run = Run::new(context, epoch, tip.frontier.clone());
         let start =
             if run.is_open() { LedgerHead { epoch, time, ..tip.ledger_head } } else { tip.ledger_head };
-        run.execute(requests)?;
+        block(&mut run)?;
 
         let registry = run.context.registry.clone();
         if !Arc::ptr_eq(&registry, before) {

@@ -6,8 +6,8 @@
 //! - `ledger` and `execution` turn a block's requests into log entries, and `eligibility` decides which
 //!   requests get one. Read these first.
 //! - `operations/` has the rules of what clients, operators and governors can ask for.
-//! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, and evidence of
-//!   equivocation.
+//! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, evidence of
+//!   equivocation, and the close that follows a disaster.
 //! - `registry`, `member`, `replay_window`, `hold_table` and `layout` define the ledger's own records.
 //! - `snapshot` and `directory` let another thread follow all of it but the accounts.
 //! - `state/` keeps all records in pages under one Merkle tree.
@@ -38,6 +38,7 @@ mod supply_check;
 
 pub use directory::{Directory, DirectoryUpdate};
 pub use eligibility::Skip;
+pub use epoch::disaster::FreshKeys;
 pub use execution::{Execution, grow_log_tree};
 pub use genesis::*;
 pub use ledger::*;

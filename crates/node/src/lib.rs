@@ -36,6 +36,7 @@ pub use error::{Error, Result};
 pub use home::Home;
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};
+pub use home::data::StoppedNode;
 pub use home::import::Import;
 pub use home::key_file::{read_key, write_key};
 pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};

@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use epochal_protocol::{Invalid, Time};
 use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
-use epochal_storage::{Options, Store};
-use rand::Rng;
+use epochal_storage::Store;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -61,19 +60,7 @@ pub fn run_with<M: Machine>(
     let hangups = within(&peer_runtime, || signal(SignalKind::hangup())).map_err(Error::System)?;
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
-    let options = Options {
-        cache_bytes: config.cache_mib << 20,
-        redo_threads: config.cores(),
-        segment_bytes: config.history.segment_kib as u64 * 1024,
-        salt: crate::rng().next_u64(),
-        archive: home.archive(&config.history)?,
-        keep_segments: config.history.keep_segments,
-        public_archives: home.public_archives(&config.history),
-        forget_pruned: config.history.forget_pruned,
-        volume_level: config.history.volume_level,
-        ..Options::default()
-    };
-    let (store, recovered) = Store::open(data, keys, options)?;
+    let (store, recovered) = Store::open(data, keys, home.store_options(&config)?)?;
     let store = Arc::new(store);
     disks.watch(&store);
     let ledger_head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);

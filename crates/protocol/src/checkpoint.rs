@@ -25,7 +25,8 @@ pub struct Checkpoint {
     /// The trusting period: how long after the ledger head's time a light client may rely on this checkpoint.
     /// Stake takes longer than this to unbond.
     pub trusting_seconds: u64,
-    /// The digest of the checkpoint before; zeros at genesis.
+    /// The digest of the checkpoint before; zeros at genesis. A recovery checkpoint has the
+    /// [recovery link](Self::recovery_link) of that digest instead.
     pub previous: Hash,
 }
 
@@ -38,6 +39,26 @@ impl Checkpoint {
     /// The hash that identifies the checkpoint, and that the retiring committee signs.
     pub fn digest(&self) -> Hash {
         Domain::CHECKPOINT.digest(self)
+    }
+
+    /// What a recovery checkpoint has as its `previous`, given the digest of the checkpoint before it.
+    ///
+    /// Such a checkpoint is made offline, once a quorum has been lost for good, and is trusted only by those who are
+    /// given its digest or a descendant's. It fixes the history before it as any checkpoint does. But it is not the
+    /// kind of link that a light client follows, so no signatures, by any keys, can lead a client across it.
+    pub fn recovery_link(parent: Hash) -> Hash {
+        Domain::RECOVERY_LINK.hash(&parent.0)
+    }
+
+    /// Whether this is a recovery checkpoint, and the one before it has this digest.
+    pub fn recovers_from(&self, parent: Hash) -> bool {
+        self.previous == Self::recovery_link(parent)
+    }
+
+    /// Whether the checkpoint before this one has this digest, by either kind of link. Use it only to go back from a
+    /// checkpoint that is trusted.
+    pub fn descends_from(&self, parent: Hash) -> bool {
+        self.previous == parent || self.recovers_from(parent)
     }
 
     /// The checkpoint as the block from which the next epoch's chain grows.
@@ -75,7 +96,9 @@ impl Certifiable for Checkpoint {
     }
 }
 
-/// A checkpoint with the signatures of the committee that it retires. Genesis has none.
+/// A checkpoint with the signatures of the committee that it retires.
+///
+/// Genesis has none. Nor has a recovery checkpoint, or the one before it if the disaster came in mid-handover.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedCheckpoint {
     /// The checkpoint.
@@ -85,11 +108,29 @@ pub struct CertifiedCheckpoint {
 }
 
 impl CertifiedCheckpoint {
+    /// Whether it comes without signatures.
+    pub fn is_unsigned(&self) -> bool {
+        self.quorum == QuorumSignature::NONE
+    }
+
+    /// Checks the signatures on an ancestor of a trusted checkpoint, which the digest does not cover. They may be
+    /// missing only at a recovery, which nobody could follow forward even if they were there.
+    pub fn verify_as_ancestor(&self, parent: &Checkpoint, precedes_recovery: bool) -> Result<(), Invalid> {
+        let parent_digest = parent.digest();
+        let is_excused = self.checkpoint.recovers_from(parent_digest)
+            || (precedes_recovery && self.checkpoint.previous == parent_digest);
+        if is_excused && self.is_unsigned() {
+            return Ok(());
+        }
+        self.clone().verify(&parent.next_committee()?).map(drop)
+    }
+
     /// Verifies that this follows the checkpoint which seated `retiring`, and that a quorum of that committee
     /// signed it.
     pub fn verify(self, retiring: &Committee) -> Result<Verified<Self>, Invalid> {
         let checkpoint = &self.checkpoint;
         require(checkpoint.epoch() == retiring.epoch(), Invalid::Epoch)?;
+        require(!self.is_unsigned(), Invalid::Unsigned)?;
         let follows =
             (checkpoint.network, checkpoint.previous) == (retiring.network(), retiring.checkpoint());
         require(follows, Invalid::Shape("it follows another checkpoint"))?;

@@ -45,6 +45,8 @@ pub enum Content {
         /// The moment at which the day ended.
         cutoff: Time,
     },
+    /// The members have recovered from the loss of a quorum. The next entry closes the epoch, with no roll call.
+    DisasterRecovery,
 }
 
 impl Entry {

@@ -23,6 +23,10 @@ impl Domain {
     pub const SHARD: Self = Self::named("epochal stripe");
     /// A checkpoint.
     pub const CHECKPOINT: Self = Self::named("epochal checkpoint");
+    /// The link from a recovery checkpoint to the checkpoint before it.
+    pub const RECOVERY_LINK: Self = Self::named("epochal recovery link");
+    /// A survivor's report after a disaster.
+    pub const REPORT: Self = Self::named("epochal report");
     /// A log entry, which is a leaf of the log tree.
     pub const ENTRY: Self = Self::named("epochal entry");
     /// An inner node of the log tree.

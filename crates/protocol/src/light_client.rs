@@ -165,6 +165,9 @@ impl LightClient {
         }
         let before = Epoch(epoch.0 - 1);
         let parent = self.known(before).ok_or(TrustError::Behind { needs: before })?.clone();
+        if certified.checkpoint.recovers_from(parent.digest()) {
+            return Err(Invalid::Unsigned.into());
+        }
         if certified.checkpoint.previous != parent.digest() {
             let pinned = self.pinned.epoch();
             return Err(if before == pinned {

@@ -101,7 +101,10 @@ impl Entry {
         match &self.content {
             Content::Request { request, outcome } => movements_of(request.operation(), outcome),
             Content::Expired(hold) => vec![step(MovementKind::Expire, hold.id, hold.transfer)],
-            Content::RollCall | Content::Close { .. } | Content::DayEnd { .. } => Vec::new(),
+            Content::RollCall
+            | Content::Close { .. }
+            | Content::DayEnd { .. }
+            | Content::DisasterRecovery => Vec::new(),
         }
     }
 

@@ -21,6 +21,10 @@ pub enum SigningDomain {
     Checkpoint,
     /// The proof of possession of a voting key.
     Possession,
+    /// A survivor's report after a disaster, by its node key.
+    Report,
+    /// The approval of a recovery checkpoint, by an operator key.
+    Recovery,
 }
 
 impl SigningDomain {
@@ -33,6 +37,8 @@ impl SigningDomain {
             Self::Timeout => b"epochal/timeout/",
             Self::Checkpoint => b"epochal/checkpoint/",
             Self::Possession => b"epochal/possession/",
+            Self::Report => b"epochal/report/",
+            Self::Recovery => b"epochal/recovery/",
         };
         [label, &network.0].concat()
     }

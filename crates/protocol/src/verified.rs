@@ -39,6 +39,12 @@ pub enum Invalid {
     /// The proof does not lead to the certified root.
     #[error("the proof does not lead to the certified root")]
     Proof,
+    /// It is a checkpoint that no committee signed. Anyone can make one, so the message does not give its digest.
+    #[error(
+        "no committee signed the checkpoint; if the members have recovered the network from a disaster, \
+         get the digest of the recovery checkpoint from a source that you trust, and start from that"
+    )]
+    Unsigned,
     /// It breaks a structural rule, which the text names.
     #[error("{0}")]
     Shape(&'static str),

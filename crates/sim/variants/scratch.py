@@ -21,7 +21,7 @@ SUITES = {
     "node": ("node", "node"),
     "sdk": ("client", "sdk"),
     "command": ("cli", "processes"),
-    **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "replica", "node")},
+    **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "disaster", "replica", "node")},
 }
 TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-signatures"]
 
@@ -29,7 +29,7 @@ TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-sign
 def sources():
     """Every file that the build needs, by its path in the workspace."""
     paths = [ROOT / "Cargo.toml", ROOT / "Cargo.lock", *ROOT.glob("proto/**/*"), *ROOT.glob("crates/**/*")]
-    for pattern in ("bench/micro/**/*", "bench/round-trips.csv", "deploy/config.toml", "docs/runbooks.md"):
+    for pattern in ("bench/micro/**/*", "bench/round-trips.csv", "deploy/config.toml", "docs/*.md"):
         paths += ROOT.glob(pattern)
     files = {str(path.relative_to(ROOT)): path.read_bytes() for path in paths if path.is_file()}
     lints = b"[workspace.lints.rust]\n"

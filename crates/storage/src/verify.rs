@@ -160,19 +160,20 @@ impl<'a> Audit<'a> {
         };
         let problems = &mut self.verdict.problems;
         let foreign = |epoch| format!("the checkpoint of epoch {epoch} is not of the trusted chain");
-        let mut wanted = self.trusted.digest();
+        let mut child = None::<Checkpoint>;
         for epoch in (0..=self.trusted.epoch().0).rev().map(Epoch) {
             let checkpoint = match read(epoch, problems)? {
                 Some(CertifiedCheckpoint { checkpoint, .. }) => checkpoint,
                 None if epoch == self.trusted.epoch() => self.trusted.clone(),
                 None => break,
             };
-            if checkpoint.digest() != wanted {
+            let digest = checkpoint.digest();
+            if !child.map_or(digest == self.trusted.digest(), |child| child.descends_from(digest)) {
                 problems.push(foreign(epoch));
                 break;
             }
             self.ledger_heads.insert(checkpoint.ledger_head.position, checkpoint.ledger_head);
-            (wanted, self.verdict.checkpoints.0) = (checkpoint.previous, epoch);
+            (child, self.verdict.checkpoints.0) = (Some(checkpoint), epoch);
         }
         let mut latest = self.trusted.clone();
         while let Some(certified) = read(latest.epoch().next(), problems)? {

@@ -3,6 +3,7 @@
 //! With no argument it runs every case. Given part of a name, it runs those cases and shows traces.
 
 mod closing;
+mod disaster;
 mod explore;
 mod history;
 mod keys;
@@ -22,6 +23,7 @@ fn main() -> ExitCode {
     check_closing(&mut cases);
     check_restart(&mut cases);
     check_history(&mut cases);
+    check_disaster(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -140,6 +142,14 @@ fn check_history(cases: &mut Cases) {
         (OnlyHoldersClaim, STALL),
     ] {
         cases.check(&format!("history/{flaw:?}"), History(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_disaster(cases: &mut Cases) {
+    use disaster::{Disaster, Flaw::*, LOST};
+    cases.check("disaster", Disaster(None), None);
+    for flaw in [ReportBeforeErasing, OfferedKeyIsKept, KeylessWitness, OnlyOldWitnesses, OnlyNewWitnesses] {
+        cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
     }
 }
 

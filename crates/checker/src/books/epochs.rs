@@ -54,6 +54,8 @@ impl Epochs {
                 }
                 self.phase = Phase::Ordering;
             }
+            // Any open roll call is called off, so the close that follows is no rekeying close.
+            Content::DisasterRecovery => self.phase = Phase::Ordering,
             Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::Request { request, outcome } => {
                 let is_overdue = match self.phase {

@@ -118,7 +118,10 @@ impl Books {
                     .and(is_signed)
             }
             Content::Expired(hold) => self.expire(hold),
-            Content::RollCall | Content::Close { .. } | Content::DayEnd { .. } => Ok(()),
+            Content::RollCall
+            | Content::Close { .. }
+            | Content::DayEnd { .. }
+            | Content::DisasterRecovery => Ok(()),
         };
         self.members.follow(entry);
         is_timely

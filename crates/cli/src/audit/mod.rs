@@ -29,6 +29,9 @@ pub struct Args {
     /// Start from the checkpoint with this digest, and not from genesis
     #[arg(long, value_name = "DIGEST")]
     checkpoint: Option<Hash>,
+    /// Accept the recovery checkpoint with this digest. Give one for each disaster that the log has come through
+    #[arg(long = "recovery", value_name = "DIGEST")]
+    recoveries: Vec<Hash>,
     /// Audit this file, from `epochal log --export`, and ask no node
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
@@ -52,7 +55,7 @@ impl Args {
             )?,
         };
         let after = base.checkpoint.ledger_head.position;
-        let mut replay = Replay::new(base)?;
+        let mut replay = Replay::new(base, self.recoveries)?;
         let mut take = |item| Ok(replay.take(item)?);
         let archive = Home::at(".").archive(&History { archive: self.archive, ..History::default() })?;
         match (&self.log, archive) {

@@ -4,8 +4,8 @@ use epochal_ledger::limits::MAX_EXPIRIES_PER_BLOCK;
 use epochal_ledger::{Damage, Ledger, Tip};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
 use epochal_protocol::{
-    CertifiedCheckpoint, CommitProof, Committee, CurrencyStatus, Entry, Epoch, Hash, Position, Request,
-    SeededRng,
+    CertifiedCheckpoint, CommitProof, Committee, Content, CurrencyStatus, Entry, Epoch, Hash, Position,
+    Request, SeededRng,
 };
 
 use super::base::Base;
@@ -24,6 +24,12 @@ pub enum Wrong {
     /// Each entry follows from those before, so some were left out, reordered or never committed.
     #[error("the log is WRONG somewhere from position {0} to {1}: {2}")]
     Between(Position, Position, String),
+    /// It may be true, but nothing that the audit trusts vouches for it.
+    #[error(
+        "no committee certified the log after position {0}; if the members recovered it from a disaster there, get the \
+         digest of the recovery checkpoint from a source that you trust, and give it as --recovery"
+    )]
+    Unvouched(Position),
     #[error(transparent)]
     Damage(#[from] Damage),
 }
@@ -52,13 +58,17 @@ pub struct Replay {
     /// How far a quorum's signatures have been seen to reach.
     certified: Position,
     is_proven: bool,
+    /// The digests of the recovery checkpoints that were given out of band.
+    recoveries: Vec<Hash>,
+    /// Whether a recovery entry or an unsigned checkpoint has come, for which only one of those can vouch.
+    awaits_recovery: bool,
     requests: u64,
     rng: SeededRng,
 }
 
 impl Replay {
     /// Fails unless the base's pages are the state that its checkpoint certifies.
-    pub fn new(base: Base) -> anyhow::Result<Self> {
+    pub fn new(base: Base, recoveries: Vec<Hash>) -> anyhow::Result<Self> {
         let ledger_head = base.checkpoint.ledger_head;
         let tip = Tip { ledger_head, frontier: base.frontier.clone() };
         Ok(Self {
@@ -69,6 +79,8 @@ impl Replay {
             block: Vec::new(),
             certified: ledger_head.position,
             is_proven: false,
+            recoveries,
+            awaits_recovery: false,
             requests: 0,
             rng: rng(),
         })
@@ -126,7 +138,8 @@ impl Replay {
         }
 
         let requests: Vec<_> = block.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
-        let execution = self.ledger.execute(epoch, time, &requests)?;
+        let execution = self.ledger.replay(&block, &requests)?;
+        self.awaits_recovery |= block.iter().any(|entry| entry.content == Content::DisasterRecovery);
         self.requests += requests.len() as u64;
         let mut signed = Request::verify_each(requests, self.committee.network(), &mut self.rng).into_iter();
         for nth in 0..block.len().max(execution.entries.len()) {
@@ -151,29 +164,43 @@ impl Replay {
     }
 
     fn pass_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), Wrong> {
-        let certified = certified.verify(&self.committee);
-        let certified =
-            certified.map_err(|why| self.uncertified(&format!("the checkpoint is false: {why}")))?;
-        let checkpoint = certified.into_inner().checkpoint;
-        if self
-            .ledger
-            .committed()
-            .checkpoint(self.committee.network(), self.base.checkpoint.digest())
-            .as_ref()
-            != Some(&checkpoint)
-        {
+        self.authenticate(&certified)?;
+        let checkpoint = certified.checkpoint;
+        let due = self.ledger.committed().checkpoint(self.committee.network(), checkpoint.previous);
+        if due.as_ref() != Some(&checkpoint) || !checkpoint.descends_from(self.base.checkpoint.digest()) {
             return Err(
                 self.uncertified("the checkpoint has other roots, or another committee, than the log gives")
             );
         }
         self.committee = checkpoint.next_committee().map_err(|why| self.uncertified(&why.to_string()))?;
-        self.certified = checkpoint.ledger_head.position;
+        if !self.awaits_recovery {
+            self.certified = checkpoint.ledger_head.position;
+        }
         self.ledger.state().flush_all(|flush| self.base.pages.write(flush));
         (self.base.checkpoint, self.base.frontier) = (checkpoint, self.ledger.tip().frontier.clone());
         Ok(())
     }
 
+    /// A checkpoint is signed by its committee, is a recovery checkpoint that was given, or comes just before one.
+    fn authenticate(&mut self, certified: &CertifiedCheckpoint) -> Result<(), Wrong> {
+        let checkpoint = &certified.checkpoint;
+        let is_recovery = checkpoint.recovers_from(self.base.checkpoint.digest());
+        if is_recovery && self.recoveries.contains(&checkpoint.digest()) {
+            self.awaits_recovery = false;
+        } else if is_recovery || self.awaits_recovery {
+            return Err(Wrong::Unvouched(self.certified));
+        } else if certified.is_unsigned() {
+            self.awaits_recovery = true;
+        } else if let Err(why) = certified.clone().verify(&self.committee) {
+            return Err(self.uncertified(&format!("the checkpoint is false: {why}")));
+        }
+        Ok(())
+    }
+
     fn check_commit_proof(&mut self, commit_proof: CommitProof) -> Result<(), Wrong> {
+        if self.awaits_recovery {
+            return Err(Wrong::Unvouched(self.certified));
+        }
         let ledger_head =
             *commit_proof.ledger_head().ok_or_else(|| self.uncertified("the certificate commits nothing"))?;
         let is_certified = ledger_head == self.base.checkpoint.ledger_head

@@ -58,6 +58,13 @@ fn an_audit_passes_the_true_log_and_names_the_first_wrong_position_of_a_false_on
             .unwrap();
         cluster.fails("audit genesis.json --log false.bin", 1, verdict);
     }
+    let signed =
+        cluster.runtime.block_on(cluster.client([0]).checkpoints(Epoch(1), DEADLINE)).unwrap().remove(0);
+    let [old, new] = [&signed, &signed.checkpoint.certified_by(QuorumSignature::NONE)].map(codec::encode);
+    let at = log.windows(old.len()).position(|bytes| bytes == old).unwrap();
+    fs::write(cluster.path().join("false.bin"), [&log[..at], &new, &log[at + old.len()..]].concat()).unwrap();
+    cluster.fails("audit genesis.json --log false.bin", 1, "no committee certified the log after position 0");
+
     let mut unsealed = log;
     *unsealed.last_mut().unwrap() ^= 1;
     fs::write(cluster.path().join("false.bin"), unsealed).unwrap();

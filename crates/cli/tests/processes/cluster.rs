@@ -28,6 +28,7 @@ pub struct Cluster {
     pub runtime: Runtime,
     folder: TempDir,
     host: Ipv4Addr,
+    /// The digest that new clients start from.
     pub genesis: Hash,
     calls: u64,
 }

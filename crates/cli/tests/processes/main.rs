@@ -5,6 +5,7 @@ mod auditing;
 mod bad_input;
 mod cluster;
 mod command;
+mod disaster;
 mod documents;
 mod flooding;
 mod health;

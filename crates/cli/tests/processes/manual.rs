@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 /// The `sh` blocks of these are run whole, beside a localnet.
 const GUIDES: [&str; 5] = ["api.md", "auditing.md", "keys.md", "paying.md", "recipes.md"];
+/// The commands of this page are run by a drill of its own.
+const DRILLED: &str = "disaster.md";
 /// In these, `epochal …` is the label of a hash or a file.
 const WITH_LABELS: [&str; 2] = ["formats.md", "state.md"];
 
@@ -46,9 +48,18 @@ pub struct Manual {
 
 impl Manual {
     pub fn read() -> Self {
+        Self::of_all(documents().into_iter().filter(|path| !path.ends_with(DRILLED)))
+    }
+
+    /// The commands of one document.
+    pub fn of(document: &str) -> Self {
+        Self::of_all([root().join(document)].into_iter())
+    }
+
+    fn of_all(documents: impl Iterator<Item = PathBuf>) -> Self {
         let is_among = |path: &Path, names: &[&str]| names.iter().any(|name| path.ends_with(name));
         let mut shown = BTreeSet::new();
-        for path in documents().into_iter().filter(|path| !is_among(path, &WITH_LABELS)) {
+        for path in documents.filter(|path| !is_among(path, &WITH_LABELS)) {
             let text = fs::read_to_string(&path).unwrap().replace("\\\n", " ");
             let code = text.split("```").enumerate().flat_map(|(nth, part)| match nth % 2 {
                 0 => part.split('`').skip(1).step_by(2).collect(),

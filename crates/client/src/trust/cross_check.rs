@@ -1,9 +1,10 @@
 //! Holds several validators' checkpoints against ours, so that one honest validator is enough to reveal a
 //! close that the others hide, or a fork.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient, QuorumSignature};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
@@ -71,10 +72,13 @@ pub async fn fetch_trusted(
         return Err(AttemptError::not_yet());
     }
     // Trust has nothing to say of what came before its pinned checkpoint, but the digests lead there.
-    let (mut stretch, mut previous) = (page.clone(), None);
+    let (mut stretch, mut previous, mut recoveries) = (page.clone(), None, BTreeSet::new());
     while let Some(next) = stretch.last().map(|certified| certified.checkpoint.epoch().next()) {
         for CertifiedCheckpoint { checkpoint, .. } in &stretch {
-            if previous.replace(checkpoint.digest()).is_some_and(|digest| digest != checkpoint.previous) {
+            let Some(parent) = previous.replace(checkpoint.digest()) else { continue };
+            if checkpoint.recovers_from(parent) {
+                recoveries.insert(checkpoint.epoch());
+            } else if checkpoint.previous != parent {
                 return Err(AttemptError::Invalid("its checkpoints do not follow one another".into()));
             }
         }
@@ -87,15 +91,18 @@ pub async fn fetch_trusted(
             return Err(AttemptError::not_yet());
         }
     }
-    verify_signatures(network, connection, page).await
+    verify_signatures(network, connection, page, recoveries).await
 }
 
 /// A checkpoint's digest does not cover its signatures, so a validator can spoil those of a true checkpoint. Trust has
 /// checked only the copies that it heard. A node that passed on a spoiled copy would be taken for Byzantine.
+///
+/// `recoveries` are the epochs of the recovery checkpoints between the page and the pinned checkpoint.
 async fn verify_signatures(
     network: &Network,
     connection: &Connection,
     page: Vec<CertifiedCheckpoint>,
+    recoveries: BTreeSet<Epoch>,
 ) -> Result<Vec<CertifiedCheckpoint>, AttemptError> {
     let Some(first) = page.first() else { return Ok(page) };
     let light_client = network.current();
@@ -106,7 +113,8 @@ async fn verify_signatures(
     let verify = move || {
         let mut parent = parent.as_ref();
         for certified in &page {
-            verify_one(certified, parent, &light_client)?;
+            let precedes_recovery = recoveries.contains(&certified.checkpoint.epoch().next());
+            verify_one(certified, parent, precedes_recovery, &light_client)?;
             parent = Some(&certified.checkpoint);
         }
         Ok(page)
@@ -130,12 +138,13 @@ async fn checkpoint_of(
 fn verify_one(
     certified: &CertifiedCheckpoint,
     parent: Option<&Checkpoint>,
+    precedes_recovery: bool,
     light_client: &LightClient,
 ) -> Result<(), Invalid> {
     match parent {
-        None if certified.quorum == QuorumSignature::NONE => Ok(()),
+        None if certified.is_unsigned() => Ok(()),
         None => Err(Invalid::Shape("genesis has no signatures")),
         Some(_) if light_client.heard().iter().any(|heard| **heard == *certified) => Ok(()),
-        Some(parent) => certified.clone().verify(&parent.next_committee()?).map(drop),
+        Some(parent) => certified.verify_as_ancestor(parent, precedes_recovery),
     }
 }

@@ -102,6 +102,15 @@ impl History {
         self.commit_proof = CommitProof::Checkpoint(Arc::new(ledger_head));
     }
 
+    /// Ends the epoch with a recovery checkpoint.
+    pub fn recover(&mut self) {
+        self.push(Content::DisasterRecovery);
+        let ledger_head = ledger_head(self.epoch(), self.tree.after());
+        let link = Checkpoint::recovery_link(self.latest().digest());
+        self.checkpoints.push(checkpoint(ledger_head, link).certified_by(QuorumSignature::NONE));
+        self.commit_proof = CommitProof::Checkpoint(Arc::new(ledger_head));
+    }
+
     pub fn receipt(&self, position: Position) -> Receipt {
         let LogPage { mut proved, commit_proof } = self.page(position, 1);
         Receipt { entry: proved.entries.remove(0), proof: proved.proof, commit_proof }

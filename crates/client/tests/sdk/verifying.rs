@@ -1,8 +1,10 @@
 //! What the SDK believes, and what it does not.
 
+use std::time::Duration;
+
 use epochal_client::{Client, Code, Error, Network, Options, trust_file};
 use epochal_protocol::{
-    AccountId, Epoch, Hash, LightClient, Operation, Position, Sequence, Time, TrustError,
+    AccountId, Epoch, Hash, LightClient, Operation, Position, QuorumSignature, Sequence, Time, TrustError,
 };
 
 use crate::validator::Conduct;
@@ -159,4 +161,29 @@ async fn expired_trust_sends_nothing_and_says_how_to_renew() {
     let error = scene.client(0).submit(&scene.request(), DEADLINE).await.unwrap_err();
     assert!(error.to_string().contains("get the digest of a recent one"), "{error}");
     assert_eq!(scene.submissions(), [0]);
+}
+
+#[tokio::test]
+async fn a_recovery_needs_its_digest_and_excuses_only_the_signatures_just_before_it() {
+    let scene = Scene::new(1);
+    let mut history = scene.history();
+    (0..2).for_each(|_| history.close());
+    history.recover();
+    history.checkpoints[2].quorum = QuorumSignature::NONE;
+    scene.divert(0, history.clone());
+    let briefly = Duration::from_millis(500);
+    assert!(scene.client(0).submit(&scene.request(), briefly).await.is_err());
+    assert_eq!(scene.network.light_client().latest().epoch(), Epoch(1));
+
+    let network = Network::discover(history.latest().digest(), &scene.endpoints(0)).await.unwrap();
+    let client = Client::new(network, scene.endpoints(0), Options::default());
+    client.submit(&scene.request(), DEADLINE).await.unwrap();
+    for from in [1, 2] {
+        let page = client.checkpoints(Epoch(from as u64), DEADLINE).await.unwrap();
+        assert_eq!(page, history.checkpoints[from..from + 2]);
+    }
+
+    history.checkpoints[1].quorum = QuorumSignature::NONE;
+    scene.divert(0, history);
+    assert!(client.checkpoints(Epoch(1), briefly).await.is_err());
 }

@@ -4,6 +4,7 @@
 //! committee from them. `evidence` slashes equivocators of this or a recent committee, and `history` tracks
 //! when a member that has left may switch off.
 
+pub mod disaster;
 pub mod evidence;
 pub mod history;
 pub mod roll_call;

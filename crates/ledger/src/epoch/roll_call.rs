@@ -134,9 +134,9 @@ pub fn is_over(registry: &Registry) -> bool {
 
 /// Seats the next committee and opens its epoch. The closing entry will stand at `position`.
 pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Content, Damage> {
-    let (now, unbonded_at) = (context.time, context.unbonded_at());
+    let unbonded_at = context.unbonded_at();
     let registry = context.edit();
-    let Phase::Open { next_called, rekeys_only } = registry.header.roll_call else {
+    let Phase::Open { rekeys_only, .. } = registry.header.roll_call else {
         unreachable!("only an open roll call is over")
     };
     let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
@@ -159,6 +159,18 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
         member.call = None;
         member.settle_bond(unbonded_at);
     }
+    open_next_epoch(context, position, next_version, rekeys_only)
+}
+
+/// Opens the epoch of the members that now have seats, and returns the closing entry, which will stand at `position`.
+pub fn open_next_epoch(
+    context: &mut ExecutionContext,
+    position: Position,
+    next_version: u32,
+    rekeys_only: bool,
+) -> Result<Content, Damage> {
+    let now = context.time;
+    let registry = context.edit();
     history::relieve_leavers(registry);
     // New rules wait for a close at which members can leave, and a seat that ends there unbonds under the old ones.
     if !rekeys_only {
@@ -167,7 +179,8 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
 
     let header = &mut registry.header;
     (header.epoch, header.since, header.version) = (header.epoch.next(), now, next_version);
-    header.roll_call = Phase::Pending { called: next_called };
+    let called = matches!(header.roll_call, Phase::Open { next_called: true, .. });
+    header.roll_call = Phase::Pending { called };
     if rekeys_only {
         (header.rekeyed_at, header.rekeyings) = (now, header.rekeyings + 1);
     } else {

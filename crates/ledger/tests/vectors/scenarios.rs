@@ -25,7 +25,12 @@ struct History {
 
 impl History {
     fn run(&mut self, requests: &[Request]) {
-        for entry in self.net.block(requests).entries {
+        let entries = self.net.block(requests).entries;
+        self.append(entries);
+    }
+
+    fn append(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
             self.tree.push(entry.hash());
             self.log.push(entry);
         }
@@ -44,6 +49,20 @@ impl History {
             |id| signed(&key(node(id)), node(id), 0, &offer(epoch, voting_secret(id, epoch.0).public(), 1));
         self.run(&(0..STAKES.len() as u32).map(answer).collect::<Vec<_>>());
         let checkpoint = self.net.ledger.committed().checkpoint(before.network, before.digest()).unwrap();
+        Checkpoint { trusting_seconds: TRUSTING_SECONDS, ..checkpoint }
+    }
+
+    /// Every seat gets the key that it would have offered in a roll call.
+    fn recover(&mut self, before: &Checkpoint) -> Checkpoint {
+        let epoch = self.net.epoch;
+        let keys = (0..STAKES.len() as u32).map(|id| (MemberId(id), voting_secret(id, epoch.0).public()));
+        self.net.wait(1);
+        let execution = self.net.ledger.recover(epoch, self.net.now, &keys.collect()).unwrap();
+        self.net.ledger.commit().unwrap();
+        self.net.epoch = epoch.next();
+        self.append(execution.entries);
+        let link = Checkpoint::recovery_link(before.digest());
+        let checkpoint = self.net.ledger.committed().checkpoint(before.network, link).unwrap();
         Checkpoint { trusting_seconds: TRUSTING_SECONDS, ..checkpoint }
     }
 
@@ -282,9 +301,16 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
     h.keep("checkpoint 2", &certify(second.clone(), &first));
 
     let rival = Checkpoint { next_version: 2, ..first.clone() };
-    let rivals_heir = Checkpoint { previous: rival.digest(), ..second };
+    let rivals_heir = Checkpoint { previous: rival.digest(), ..second.clone() };
     h.keep("checkpoint 1 of a rival", &certify(rival.clone(), &genesis));
     h.keep("checkpoint 2 of a rival", &certify(rivals_heir, &rival));
+
+    let recovery = h.recover(&second);
+    h.keep("checkpoint 2 with no signatures", &second.certified_by(QuorumSignature::NONE));
+    h.keep("checkpoint 3", &recovery.certified_by(QuorumSignature::NONE));
+    h.keep("checkpoint 3 signed by the lost committee", &certify(recovery.clone(), &second));
+    h.pay(14..15);
+    h.keep("receipt after the recovery", &h.receipt(commit(certify(h.vote_data(), &recovery))));
 
     let balance = |blob, balance: u64| {
         with(
@@ -348,6 +374,17 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
             step("checkpoint 1 of a rival", "overruled"),
             step("checkpoint 2 of a rival", "overruled"),
             step("checkpoint 2", "moved"),
+        ]),
+        "no signatures lead across a recovery": from(&first, &[
+            step("checkpoint 2 with no signatures", "invalid"),
+            step("checkpoint 2", "moved"),
+            step("checkpoint 3", "invalid"),
+            step("checkpoint 3 signed by the lost committee", "invalid"),
+            step("receipt after the recovery", "behind"),
+        ]),
+        "a recovery checkpoint is trusted by its digest": from(&recovery, &[
+            settled("receipt after the recovery"),
+            step("receipt in epoch 2", "retired"),
         ]),
         "trust expires": from(&genesis, &[
             with(settled("receipt in epoch 1"), "now", expiry),

@@ -214,7 +214,11 @@ pub fn entries() -> Vec<Value> {
         ),
     ]
     .map(|(sender, operation, outcome)| Content::Request { request: sign(sender, &operation), outcome });
-    let own = [Content::Expired(held()), Content::DayEnd { cutoff: Time(1_799_971_200_000_000) }];
+    let own = [
+        Content::Expired(held()),
+        Content::DayEnd { cutoff: Time(1_799_971_200_000_000) },
+        Content::DisasterRecovery,
+    ];
     let close = Content::Close { next: genesis(&[10, 20]).in_memory().unwrap().0.next, next_version: 1 };
     let vector = |content| {
         let entry =

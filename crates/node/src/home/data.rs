@@ -1,6 +1,7 @@
 //! What an operator does with a home's data: archive, verify, back up and restore.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -9,10 +10,12 @@ use std::sync::Arc;
 use epochal_archive::Bucket;
 use epochal_protocol::LedgerHead;
 use epochal_storage::{
-    Archive, DiskFile, FsDisk, PublicArchive, StoreError, Trusted, Verdict, copy_data, verify_data,
+    Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
+    copy_data, verify_data,
 };
+use rand::Rng;
 
-use crate::{Error, History, Home, Result};
+use crate::{Config, Error, History, Home, Result};
 
 /// An archive that could not be opened. Every call fails with the reason.
 #[derive(Debug)]
@@ -42,7 +45,43 @@ impl Archive for Unopened {
     }
 }
 
+/// The store of a node that is not running. No node can start in its home until this is dropped.
+pub struct StoppedNode {
+    /// The store.
+    pub store: Store,
+    /// What it holds.
+    pub recovered: Recovered,
+    /// The lock on the home.
+    pub lock: File,
+}
+
 impl Home {
+    /// The store's settings, with the archives that the config names.
+    pub(crate) fn store_options(&self, config: &Config) -> Result<Options> {
+        Ok(Options {
+            cache_bytes: config.cache_mib << 20,
+            redo_threads: config.cores(),
+            segment_bytes: config.history.segment_kib as u64 * 1024,
+            salt: crate::rng().next_u64(),
+            archive: self.archive(&config.history)?,
+            keep_segments: config.history.keep_segments,
+            public_archives: self.public_archives(&config.history),
+            forget_pruned: config.history.forget_pruned,
+            volume_level: config.history.volume_level,
+            ..Options::default()
+        })
+    }
+
+    /// Opens the store for an offline tool. The node must be stopped.
+    pub fn open_stopped(&self) -> Result<StoppedNode> {
+        let config = self.config()?;
+        let lock = self.lock()?;
+        self.check_for_conflict()?;
+        let (data, keys) = self.disks()?;
+        let (store, recovered) = Store::open(data, keys, self.store_options(&config)?)?;
+        Ok(StoppedNode { store, recovered, lock })
+    }
+
     /// Opens the archive that the settings name, if any.
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
         history.archive.as_ref().map(|location| self.open_bucket(location, &history.s3)).transpose()

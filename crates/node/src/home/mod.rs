@@ -6,7 +6,7 @@
 pub mod config;
 mod conflict;
 pub mod credential;
-mod data;
+pub mod data;
 pub mod import;
 pub mod key_file;
 

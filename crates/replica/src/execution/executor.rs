@@ -312,10 +312,9 @@ impl OpenLedger {
             }
             QueuedBlock::Certified { entries, requests } => {
                 assert_eq!(self.speculative, 0, "a replay starts from the committed ledger");
-                let Entry { epoch, time, position, .. } = entries[0];
-                let execution = self.ledger.execute(epoch, time, &requests)?;
+                let execution = self.ledger.replay(&entries, &requests)?;
                 if execution.entries != entries {
-                    return Err(Fatal::Diverged(position));
+                    return Err(Fatal::Diverged(entries[0].position));
                 }
                 let update = self.ledger.directory_update()?;
                 self.ledger.commit()?;

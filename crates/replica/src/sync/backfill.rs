@@ -143,13 +143,14 @@ impl Backfill {
     ) -> Result<bool, Invalid> {
         let before = |later: &Checkpoint| {
             let mut candidates = page.iter().filter(|old| old.checkpoint.epoch().next() == later.epoch());
-            candidates.find(|old| old.checkpoint.digest() == later.previous)
+            candidates.find(|old| later.descends_from(old.checkpoint.digest()))
         };
         let mut has_kept = false;
         while let Some(old) = before(&self.earliest.checkpoint) {
             if old.checkpoint.epoch() > Epoch(0) {
                 let Some(parent) = before(&old.checkpoint) else { break };
-                CertifiedCheckpoint::clone(old).verify(&parent.checkpoint.next_committee()?)?;
+                let precedes_recovery = self.earliest.checkpoint.recovers_from(old.checkpoint.digest());
+                old.verify_as_ancestor(&parent.checkpoint, precedes_recovery)?;
             }
             (self.earliest, self.next_checkpoint, has_kept) = (old.clone(), now, true);
             out.store(Task::Keep(old.clone()));
@@ -206,5 +207,27 @@ mod tests {
         }
         backfill.on_gap(Some(Position(65)..Position(70)));
         assert!(!backfill.vouchable().history);
+    }
+
+    /// Whether a node that starts from a recovery checkpoint of epoch 3 takes a page in which one epoch's is unsigned.
+    fn takes_page_unsigned_at(epoch: usize) -> Result<bool, Invalid> {
+        let mut fixture = Fixture::new();
+        let mut chain = vec![CertifiedCheckpoint::clone(&fixture.cx.checkpoint)];
+        (0..3).for_each(|parent| chain.push(next_checkpoint(&chain[parent].checkpoint, 0)));
+        let previous = Checkpoint::recovery_link(chain[2].checkpoint.digest());
+        let recovery =
+            Checkpoint { previous, ..chain.remove(3).checkpoint }.certified_by(QuorumSignature::NONE);
+        chain[epoch].quorum = QuorumSignature::NONE;
+
+        let mut backfill = Backfill::new(None, None, Arc::new(recovery));
+        let page: Vec<_> = chain.into_iter().map(Arc::new).collect();
+        backfill.on_checkpoints(&page, fixture.cx.now, &mut fixture.out)?;
+        Ok(backfill.is_complete())
+    }
+
+    #[test]
+    fn only_the_checkpoint_just_before_a_recovery_may_lack_its_signatures() {
+        assert_eq!(takes_page_unsigned_at(2), Ok(true));
+        assert_eq!(takes_page_unsigned_at(1), Err(Invalid::Unsigned));
     }
 }

@@ -30,6 +30,8 @@ pub struct History {
     closes: Vec<(Position, Vec<Seat>)>,
     /// For each epoch from 0.
     checkpoints: Vec<Arc<CertifiedCheckpoint>>,
+    /// The recovery checkpoints that operators have approved. Nothing else excuses a close or a checkpoint from its rules.
+    pub(crate) recoveries: Vec<Checkpoint>,
 }
 
 impl History {
@@ -42,6 +44,7 @@ impl History {
             money,
             seating: Seating::default(),
             accused: BTreeSet::new(),
+            recoveries: Vec::new(),
             closes: vec![(genesis.ledger_head.position, genesis.next.clone())],
             checkpoints: vec![Arc::new(CertifiedCheckpoint {
                 checkpoint: genesis,
@@ -159,6 +162,10 @@ impl History {
                 }
             }
             Content::RollCall | Content::Expired(_) | Content::DayEnd { .. } => {}
+            Content::DisasterRecovery => {
+                let is_approved = self.recoveries.iter().any(|known| known.ledger_head.position == at.next());
+                ensure!(is_approved, Committees, "nobody approved the recovery at {at}");
+            }
             Content::Close { next, .. } => self.closes.push((at, next.clone())),
         }
         self.money.follow(entry)?;
@@ -189,13 +196,18 @@ impl History {
             ensure!(first.checkpoint == *checkpoint, Committees, "two checkpoints for epoch {epoch}");
             return Ok(());
         }
-        let follows = checkpoint.previous == self.latest_checkpoint().checkpoint.digest();
+        let (parent, is_recovery) =
+            (self.latest_checkpoint().checkpoint.digest(), self.recoveries.contains(checkpoint));
+        let follows =
+            if is_recovery { checkpoint.recovers_from(parent) } else { checkpoint.previous == parent };
         ensure!(follows, Committees, "the checkpoint of epoch {epoch} does not follow the one before");
         let closed = self.closes.get(epoch.0 as usize);
         let matches = closed
             .is_some_and(|(at, next)| (*at, next) == (checkpoint.ledger_head.position, &checkpoint.next));
         ensure!(matches, Committees, "the checkpoint of epoch {epoch} is not what its close committed");
-        self.weigh(epoch, certified.quorum.signers().map(|seat| seat.0))?;
+        if !is_recovery && !self.recoveries.iter().any(|known| known.recovers_from(checkpoint.digest())) {
+            self.weigh(epoch, certified.quorum.signers().map(|seat| seat.0))?;
+        }
         self.checkpoints.push(certified.clone());
         self.stated(&checkpoint.ledger_head)
     }

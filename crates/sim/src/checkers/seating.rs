@@ -17,6 +17,8 @@ pub struct Seating {
     open: Option<RollCall>,
     /// Whether a validator asked for this epoch's close, which then changes no stake and makes no leave older.
     rekeys_only: bool,
+    /// Whether the last entry was a recovery.
+    is_recovering: bool,
 }
 
 struct RollCall {
@@ -44,6 +46,21 @@ impl Seating {
                 let waited = unchanged.map(|(&member, &(_, closes))| (member, closes)).collect();
                 self.open =
                     Some(RollCall { frozen, waited, answers: BTreeMap::new(), said_close: BTreeSet::new() });
+            }
+            Content::DisasterRecovery => {
+                (self.open, self.rekeys_only, self.is_recovering) = (None, false, true)
+            }
+            Content::Close { next, .. } if std::mem::take(&mut self.is_recovering) => {
+                for seat in next {
+                    let is_same = |old: &Seat| *seat == Seat { voting_key: seat.voting_key, ..old.clone() };
+                    let is_reseated =
+                        sitting.iter().any(|old| is_same(old) && old.voting_key != seat.voting_key);
+                    ensure!(is_reseated, Committees, "the recovery of epoch {epoch} gives {seat:?}");
+                }
+                for lost in sitting.iter().filter(|seat| stake_of(next, seat.member) == 0) {
+                    self.asked.entry(lost.member).or_insert(lost.stake.0);
+                }
+                self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
             }
             Content::Close { next, .. } => {
                 let call =

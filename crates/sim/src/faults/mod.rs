@@ -2,6 +2,7 @@
 
 pub(crate) mod attackers;
 pub(crate) mod bound;
+pub(crate) mod disaster;
 pub(crate) mod injection;
 pub(crate) mod phase;
 pub(crate) mod tampering;

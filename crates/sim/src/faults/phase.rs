@@ -71,6 +71,11 @@ pub struct FaultPhase {
 }
 
 impl FaultPhase {
+    /// The machines that have stayed correct: they are honest, and have lost neither keys nor data.
+    pub fn sound(&self) -> &BTreeSet<MachineId> {
+        &self.sound
+    }
+
     /// Draws the kinds of fault, their pace and the correct machines from the world's seed.
     pub fn new(world: &World) -> Self {
         let mut rng = Rng::new(world.plan.seed, "storm");

@@ -94,6 +94,14 @@ impl Clients {
 }
 
 impl World {
+    /// Gives every client a checkpoint out of band. Each keeps what it has seen, and what it is waiting for.
+    pub fn renew_clients_trust(&mut self, checkpoint: &Checkpoint) {
+        for client in &mut self.clients.clients {
+            client.light_client = LightClient::new(checkpoint.clone()).expect("a sound checkpoint");
+            client.opened = None;
+        }
+    }
+
     /// The entry for which a client holds a verified receipt.
     pub fn saved(&self, id: RequestId) -> Option<&Entry> {
         self.clients.saved.get(&id)

@@ -7,7 +7,7 @@ use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 use crate::script::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Step {
+pub enum Step {
     Copying,
     RollCall,
     CloseProposed,
@@ -24,7 +24,7 @@ const NEW: [u64; 8] = [16, 0, 0, 17, 17, 17, 16, 17];
 /// They hold 32 of the old committee's 100, and 32 of the new one's.
 const JUST_UNDER_A_THIRD: [MachineId; 3] = [0, 1, 6];
 
-fn reach(step: Step) -> Verdict<World> {
+pub fn reach(step: Step) -> Verdict<World> {
     let mut world = running(Plan { accounts: 40_000, load: Some(ms(50)), ..Plan::calm(&OLD) })?;
     let joiners = [world.join(NEW[6]), world.join(NEW[7])];
     world.leave(1);

@@ -11,6 +11,7 @@ mod coming_back;
 mod confirming;
 mod copying;
 mod crowding;
+mod disaster;
 mod execution;
 mod halts;
 mod handover;

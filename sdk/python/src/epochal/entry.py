@@ -187,12 +187,17 @@ class DayEnd:
 
 
 @dataclass(frozen=True)
+class DisasterRecovery:
+    """The members have recovered from the loss of a quorum. The next entry closes the epoch."""
+
+
+@dataclass(frozen=True)
 class Entry:
     position: U64
     epoch: U64
     time: U64
     """In microseconds since 1970."""
-    content: Executed | RollCall | EpochClosed | HoldExpired | DayEnd
+    content: Executed | RollCall | EpochClosed | HoldExpired | DayEnd | DisasterRecovery
 
     @property
     def hash(self) -> bytes:

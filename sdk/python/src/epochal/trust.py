@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .certificates import CertifiedCheckpoint, Checkpoint, Committee, Qc, Statement
 from .codec import decode, encode, require
+from .domains import hash_as
 from .errors import EpochalError, Invalid
 from .proofs import Receipt, Seal
 
@@ -100,6 +101,8 @@ class Trust:
             parent = self._held(epoch - 1)
             if parent is None:
                 raise Behind(epoch - 1)
+            if checkpoint.previous == hash_as("recovery link", parent.digest):
+                raise Invalid(f"no committee signed it; if the network has been recovered, {_RENEW}")
             if checkpoint.previous != parent.digest:
                 raise overruled if parent is self.pinned else Diverges("it follows another checkpoint")
             if parent is not self.latest:

@@ -33,6 +33,10 @@ public record Entry(long position, long epoch, Instant time, Content content) {
     @Variant(4)
     public record DayEnd(Instant cutoff) implements Content {}
 
+    /** The members have recovered from the loss of a quorum. The next entry closes the epoch. */
+    @Variant(5)
+    public record DisasterRecovery() implements Content {}
+
     /** Returns its leaf in the log tree. */
     public Bytes hash() {
         return Domains.hash("entry", Borsh.encode(this));

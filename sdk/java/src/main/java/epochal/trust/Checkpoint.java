@@ -24,4 +24,9 @@ public record Checkpoint(
     public Bytes digest() {
         return Domains.hash("checkpoint", Borsh.encode(this));
     }
+
+    /** Returns whether this is a recovery checkpoint after that one. It is trusted only if given out of band. */
+    public boolean recoversFrom(Checkpoint parent) {
+        return previous.equals(Domains.hash("recovery link", parent.digest().toArray()));
+    }
 }

@@ -101,6 +101,9 @@ public final class LightClient {
             return false;
         }
         Checkpoint parent = held(epoch - 1);
+        verifyThat(
+                parent == null || !checkpoint.recoversFrom(parent),
+                "no committee signed it; if the network has been recovered, " + RENEW);
         if (epoch == pinned.epoch()
                 || (parent == pinned && !checkpoint.previous().equals(pinned.digest()))) {
             throw new VerificationException(Reason.OVERRULED, "it contradicts the pinned checkpoint");

@@ -1,0 +1,177 @@
+//! Chooses the blocks of one epoch that a recovery keeps.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height};
+
+use crate::{Error, Report};
+
+/// Whether to go on when saved transfers may be lost. Each operator decides that for itself, so no plan records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Fail if a committee has too few witnesses, or a certified block is in no report.
+    Refused,
+    /// Keep as much as the reports allow.
+    Accepted,
+}
+
+/// The blocks from above `committed` up to the highest QC of this committee's in the reports, oldest first.
+///
+/// If loss is accepted, QCs whose blocks are missing are passed over.
+pub fn highest<'a>(
+    reports: &[&'a Report],
+    committee: &Committee,
+    committed: BlockRef,
+    loss: Loss,
+) -> Result<Vec<&'a Block>, Error> {
+    let blocks = reports.iter().flat_map(|report| &report.blocks);
+    let blocks: BTreeMap<_, _> = blocks.map(|block| (block.header().id(), block)).collect();
+    let mut qcs = Vec::new();
+    for report in reports {
+        let justifies = report.blocks.iter().map(|block| &block.header().justify);
+        qcs.extend(report.certificates.iter().chain(justifies).map(|qc| (report.node_key, qc)));
+    }
+    qcs.retain(|(_, qc)| qc.vote_data.epoch == committee.epoch());
+    qcs.sort_by_key(|(_, qc)| Reverse(qc.rank()));
+
+    let mut has_passed_over = false;
+    for (reporter, qc) in qcs {
+        let qc = qc.clone().verify(committee).map_err(|flaw| Error::FalseReport(reporter, flaw))?;
+        match path(&blocks, committed, qc.vote_data.block) {
+            Ok(Some(branch)) => return Ok(branch),
+            Ok(None) if has_passed_over => break,
+            Ok(None) => return Err(Error::Ahead),
+            Err(_) if loss == Loss::Accepted => has_passed_over = true,
+            Err(height) => return Err(Error::MissingBlock(committee.epoch(), height)),
+        }
+    }
+    Ok(Vec::new())
+}
+
+/// The blocks from above `base` up to `top`, or `None` if `top` does not extend `base`. Fails with the height of a block
+/// that is missing. Each block is found by the hash that its child names, so none needs its signature checked.
+fn path<'a>(
+    blocks: &BTreeMap<BlockId, &'a Block>,
+    base: BlockRef,
+    top: BlockRef,
+) -> Result<Option<Vec<&'a Block>>, Height> {
+    let (mut path, mut at) = (Vec::new(), top);
+    while at.height > base.height {
+        let block = *blocks.get(&at.id).ok_or(at.height)?;
+        path.push(block);
+        at = BlockRef { height: Height(at.height.0 - 1), id: block.header().parent };
+    }
+    path.reverse();
+    Ok((at == base).then_some(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use epochal_protocol::{
+        BlsSignature, Certifiable, Checkpoint, Epoch, Hash, Header, LedgerHead, MemberId, NetworkId, Payload,
+        Position, Proposal, PublicKey, Qc, QuorumSignature, Seat, SeatIndex, SignatureAggregator, Stake,
+        Time, View, VoteData, VotingSecret,
+    };
+
+    use super::*;
+
+    fn secret() -> VotingSecret {
+        VotingSecret::from_seed(&[1; 64])
+    }
+
+    /// It seats a committee of one.
+    fn genesis() -> Checkpoint {
+        let (voting_key, node_key) = (secret().public(), PublicKey::ZERO);
+        let seat =
+            Seat { member: MemberId(0), stake: Stake(1), voting_key, node_key, address: String::new() };
+        let [log_root, state_root, effects_hash, previous] = [Hash::ZERO; 4];
+        let (epoch, position, time) = (Epoch(0), Position(0), Time(0));
+        let ledger_head = LedgerHead { epoch, position, time, log_root, state_root, effects_hash };
+        let network = NetworkId::ZERO;
+        Checkpoint { network, ledger_head, next: vec![seat], next_version: 1, trusting_seconds: 1, previous }
+    }
+
+    /// The report of a node that holds a branch of so many certified blocks, all of one view.
+    fn report_of_branch(view: u64, length: u64) -> Report {
+        let committee = genesis().next_committee().unwrap();
+        let (epoch, view) = (committee.epoch(), View(view));
+        let (mut justify, mut blocks) = (Qc::root(&committee).into_inner(), Vec::new());
+        for height in 1..=length {
+            let payload = Payload::default();
+            let header = Header {
+                epoch,
+                view,
+                height: Height(height),
+                parent: justify.vote_data.block.id,
+                time: Time(height),
+                last: false,
+                confirm: false,
+                justify,
+                payload_hash: payload.hash(),
+                payload_len: 0,
+                coding: None,
+            };
+            let vote_data = VoteData { epoch, view, block: header.reference(), last: false, commits: None };
+            let share = secret().share(&vote_data.message(&committee));
+            let qc = SignatureAggregator::new(vote_data).add(
+                &committee,
+                SeatIndex(0),
+                &share,
+                &mut BTreeSet::new(),
+            );
+            justify = qc.unwrap().into_inner();
+            blocks.push(Block { proposal: Proposal::sign(NetworkId::ZERO, header, &secret()), payload });
+        }
+        Report {
+            node_key: PublicKey::ZERO,
+            checkpoint: genesis().certified_by(QuorumSignature::NONE),
+            position: Position(0),
+            certificates: vec![justify],
+            blocks,
+            erased: Vec::new(),
+            offer: secret().public(),
+            possession: BlsSignature::ZERO,
+        }
+    }
+
+    fn kept(reports: &[&Report], committed: BlockRef, loss: Loss) -> Result<Vec<Block>, Error> {
+        let branch = highest(reports, &genesis().next_committee().unwrap(), committed, loss)?;
+        Ok(branch.into_iter().cloned().collect())
+    }
+
+    #[test]
+    fn a_later_view_wins_over_a_longer_branch_that_it_abandoned() {
+        let (abandoned, later) = (report_of_branch(1, 3), report_of_branch(2, 1));
+        for reports in [[&abandoned, &later], [&later, &abandoned]] {
+            assert_eq!(kept(&reports, genesis().root(), Loss::Refused).unwrap(), later.blocks);
+        }
+    }
+
+    #[test]
+    fn the_blocks_may_come_from_another_report_than_the_qc() {
+        let whole = report_of_branch(1, 3);
+        let qc_alone = Report { blocks: Vec::new(), ..whole.clone() };
+        let blocks_alone = Report { certificates: Vec::new(), ..whole.clone() };
+        assert_eq!(kept(&[&qc_alone, &blocks_alone], genesis().root(), Loss::Refused).unwrap(), whole.blocks);
+    }
+
+    #[test]
+    fn accepting_loss_keeps_the_certified_blocks_below_the_missing_one() {
+        let mut report = report_of_branch(1, 4);
+        report.blocks.truncate(3);
+        let refused = kept(&[&report], genesis().root(), Loss::Refused);
+        assert!(matches!(refused, Err(Error::MissingBlock(_, Height(4)))));
+        report.certificates.extend(report_of_branch(1, 3).certificates);
+        assert_eq!(kept(&[&report], genesis().root(), Loss::Accepted).unwrap(), report.blocks);
+    }
+
+    #[test]
+    fn a_branch_that_leaves_out_our_own_commit_is_refused_even_if_loss_is_accepted() {
+        let (ours, theirs) = (report_of_branch(1, 1), report_of_branch(2, 2));
+        let committed = ours.blocks[0].header().reference();
+        assert!(matches!(kept(&[&theirs], committed, Loss::Accepted), Err(Error::Ahead)));
+    }
+}

@@ -1,0 +1,86 @@
+//! Why a recovery cannot go on. Each message says what to do next.
+
+use epochal_ledger::Damage;
+use epochal_protocol::{Epoch, Hash, Height, Invalid, PublicKey};
+use epochal_storage::StoreError;
+
+/// A refusal to draft, check or adopt a plan. Reports are named by their node keys.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A report cannot have come from an honest survivor.
+    #[error("the report of node {0} is false: {1}; leave it out")]
+    FalseReport(PublicKey, Invalid),
+    /// Two reports have the same node key, or offer the same voting key.
+    #[error(
+        "the reports of nodes {0} and {1} share a key; ask their operators which is theirs, and leave the other out"
+    )]
+    SharedKey(PublicKey, PublicKey),
+    /// This node has not stood down, or the plan lacks what it said when it did.
+    #[error("this node's present report is not among the reports; make one, and have the plan include it")]
+    OwnReportMissing,
+    /// This node has no ledger at a commit proof.
+    #[error("this node has no complete state to build on; use another survivor's home")]
+    NoState,
+    /// A report claims more of the log than this node can rebuild.
+    #[error(
+        "node {0} reports more of the log than can be rebuilt here; use its home, or let this node catch up with it; \
+         if its operator cannot show that log, leave the report out"
+    )]
+    Behind(PublicKey),
+    /// A certified block is in no report.
+    #[error(
+        "block {1} of epoch {0} is certified and is in no report; use the home of the survivor that is furthest on, or \
+         gather more reports; if no survivor has it, it can be given up with --accept-loss"
+    )]
+    MissingBlock(Epoch, Height),
+    /// This node has committed a block that the highest QC in the reports does not extend.
+    #[error(
+        "this node has committed what the reports leave out; report again, and have the plan include that"
+    )]
+    Ahead,
+    /// Less than a blocking set of a committee has stood down.
+    #[error(
+        "members with {witnessed} of the stake of epoch {epoch} have reported with their voting keys, and {needed} is \
+         needed to rule out the loss of a saved transfer; gather more reports, or give --accept-loss"
+    )]
+    TooFewWitnesses {
+        /// The committee's epoch.
+        epoch: Epoch,
+        /// The stake of its witnesses.
+        witnessed: u128,
+        /// Its blocking set.
+        needed: u128,
+    },
+    /// No report is from a sitting member.
+    #[error("no sitting member has reported, so there is nobody to seat")]
+    NoSeats,
+    /// The plan's time would release unbonding stake early, or is not after the last block's.
+    #[error(
+        "the plan is dated in the future, or before the last block; check the clocks, and draft it again"
+    )]
+    WrongTime,
+    /// The plan's checkpoint does not follow from its reports.
+    #[error("the plan is WRONG: its reports give the checkpoint {0}; do not sign it")]
+    Mismatch(Hash),
+    /// Less than a quorum of a committee's operators has approved.
+    #[error(
+        "operators with {approved} of the stake of epoch {epoch} have signed this plan, and {needed} is needed"
+    )]
+    TooFewApprovals {
+        /// The committee's epoch.
+        epoch: Epoch,
+        /// The stake of the operators whose approvals verify.
+        approved: u128,
+        /// Its quorum.
+        needed: u128,
+    },
+    /// A checkpoint on this node's own disks is malformed.
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    /// A page of this node's state is damaged.
+    #[error(transparent)]
+    Damage(#[from] Damage),
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

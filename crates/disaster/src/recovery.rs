@@ -1,0 +1,301 @@
+//! From reports to a recovery checkpoint, and from that to a survivor's log.
+//!
+//! The result depends only on the reports and the time. So every survivor whose ledger is near enough to the end of the
+//! log gets the same checkpoint, and none need take the drafter's word.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_consensus::Keyring;
+use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus};
+use epochal_protocol::{
+    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Epoch, PublicKey,
+    QuorumSignature, Time,
+};
+use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task, TaskResult};
+
+use crate::{Approval, Error, Loss, Report, SignedReport, Tally, branch};
+
+/// How far ahead of a survivor's clock a plan may be dated.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// A recovery checkpoint, with the reports from which it follows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    /// The recovery checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The reports.
+    pub reports: Vec<SignedReport>,
+}
+
+/// A stopped node that has stood down.
+pub struct Survivor<'a> {
+    /// Its store.
+    pub store: &'a Store,
+    /// What that held when it was opened.
+    pub recovered: Recovered,
+    /// Its node key.
+    pub node_key: PublicKey,
+}
+
+impl Survivor<'_> {
+    /// Whether its log already ends at the plan's checkpoint, so that there is nothing left to check or to write.
+    pub fn has_adopted(&self, plan: &Plan) -> bool {
+        let state = self.recovered.state.as_ref();
+        state.is_some_and(|state| state.ledger.tip().ledger_head == plan.checkpoint.ledger_head)
+    }
+}
+
+/// A plan as one survivor has worked it out. Nothing has been written yet.
+#[derive(Debug)]
+pub struct Recovery {
+    plan: Plan,
+    /// The committees that signed no checkpoint: the one that the recovery closes and, in mid-handover, the one before.
+    committees: Vec<Committee>,
+    tallies: Vec<Tally>,
+    members: Vec<MemberStatus>,
+    /// What lies between the survivor's committed ledger and the recovery checkpoint.
+    executions: Vec<Execution>,
+    checkpoints: Vec<CertifiedCheckpoint>,
+}
+
+/// A recovery that a quorum of operators has approved.
+#[derive(Debug)]
+pub struct Approved(Recovery);
+
+impl Recovery {
+    /// Makes a plan from these reports, of which the survivor's own must be one.
+    pub fn draft(
+        survivor: Survivor,
+        reports: Vec<SignedReport>,
+        now: Time,
+        loss: Loss,
+    ) -> Result<Self, Error> {
+        Self::work_out(survivor, reports, loss, |earliest| Ok(now.max(earliest)))
+    }
+
+    /// Works a plan out again, and fails unless that gives the same checkpoint.
+    pub fn check(survivor: Survivor, plan: Plan, now: Time, loss: Loss) -> Result<Self, Error> {
+        let time = plan.checkpoint.ledger_head.time;
+        let recovery = Self::work_out(survivor, plan.reports, loss, |earliest| {
+            let latest = (now + MAX_CLOCK_SKEW).max(earliest);
+            (earliest..=latest).contains(&time).then_some(time).ok_or(Error::WrongTime)
+        })?;
+        if recovery.plan.checkpoint != plan.checkpoint {
+            return Err(Error::Mismatch(recovery.plan.checkpoint.digest()));
+        }
+        Ok(recovery)
+    }
+
+    /// `date` chooses the time of the recovery's block, given the earliest that it may have.
+    fn work_out(
+        Survivor { store, recovered, node_key }: Survivor,
+        signed: Vec<SignedReport>,
+        loss: Loss,
+        date: impl FnOnce(Time) -> Result<Time, Error>,
+    ) -> Result<Self, Error> {
+        let mut log = Rebuilt::open(store, recovered.state.ok_or(Error::NoState)?)?;
+        let network = log.seating.network;
+        let reports: Vec<_> = signed.iter().map(|report| report.verify(network)).collect::<Result<_, _>>()?;
+        check_distinct(&reports)?;
+        check_own_report(&reports, node_key, recovered.signing.as_ref().map(|(keyring, _)| keyring))?;
+
+        let committees = log.extend(&reports, loss)?;
+        let tallies: Vec<_> = committees.iter().map(|committee| Tally::of(committee, &reports)).collect();
+        if loss == Loss::Refused
+            && let Some(&Tally { epoch, witnessed, needed, .. }) =
+                tallies.iter().find(|tally| tally.margin().is_none())
+        {
+            return Err(Error::TooFewWitnesses { epoch, witnessed, needed });
+        }
+
+        let time = date(log.ledger.tip().ledger_head.time + Duration::from_micros(1))?;
+        let checkpoint = log.close(&reports, time)?;
+        let Rebuilt { ledger, executions, checkpoints, .. } = log;
+        let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
+        Ok(Self { plan, committees, tallies, members, executions, checkpoints })
+    }
+
+    /// The plan.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The witnesses of each committee that may have committed something since the last signed checkpoint.
+    pub fn tallies(&self) -> &[Tally] {
+        &self.tallies
+    }
+
+    /// Every member, as of the recovery checkpoint.
+    pub fn members(&self) -> &[MemberStatus] {
+        &self.members
+    }
+
+    /// Fails unless operators with a quorum of each of those committees' stake have approved the plan.
+    pub fn approve(self, approvals: &[Approval]) -> Result<Approved, Error> {
+        let valid = approvals.iter().filter(|approval| approval.approves(&self.plan.checkpoint));
+        let keys: BTreeSet<_> = valid.map(|approval| approval.operator_key).collect();
+        let operators = self.members.iter().filter(|member| keys.contains(&member.operator_key));
+        let approving: BTreeSet<_> = operators.map(|member| member.id).collect();
+        for committee in &self.committees {
+            let seats = committee.indices().filter(|&seat| approving.contains(&committee[seat].member));
+            let (approved, needed) = (committee.weigh(seats), committee.quorum());
+            if approved < needed {
+                return Err(Error::TooFewApprovals { epoch: committee.epoch(), approved, needed });
+            }
+        }
+        Ok(Approved(self))
+    }
+}
+
+impl Approved {
+    /// The checkpoint that must become the node's trust anchor.
+    pub fn anchor(&self) -> CertifiedCheckpoint {
+        self.0.plan.checkpoint.certified_by(QuorumSignature::NONE)
+    }
+
+    /// Writes the rest of the log and its checkpoints to the store from which they were worked out, and syncs them.
+    /// After a crash the entries are there all together or not at all, and in that case the plan can be adopted again.
+    pub fn write(self, store: &Store) -> Result<(), Error> {
+        Ok(store.run::<u64>(Lane::Log, self.into_tasks(), drop)?)
+    }
+
+    /// The tasks that [`Self::write`] gives to the log lane.
+    pub fn into_tasks<T: Tags>(self) -> Vec<Task<T>> {
+        let anchor = self.anchor();
+        let commit_proof = Some(CommitProof::Checkpoint(Arc::new(anchor.checkpoint.ledger_head)));
+        let executions = self.0.executions.into_iter().map(|execution| (None, execution)).collect();
+        let checkpoints = self.0.checkpoints.into_iter().chain([anchor]);
+        let mut tasks: Vec<_> = checkpoints.map(|checkpoint| Task::Keep(Arc::new(checkpoint))).collect();
+        tasks.extend([Task::Commit(Committed { executions, commit_proof }), Task::Sync]);
+        tasks
+    }
+}
+
+/// A survivor's ledger, as it is carried forward in memory.
+struct Rebuilt {
+    ledger: Ledger,
+    /// The checkpoint that began the epoch that is being rebuilt, and the last block of that epoch that is committed.
+    seating: Checkpoint,
+    committed: BlockRef,
+    executions: Vec<Execution>,
+    checkpoints: Vec<CertifiedCheckpoint>,
+}
+
+impl Rebuilt {
+    fn open(
+        store: &Store,
+        RecoveredState { ledger, commit_proof, .. }: RecoveredState,
+    ) -> Result<Self, Error> {
+        let (seated_by, block) = match commit_proof.ok_or(Error::NoState)? {
+            CommitProof::Commit(qc) => {
+                (Epoch(qc.vote_data.epoch.0 - 1), qc.vote_data.commits.map(|commit| commit.block))
+            }
+            CommitProof::Checkpoint(ledger_head) => (ledger_head.epoch, None),
+        };
+        let mut seating = None;
+        let read = Task::<u64>::ReadCheckpoints { requester: 0, from: seated_by, limit: 1 };
+        store.run(Lane::Read, vec![read], |result| {
+            if let TaskResult::Checkpoints { checkpoints, .. } = result {
+                seating = checkpoints.first().map(|certified| certified.checkpoint.clone());
+            }
+        })?;
+        let seating = seating.ok_or(Error::NoState)?;
+        let committed = block.unwrap_or(seating.root());
+        Ok(Self { ledger, seating, committed, executions: Vec::new(), checkpoints: Vec::new() })
+    }
+
+    /// Executes all that may have been committed, epoch by epoch. Returns the committees that signed no checkpoint.
+    fn extend(&mut self, reports: &[&Report], loss: Loss) -> Result<Vec<Committee>, Error> {
+        let mut unsigned = Vec::new();
+        loop {
+            let committee = self.seating.next_committee()?;
+            // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
+            if unsigned.is_empty() && self.closing_checkpoint().is_none() {
+                for block in branch::highest(reports, &committee, self.committed, loss)? {
+                    let header = block.header();
+                    let execution =
+                        self.ledger.execute(header.epoch, header.time, block.payload.requests())?;
+                    self.keep(execution)?;
+                }
+            }
+            let Some(checkpoint) = self.closing_checkpoint() else {
+                unsigned.push(committee);
+                break;
+            };
+            let mut copies = reports.iter().filter(|report| report.checkpoint.checkpoint == checkpoint);
+            match copies.find_map(|report| report.checkpoint.clone().verify(&committee).ok()) {
+                Some(signed) => self.checkpoints.push(signed.into_inner()),
+                None => {
+                    self.checkpoints.push(checkpoint.certified_by(QuorumSignature::NONE));
+                    unsigned.push(committee);
+                }
+            }
+            (self.committed, self.seating) = (checkpoint.root(), checkpoint);
+        }
+
+        let reached = self.ledger.tip().ledger_head.position;
+        let is_further = |report: &&&Report| {
+            report.position > reached || report.checkpoint.checkpoint.epoch() > self.seating.epoch()
+        };
+        match reports.iter().find(is_further) {
+            Some(report) => Err(Error::Behind(report.node_key)),
+            None => Ok(unsigned),
+        }
+    }
+
+    /// The ordinary checkpoint that ends the epoch, if the ledger has reached its close.
+    fn closing_checkpoint(&self) -> Option<Checkpoint> {
+        let checkpoint = self.ledger.committed().checkpoint(self.seating.network, self.seating.digest())?;
+        (checkpoint.epoch() > self.seating.epoch()).then_some(checkpoint)
+    }
+
+    /// Closes the open epoch, and returns the recovery checkpoint.
+    fn close(&mut self, reports: &[&Report], time: Time) -> Result<Checkpoint, Error> {
+        let offers = self.seating.next.iter().filter_map(|seat| {
+            let report = reports.iter().find(|report| report.node_key == seat.node_key)?;
+            Some((seat.member, report.offer))
+        });
+        let keys: FreshKeys = offers.collect();
+        let execution = self.ledger.recover(self.seating.epoch().next(), time, &keys)?;
+        self.keep(execution)?;
+        let link = Checkpoint::recovery_link(self.seating.digest());
+        let checkpoint = self.ledger.committed().checkpoint(self.seating.network, link);
+        checkpoint.filter(|checkpoint| !checkpoint.next.is_empty()).ok_or(Error::NoSeats)
+    }
+
+    fn keep(&mut self, execution: Execution) -> Result<(), Error> {
+        self.ledger.commit()?;
+        if !execution.entries.is_empty() {
+            self.executions.push(execution);
+        }
+        Ok(())
+    }
+}
+
+fn check_distinct(reports: &[&Report]) -> Result<(), Error> {
+    for (nth, report) in reports.iter().enumerate() {
+        let shares_key =
+            |other: &&&Report| other.node_key == report.node_key || other.offer.bls == report.offer.bls;
+        if let Some(other) = reports[..nth].iter().find(shares_key) {
+            return Err(Error::SharedKey(other.node_key, report.node_key));
+        }
+    }
+    Ok(())
+}
+
+/// The offer is a standby key until the node first starts under the recovery checkpoint, and a voting key afterwards.
+fn check_own_report(
+    reports: &[&Report],
+    node_key: PublicKey,
+    keyring: Option<&Keyring>,
+) -> Result<(), Error> {
+    let own = reports.iter().find(|report| report.node_key == node_key);
+    let is_held = own.zip(keyring).is_some_and(|(own, keyring)| match keyring.standby() {
+        Some(standby) => standby.key() == own.offer,
+        None => keyring.public_keys().any(|key| key == own.offer),
+    });
+    is_held.then_some(()).ok_or(Error::OwnReportMissing)
+}

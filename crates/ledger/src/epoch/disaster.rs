@@ -1,0 +1,68 @@
+//! The close that follows a disaster. No request can bring it about: it is executed offline, and reaches a log only
+//! under a recovery checkpoint.
+//!
+//! It changes seats and voting keys, and nothing else. No member gains weight, and none loses money or its bond.
+
+use std::collections::BTreeMap;
+
+use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
+
+use crate::context::ExecutionContext;
+use crate::epoch::roll_call;
+use crate::member::{Departure, Member, MembershipRequest, Tenure};
+use crate::state::Damage;
+
+/// The fresh voting key of each member that keeps its seat.
+pub type FreshKeys = BTreeMap<MemberId, VotingKey>;
+
+/// The keys that a recovery seated, if these are the entries of its block.
+pub fn keys_in(block: &[Entry]) -> Option<FreshKeys> {
+    match block.last_chunk()?.each_ref().map(|entry| &entry.content) {
+        [Content::DisasterRecovery, Content::Close { next, .. }] => {
+            Some(next.iter().map(|seat| (seat.member, seat.voting_key)).collect())
+        }
+        _ => None,
+    }
+}
+
+/// Reseats the sitting members that have a fresh key, unseats the rest, and opens the next epoch.
+///
+/// An open roll call is called off, and what it had frozen waits for the next. A member that keeps its seat also keeps
+/// its node key and address, so that the new committee runs on the nodes that reported.
+pub fn close(
+    context: &mut ExecutionContext,
+    position: Position,
+    keys: &FreshKeys,
+) -> Result<Content, Damage> {
+    let unbonded_at = context.unbonded_at();
+    let registry = context.edit();
+    let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
+    for id in registry.select(|member| member.seat.is_some() || member.call.is_some()) {
+        let member = &mut registry[id];
+        member.asked = member.asked.or(member.frozen());
+        member.call = None;
+        match (member.seat, keys.get(&id)) {
+            (Some(seat), Some(&key)) if !member.evicted => member.seat = Some(Tenure { key, ..seat }),
+            (Some(seat), _) => unseat(member, seat.stake, departure),
+            (None, _) => {}
+        }
+        (member.absences, member.removal) = (0, None);
+        if member.seat.is_none() {
+            member.move_node();
+        }
+        member.settle_bond(unbonded_at);
+    }
+    let version = registry.header.version;
+    roll_call::open_next_epoch(context, position, version, false)
+}
+
+/// A member that was only lost is taken to ask for its seat back, and gets it at the first roll call that it answers.
+fn unseat(member: &mut Member, stake: Stake, departure: Departure) {
+    (member.seat, member.left, member.holds) = (None, Some(departure), Position(0));
+    if member.removal.is_some() {
+        member.set_ceiling(Stake(0));
+        member.asked = None;
+    } else if !member.evicted {
+        member.asked.get_or_insert(MembershipRequest::new(stake));
+    }
+}

@@ -1,0 +1,76 @@
+//! The close that follows a disaster.
+
+use epochal_ledger::*;
+use epochal_protocol::*;
+
+use crate::fixture::*;
+
+fn fresh_keys(members: &[u32]) -> FreshKeys {
+    members.iter().map(|&id| (MemberId(id), voting_secret(id, 99).public())).collect()
+}
+
+fn recover(net: &mut Net, members: &[u32]) -> Execution {
+    net.now = net.now.next();
+    let execution = net.ledger.recover(net.epoch, net.now, &fresh_keys(members)).unwrap();
+    net.ledger.commit().unwrap();
+    net.epoch = net.epoch.next();
+    execution
+}
+
+#[test]
+fn a_lost_member_keeps_its_bond_and_gets_its_seat_back_when_it_answers() {
+    let mut net = Net::new(&[10, 20, 30]);
+    recover(&mut net, &[0, 1]);
+    assert_eq!(net.seats(), [(0, 10), (1, 20)]);
+    assert_eq!(net.checkpoint().unwrap().next[1].voting_key, voting_secret(1, 99).public());
+    assert_eq!((net.member(2).bond, net.member(2).asked), (30, Some(Change::Join(Stake(30)))));
+    assert_eq!(net.ledger.check_supply(), Ok(Ok(())));
+
+    net.hand_over_without(&[2]);
+    assert_eq!(net.seats(), [(0, 10), (1, 20)]);
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats(), [(0, 10), (1, 20), (2, 30)]);
+}
+
+#[test]
+fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
+    let mut net = Net::new(&[10, 20, 30, 40]);
+    let newcomer = net.newcomer(5);
+    net.does(operator(0), set_stake(15, 0));
+    net.does(operator(3), Operation::Leave);
+    net.open_roll_call();
+    [0, newcomer].into_iter().for_each(|member| net.answer(member));
+
+    recover(&mut net, &[0, 1, 2, newcomer]);
+    assert_eq!(net.seats(), [(0, 10), (1, 20), (2, 30)]);
+    assert_eq!(net.ledger.committed().roll_call(), None);
+    assert_eq!((net.member(3).bond, net.member(3).asked), (0, None));
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats(), [(0, 15), (1, 20), (2, 30), (newcomer, 5)]);
+}
+
+#[test]
+fn a_recovery_undoes_no_eviction_and_no_removal() {
+    let mut net = Net::new(&[100, 2, 2]);
+    (0..2).for_each(|_| net.hand_over_without(&[2]));
+    net.enact(Motion::Remove { member: MemberId(2) });
+    net.does(node(0), accusation(voting_secret(1, 2).public(), 3));
+    recover(&mut net, &[0, 1]);
+    assert_eq!(net.seats(), [(0, 100)]);
+    assert_eq!([1, 2].map(|id| net.member(id).asked), [None, None]);
+    assert_eq!(net.member(2).ceiling, Stake(0));
+}
+
+#[test]
+fn its_block_ends_the_day_like_any_other_and_can_be_replayed_from_its_entries() {
+    let [mut net, mut follower] = [(); 2].map(|()| Net::new(&[10, 20, 30]));
+    net.wait(86_400);
+    let execution = recover(&mut net, &[0, 2]);
+    let contents: Vec<_> = execution.entries.iter().map(|entry| &entry.content).collect();
+    assert!(matches!(
+        contents[..],
+        [Content::DayEnd { .. }, Content::DisasterRecovery, Content::Close { .. }]
+    ));
+    let replayed = follower.ledger.replay(&execution.entries, &[]).unwrap();
+    assert_eq!((replayed.entries, replayed.ledger_head), (execution.entries, execution.ledger_head));
+}

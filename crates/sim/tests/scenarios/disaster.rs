@@ -1,0 +1,510 @@
+//! A quorum is lost for good, and the survivors carry the log on.
+//!
+//! The history holds all that any machine ever committed, the lost ones included. So a plan that loses or moves a single
+//! entry is a violation as soon as it is adopted.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use epochal_disaster::{Error, Loss, Plan as RecoveryPlan, Report, SignedReport};
+use epochal_protocol::{Content, Epoch, Height, Payload, Position, Time};
+use epochal_replica::{Message, Role};
+use epochal_sim::{Crash, FaultPhase, MachineId, PROGRESS_LIMIT, Plan, Verdict, World, ms, seconds};
+
+use crate::handover::{Step, reach};
+use crate::script::*;
+
+/// A quorum is five of these, and a blocking set three.
+fn seven(seed: u64) -> Verdict<World> {
+    running(Plan { seed, load: Some(ms(5)), ..Plan::calm(&[10; 7]) })
+}
+
+fn destroy(world: &mut World, ids: &[MachineId]) {
+    for &id in ids {
+        world.wipe(id);
+        world.lose_keys(id);
+    }
+}
+
+fn stand_down(world: &mut World, ids: &[MachineId]) -> Vec<SignedReport> {
+    ids.iter().map(|&id| world.stand_down(id).expect("its disks work")).collect()
+}
+
+/// The rest of the runbook. The first survivor that can drafts the plan, each that can adopts it, and those that lag are
+/// given its digest. It starts nobody.
+fn agree(world: &mut World, survivors: &[MachineId], reports: &[SignedReport]) -> Verdict<RecoveryPlan> {
+    let drafts: Vec<_> = survivors.iter().map(|&id| world.draft_plan(id, reports, Loss::Refused)).collect();
+    let plan =
+        drafts.iter().flatten().next().unwrap_or_else(|| panic!("nobody can draft a plan: {drafts:?}"));
+    let approvals = world.approvals(plan, world.machines());
+    for &id in survivors {
+        match world.adopt_plan(id, plan, &approvals, Loss::Refused)? {
+            Ok(()) => {}
+            Err(Error::Behind(_) | Error::MissingBlock(..) | Error::NoState) => {
+                world.coverage.note("survivor lagged");
+                world.give_digest(id, plan);
+            }
+            Err(error) => panic!("m{id} refuses the plan: {error}"),
+        }
+    }
+    world.renew_clients_trust(&plan.checkpoint);
+    Ok(plan.clone())
+}
+
+/// Starts the survivors, and demands that every request in doubt settles and that each serves every receipt.
+fn carry_on(world: &mut World, survivors: &[MachineId], plan: &RecoveryPlan) -> Verdict {
+    let in_doubt = world.requests_so_far();
+    survivors.iter().try_for_each(|&id| world.start(id))?;
+    assert!(settle(world, None)?.epoch > plan.checkpoint.epoch());
+    wait(world, "every request in doubt is saved", in_doubt)?;
+    let load = world.plan.load.take();
+    survivors.iter().try_for_each(|&id| serves_every_receipt(world, id))?;
+    world.plan.load = load;
+    Ok(())
+}
+
+fn recover(world: &mut World, survivors: &[MachineId]) -> Verdict<RecoveryPlan> {
+    let reports = stand_down(world, survivors);
+    let plan = agree(world, survivors, &reports)?;
+    carry_on(world, survivors, &plan)?;
+    Ok(plan)
+}
+
+/// Cuts all power at the instant when a first machine commits an entry. Returns the others, and that entry's position.
+fn strike_at_a_commit(world: &mut World) -> Verdict<(Vec<MachineId>, Position)> {
+    let before = world.history.position();
+    wait(world, "someone commits", |world| world.history.position() > before)?;
+    let position = world.history.position();
+    let is_behind = |id: &MachineId| world.status(*id).expect("running").position < position;
+    let behind = world.machines().filter(is_behind).collect();
+    world.crash_everyone(Crash::PowerLoss);
+    Ok((behind, position))
+}
+
+#[test]
+fn a_commit_that_only_a_lost_validator_knew_of_is_kept() -> Verdict {
+    for seed in 0..12 {
+        let mut world = seven(seed)?;
+        world.run_for(ms(97 * seed))?;
+        let (behind, committed) = strike_at_a_commit(&mut world)?;
+        let survivors = &behind[seed as usize % 4..][..3];
+        let reports = stand_down(&mut world, survivors);
+        assert!(reports.iter().all(|signed| signed.report.position < committed));
+        let plan = agree(&mut world, survivors, &reports)?;
+        carry_on(&mut world, survivors, &plan)?;
+    }
+    Ok(())
+}
+
+/// Views fail all the time, so high QCs differ, branches are abandoned and some survivors lack certified blocks.
+#[test]
+fn a_disaster_amid_timeouts_loses_nothing() -> Verdict {
+    let mut timeouts = 0;
+    for seed in 0..12 {
+        let mut world = seven(seed)?;
+        world.link_faults.loss = 20;
+        world.run_for(ms(1500 + 211 * seed))?;
+        timeouts += world.coverage.count("TimedOut");
+        world.crash_everyone(Crash::PowerLoss);
+        world.clear_faults();
+        recover(&mut world, &[1, 3, 5])?;
+    }
+    assert!(timeouts > 12);
+    Ok(())
+}
+
+/// The first to stand down leave a quorum, which goes on committing until the last one does.
+#[test]
+fn survivors_may_stand_down_one_by_one_while_the_rest_still_commit() -> Verdict {
+    let mut world = seven(0)?;
+    let mut reports = Vec::new();
+    for id in 0..3 {
+        settle(&mut world, None)?;
+        reports.extend(stand_down(&mut world, &[id]));
+        // A restart brings no key back.
+        world.start(id)?;
+        world.run_for(ms(300))?;
+        assert_ne!(world.status(id).expect("running").role, Role::Voting);
+    }
+    world.run_for(seconds(3))?;
+    world.crash_everyone(Crash::Kill);
+    let plan = agree(&mut world, &[0, 1, 2], &reports)?;
+    carry_on(&mut world, &[0, 1, 2], &plan)
+}
+
+#[test]
+fn a_disaster_at_any_step_of_a_handover_loses_nothing() -> Verdict {
+    use Step::*;
+    let mut unsigned = 0;
+    for step in [Copying, RollCall, CloseProposed, CloseCommitted, CheckpointHalfSigned, FirstBlock]
+        .into_iter()
+        .chain([CheckpointKnownOnlyTo(1), CheckpointKnownOnlyTo(2)])
+    {
+        let mut world = reach(step)?;
+        world.crash_everyone(Crash::PowerLoss);
+        // They hold a third of the old committee, and half of the new.
+        let survivors = [2, 4, 5, 6];
+        let plan = recover(&mut world, &survivors)?;
+        let before = &world.history.checkpoints()[plan.checkpoint.epoch().0 as usize - 1];
+        unsigned += usize::from(before.is_unsigned() && before.checkpoint.epoch() > Epoch(0));
+
+        // A lost member comes back with nothing, fetches all the history, and is seated by an ordinary roll call.
+        destroy(&mut world, &[3]);
+        world.give_digest(3, &plan);
+        let complete = world.coverage.count("HistoryComplete");
+        world.start(3)?;
+        wait(&mut world, "m3 has all the history", |world| {
+            world.coverage.count("HistoryComplete") > complete
+        })?;
+        wait_for_role(&mut world, 3, Role::Observing)?;
+        let call = world.call_close();
+        wait(&mut world, "the call is saved", |world| world.saved(call).is_some())?;
+        wait_for_role(&mut world, 3, Role::Voting)?;
+    }
+    assert!(unsigned > 0, "no disaster came between a close and its checkpoint");
+    Ok(())
+}
+
+/// The old committee's survivors know of the close, and cannot tell whether the new committee has saved anything.
+#[test]
+fn a_branch_that_closes_its_epoch_needs_witnesses_from_the_next_committee_too() -> Verdict {
+    let mut world = reach(Step::CheckpointHalfSigned)?;
+    world.crash_everyone(Crash::PowerLoss);
+    let survivors = [0, 1, 2, 3];
+    let reports = stand_down(&mut world, &survivors);
+    let drafts = survivors.map(|id| world.draft_plan(id, &reports, Loss::Refused));
+    assert!(drafts.iter().all(Result::is_err), "{drafts:?}");
+    let is_short = |draft: &_| {
+        matches!(draft, Err(Error::TooFewWitnesses { epoch: Epoch(2), witnessed: 33, needed: 34 }))
+    };
+    assert!(drafts.iter().any(is_short), "{drafts:?}");
+    Ok(())
+}
+
+#[test]
+fn a_branch_that_closes_its_epoch_still_needs_witnesses_from_the_old_committee() -> Verdict {
+    let mut world = reach(Step::CheckpointHalfSigned)?;
+    world.crash_everyone(Crash::Kill);
+    let survivors = [5, 6, 7];
+    let reports = stand_down(&mut world, &survivors);
+    let drafts = survivors.map(|id| world.draft_plan(id, &reports, Loss::Refused));
+    let is_short = |draft: &_| matches!(draft, Err(Error::TooFewWitnesses { epoch: Epoch(1), .. }));
+    assert!(drafts.iter().all(Result::is_err) && drafts.iter().any(is_short), "{drafts:?}");
+    Ok(())
+}
+
+/// They stood down after answering the roll call, and the next committee, which names those answers, still forms.
+#[test]
+fn a_survivor_cannot_vote_with_the_key_that_it_offered_for_the_next_epoch() -> Verdict {
+    let mut world = reach(Step::CloseCommitted)?;
+    stand_down(&mut world, &[3]);
+    wait_for_epoch(&mut world, Epoch(2))?;
+    world.start(3)?;
+    wait_for_role(&mut world, 3, Role::Observing)?;
+    assert!(world.stake(3) > 0);
+    Ok(())
+}
+
+#[test]
+fn a_member_that_lost_its_keys_keeps_its_seat_by_reporting_but_is_no_witness() -> Verdict {
+    let mut world = seven(0)?;
+    world.crash_everyone(Crash::Kill);
+    destroy(&mut world, &[3, 4, 5, 6]);
+    let mut reports = stand_down(&mut world, &[0, 1, 3, 4]);
+    let refused = world.draft_plan(0, &reports, Loss::Refused);
+    assert!(matches!(refused, Err(Error::TooFewWitnesses { witnessed: 20, needed: 24, .. })), "{refused:?}");
+
+    reports.extend(stand_down(&mut world, &[2]));
+    let plan = agree(&mut world, &[0, 1, 2, 3, 4], &reports)?;
+    assert_eq!(stakes(&world), [10, 10, 10, 10, 10, 0, 0]);
+    // The three with data are no quorum, so the other two must sync the state before anything commits.
+    carry_on(&mut world, &[0, 1, 2, 3, 4], &plan)
+}
+
+/// It stood down, the network went on after all, and a roll call gave it another key.
+#[test]
+fn a_report_from_before_a_member_was_seated_again_makes_it_no_witness() -> Verdict {
+    let mut world = seven(0)?;
+    let mut reports = stand_down(&mut world, &[0]);
+    world.start(0)?;
+    wait_for_role(&mut world, 0, Role::Observing)?;
+    hand_over(&mut world)?;
+    wait_for_role(&mut world, 0, Role::Voting)?;
+    world.run_for(ms(100))?;
+    world.crash_everyone(Crash::Kill);
+    reports.extend(stand_down(&mut world, &[1, 2]));
+    let refused = world.draft_plan(1, &reports, Loss::Refused);
+    assert!(matches!(refused, Err(Error::TooFewWitnesses { witnessed: 20, .. })), "{refused:?}");
+    assert!(matches!(world.draft_plan(0, &reports, Loss::Accepted), Err(Error::OwnReportMissing)));
+    Ok(())
+}
+
+#[test]
+fn a_survivor_that_is_epochs_behind_replays_across_the_recovery() -> Verdict {
+    let mut world = seven(0)?;
+    world.crash(3, Crash::Kill);
+    (0..2).try_for_each(|_| hand_over(&mut world))?;
+    world.crash_everyone(Crash::Kill);
+    let plan = recover(&mut world, &[3, 0, 1, 2])?;
+    assert!(world.coverage.count("survivor lagged") > 0 && world.coverage.count("ReplayEnded") > 0);
+    assert_eq!(plan.checkpoint.next.len(), 4);
+    wait_for_role(&mut world, 3, Role::Voting)
+}
+
+#[test]
+fn false_reports_are_refused_or_harmless() -> Verdict {
+    let mut world = seven(0)?;
+    let (behind, _) = strike_at_a_commit(&mut world)?;
+    let (liar, honest) = (behind[0], &behind[1..4]);
+    let (own, reports) = (stand_down(&mut world, &[liar]).remove(0).report, stand_down(&mut world, honest));
+    let with = |world: &World, lie: &dyn Fn(&mut Report)| {
+        let mut report = own.clone();
+        lie(&mut report);
+        [&reports[..], &[world.sign_report(liar, report)]].concat()
+    };
+    let refusal = |lie: &dyn Fn(&mut Report)| {
+        let drafts = honest.iter().map(|&id| world.draft_plan(id, &with(&world, lie), Loss::Refused));
+        let errors: Vec<_> = drafts.map(|draft| draft.expect_err("a false report was taken")).collect();
+        format!("{errors:?}")
+    };
+    assert!(refusal(&|it| it.certificates[0].vote_data.block.height = Height(999)).contains("FalseReport"));
+    let emptied = |it: &mut Report| it.blocks.iter_mut().for_each(|block| block.payload = Payload::default());
+    assert!(refusal(&emptied).contains("payload"));
+    assert!(refusal(&|it| it.offer = reports[0].report.offer).contains("does not hold"));
+    let copied =
+        |it: &mut Report| (it.offer, it.possession) = (reports[0].report.offer, reports[0].report.possession);
+    assert!(refusal(&copied).contains("SharedKey"));
+    assert!(refusal(&|it| it.position = Position(u64::MAX)).contains("Behind"));
+    let stranger = (0..7).find(|id| !behind[..4].contains(id)).expect("there are seven");
+    let impersonated = world.history.seats(Epoch(1))[stranger].node_key;
+    assert!(refusal(&|it| it.node_key = impersonated).contains("Signature"));
+
+    // The one lie that cannot be detected is to have seen nothing.
+    let blank = with(&world, &|it| (it.certificates, it.blocks, it.position) = Default::default());
+    let plan = agree(&mut world, honest, &blank)?;
+    world.give_digest(liar, &plan);
+    carry_on(&mut world, &behind[..4], &plan)
+}
+
+#[test]
+fn a_plan_is_adopted_only_if_it_follows_from_its_reports_and_a_quorum_has_approved() -> Verdict {
+    let mut world = seven(0)?;
+    destroy(&mut world, &[3, 4, 5, 6]);
+    world.run_for(seconds(1))?;
+    let reports = stand_down(&mut world, &[0, 1, 2]);
+    let plan = world.draft_plan(0, &reports, Loss::Refused).expect("a blocking set has reported");
+    let mut adopt = |plan: &RecoveryPlan, approved: &RecoveryPlan, signers: &[MachineId]| {
+        let approvals = world.approvals(approved, signers.iter().copied());
+        world.adopt_plan(1, plan, &approvals, Loss::Refused)
+    };
+    let [mut richer, mut later] = [plan.clone(), plan.clone()];
+    richer.checkpoint.next[0].stake.0 += 1;
+    later.checkpoint.ledger_head.time = Time(u64::MAX / 2);
+    let quorum = [0, 1, 2, 3, 4];
+    assert!(matches!(adopt(&richer, &richer, &quorum)?, Err(Error::Mismatch(_))));
+    assert!(matches!(adopt(&later, &later, &quorum)?, Err(Error::WrongTime)));
+    assert!(matches!(adopt(&plan, &richer, &quorum)?, Err(Error::TooFewApprovals { approved: 0, .. })));
+    assert!(matches!(
+        adopt(&plan, &plan, &[0, 1, 2, 3, 3])?,
+        Err(Error::TooFewApprovals { approved: 40, .. })
+    ));
+    assert!(adopt(&plan, &plan, &quorum)?.is_ok());
+    Ok(())
+}
+
+/// Every survivor has the high QC on record, and those that held its block have lost their data.
+fn lose_certified_blocks(load: Option<Duration>) -> Verdict<(World, RecoveryPlan)> {
+    let mut world = running(Plan { load, ..Plan::calm(&[10; 7]) })?;
+    world.run_for(ms(500))?;
+    world.lose_messages(Box::new(|_, to, message| to == 6 && matches!(message, Message::Block(_))));
+    world.run_for(ms(300))?;
+    world.crash_everyone(Crash::Kill);
+    world.heal_network();
+    [4, 5].into_iter().for_each(|id| world.wipe(id));
+    let reports = stand_down(&mut world, &[4, 5, 6]);
+    let refused = world.draft_plan(6, &reports, Loss::Refused);
+    assert!(matches!(refused, Err(Error::MissingBlock(..))), "{refused:?}");
+    let plan = world.draft_plan(6, &reports, Loss::Accepted).expect("loss is accepted");
+    Ok((world, plan))
+}
+
+#[test]
+fn certified_blocks_that_nobody_holds_are_given_up_only_on_request() -> Verdict {
+    let (mut world, plan) = lose_certified_blocks(None)?;
+    let approvals = world.approvals(&plan, 0..5);
+    assert!(world.adopt_plan(6, &plan, &approvals, Loss::Refused)?.is_err());
+    // With no load they were empty, so nothing is lost in fact.
+    world.adopt_plan(6, &plan, &approvals, Loss::Accepted)?.expect("loss is accepted");
+    [4, 5].into_iter().for_each(|id| world.give_digest(id, &plan));
+    world.renew_clients_trust(&plan.checkpoint);
+    carry_on(&mut world, &[4, 5, 6], &plan)
+}
+
+/// It also shows that the other scripts could fail.
+#[test]
+fn accepting_loss_can_lose_committed_entries() -> Verdict {
+    let (mut world, plan) = lose_certified_blocks(Some(ms(20)))?;
+    let approvals = world.approvals(&plan, 0..5);
+    let violation = world.adopt_plan(6, &plan, &approvals, Loss::Accepted).expect_err("nothing was lost");
+    assert!(violation.to_string().contains("two entries at"), "{violation}");
+    Ok(())
+}
+
+/// Runs a step once for each write that it makes to either disk, from the same start, and cuts the power at that write.
+/// `resume` is then given the step's result, if it got as far as that. The last run is of the whole step.
+fn cut_power_at_every_write<T>(
+    world: &mut World,
+    id: MachineId,
+    step: impl Fn(&mut World) -> Verdict<Result<T, Error>>,
+    mut resume: impl FnMut(&mut World, Option<T>) -> Verdict,
+) -> Verdict {
+    world.back_up(id);
+    for disk in 0..2 {
+        for writes in 0.. {
+            world.restore(id, true);
+            world.back_up(id);
+            world.disks(id)[disk].fail_after(writes);
+            let result = step(world)?;
+            world.crash(id, Crash::PowerLoss);
+            let is_whole = result.is_ok();
+            assert!(if is_whole { writes > 0 } else { matches!(result, Err(Error::Store(_))) });
+            resume(world, result.ok())?;
+            if is_whole {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_step_survives_a_power_loss_at_every_write() -> Verdict {
+    let mut world = seven(0)?;
+    let (behind, _) = strike_at_a_commit(&mut world)?;
+    let (survivors, mut reports) = (&behind[..3], Vec::new());
+    for &id in survivors {
+        let seated = world.history.seats(Epoch(1))[id].voting_key;
+        let report_again = |world: &mut World, released: Option<SignedReport>| {
+            let again = world.stand_down(id).expect("its disks work");
+            assert_eq!(again.report.erased, [seated]);
+            assert!(released.is_none_or(|released| released == again));
+            Ok(())
+        };
+        cut_power_at_every_write(&mut world, id, |world| Ok(world.stand_down(id)), report_again)?;
+        reports.extend(stand_down(&mut world, &[id]));
+    }
+
+    let plan = world.draft_plan(survivors[0], &reports, Loss::Refused).expect("a blocking set has reported");
+    let approvals = world.approvals(&plan, world.machines());
+    for &id in survivors {
+        let adopt = |world: &mut World| world.adopt_plan(id, &plan, &approvals, Loss::Refused);
+        cut_power_at_every_write(&mut world, id, adopt, |world, adopted| {
+            if adopted.is_none() {
+                adopt(world)?.expect("it adopts at the second try");
+                world.crash(id, Crash::PowerLoss);
+            }
+            // With no approvals, this passes only if the log is at the checkpoint already.
+            world.adopt_plan(id, &plan, &[], Loss::Refused)?.expect("it has adopted");
+            Ok(())
+        })?;
+    }
+    world.renew_clients_trust(&plan.checkpoint);
+    carry_on(&mut world, survivors, &plan)
+}
+
+#[test]
+fn a_second_disaster_is_recovered_from_even_before_the_first_has_committed_anything() -> Verdict {
+    for has_run in [false, true] {
+        let mut world = seven(0)?;
+        world.crash_everyone(Crash::PowerLoss);
+        let reports = stand_down(&mut world, &[0, 1, 2, 3]);
+        let first = agree(&mut world, &[0, 1, 2, 3], &reports)?;
+        if has_run {
+            carry_on(&mut world, &[0, 1, 2, 3], &first)?;
+        }
+        world.crash_everyone(Crash::PowerLoss);
+        let second = recover(&mut world, &[0, 1])?;
+        assert!(second.checkpoint.recovers_from(first.checkpoint.digest()));
+
+        // One that has seen neither replays both.
+        world.give_digest(6, &second);
+        world.start(6)?;
+        wait_for_role(&mut world, 6, Role::Observing)?;
+        serves_every_receipt(&mut world, 6)?;
+        let recoveries =
+            world.history.entries().iter().filter(|entry| entry.content == Content::DisasterRecovery);
+        assert_eq!(recoveries.count(), 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_validators_that_return_with_their_keys_commit_nothing_until_they_are_given_the_digest() -> Verdict {
+    let mut world = seven(0)?;
+    let lost = [3, 4, 5, 6];
+    world.partition(&lost, false);
+    world.run_for(seconds(1))?;
+    let plan = recover(&mut world, &[0, 1, 2])?;
+    world.heal_network();
+    lost.into_iter().for_each(|id| _ = world.pay(Some(id)));
+    world.run_for(seconds(3))?;
+    for id in lost {
+        let status = world.status(id).expect("running");
+        assert!(status.epoch == Epoch(1) && status.position < plan.checkpoint.ledger_head.position);
+    }
+    assert!(world.status(0).expect("running").rivals.is_empty(), "a node that lags is no rival");
+
+    for id in lost {
+        world.crash(id, Crash::Kill);
+        world.give_digest(id, &plan);
+        world.start(id)?;
+        wait_for_role(&mut world, id, Role::Observing)?;
+    }
+    hand_over(&mut world)?;
+    assert_eq!(stakes(&world), [10; 7]);
+    Ok(())
+}
+
+/// Random faults, attacks and churn come first. Correct machines then report one by one, and the rest are lost as soon
+/// as any plan can be made, so that there is never a witness to spare.
+fn disaster_after_random_faults(seed: u64) -> Verdict {
+    let mut world = World::new(Plan::draw(seed))?;
+    let mut phase = FaultPhase::new(&world);
+    (0..=seed % 8).try_for_each(|_| phase.inject_round(&mut world))?;
+    world.crash_everyone(if seed.is_multiple_of(2) { Crash::PowerLoss } else { Crash::Kill });
+    world.clear_faults();
+    world.machines().for_each(|id| world.skew_clock(id, 0));
+
+    let mut sound = Vec::from_iter(phase.sound().iter().copied());
+    let first = seed as usize % sound.len();
+    sound.rotate_left(first);
+    let (mut survivors, mut reports) = (Vec::new(), Vec::new());
+    for id in sound {
+        survivors.push(id);
+        reports.extend(stand_down(&mut world, &[id]));
+        if survivors.iter().any(|&id| world.draft_plan(id, &reports, Loss::Refused).is_ok()) {
+            break;
+        }
+    }
+    let plan = agree(&mut world, &survivors, &reports)?;
+    survivors.iter().try_for_each(|&id| world.start(id))?;
+    let payment = world.pay(None);
+    world.run_until("a transfer is saved", PROGRESS_LIMIT, |world| world.saved(payment).is_some())?;
+    assert!(world.saved(payment).expect("just seen").epoch > plan.checkpoint.epoch());
+    Ok(())
+}
+
+fn disasters_after_random_faults(mut seeds: Range<u64>) -> Verdict {
+    seeds.try_for_each(|seed| disaster_after_random_faults(seed).inspect_err(|_| eprintln!("seed {seed}")))
+}
+
+#[test]
+fn a_disaster_after_random_faults_loses_nothing() -> Verdict {
+    disasters_after_random_faults(0..16)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_disaster_after_random_faults_loses_nothing_over_many_seeds() -> Verdict {
+    disasters_after_random_faults(16..1000)
+}
