@@ -57,6 +57,8 @@ a transfer's. The files and types that they name may have moved.
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
+| 095 | [Carrying the log on after a quorum is lost](095-disaster-recovery.md) | |
+| 096 | [A checkpoint that only its digest can vouch for](096-the-recovery-link.md) | |
 
 ## The ledger and its state
 
