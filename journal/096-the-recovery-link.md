@@ -25,7 +25,7 @@ that an auditor must ask the members who approved.
 
 **Found on the way.** A node starts from the latest checkpoint on its own disks. So restoring a backup from after a recovery would have carried a
 node across it with no digest. A start now reads the chain from the trust anchor, and stops if a link is unsigned. A backup with a hole in its chain
-is still believed, as any disk is.
+was still believed, until [106](106-attacking-disaster-recovery.md).
 
 **The replica** changed in four places, none of them in ordering: replay, the backfill of checkpoints, that check at start, and not taking a peer that
 stands just before a recovery for a rival.

@@ -145,6 +145,7 @@ a transfer's. The files and types that they name may have moved.
 | 082 | [Each fault that the attacks found, and its test](082-each-fault-and-its-test.md) | |
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
+| 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
 
 ## Older results
 

@@ -141,7 +141,8 @@ impl SurvivorArgs {
 
 fn report(home: &Home, out: &Path, output: Output) -> Result<()> {
     let StoppedNode { store, recovered, lock: _lock } = home.open_stopped()?;
-    let signed = stand_down(&store, recovered, &home.trusted()?, &home.node_key()?, &mut keygen::rng())?;
+    let signed =
+        stand_down(&store, recovered, &home.trusted()?, &home.node_key()?, now(), &mut keygen::rng())?;
     write(out, REPORT_MAGIC, &signed)?;
     let report = &signed.report;
     let (node, epoch, position) =

@@ -6,7 +6,7 @@
 
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    BlsSignature, CertifiedCheckpoint, Checkpoint, Epoch, MemberId, NetworkId, QuorumSignature, Request,
+    BlsSignature, CertifiedCheckpoint, Checkpoint, Epoch, NetworkId, PublicKey, QuorumSignature, Request,
     SeededRng, VotingKey, VotingSecret,
 };
 use zeroize::Zeroizing;
@@ -39,14 +39,9 @@ impl Standby {
         self.secret.public()
     }
 
-    /// Proves possession of that key. No roll call has epoch 0, so the proof is good for no answer to one.
-    pub fn prove_possession(&self, network: NetworkId) -> BlsSignature {
-        self.secret.prove_possession(network, MemberId(0), Epoch(0))
-    }
-
-    /// Verifies the output of [`Self::prove_possession`].
-    pub fn is_possessed(key: &VotingKey, proof: &BlsSignature, network: NetworkId) -> bool {
-        key.is_possessed(proof, network, MemberId(0), Epoch(0))
+    /// Proves possession of that key. The proof names the node, so no other can pass the offer off as its own.
+    pub fn prove_offer(&self, network: NetworkId, node_key: PublicKey) -> BlsSignature {
+        self.secret.prove_offer(network, node_key)
     }
 
     /// The keys that were erased on standing down. The signing record covers all that they ever signed.

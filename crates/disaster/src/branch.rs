@@ -30,14 +30,20 @@ pub fn highest<'a>(
     let mut qcs = Vec::new();
     for report in reports {
         let justifies = report.blocks.iter().map(|block| &block.header().justify);
-        qcs.extend(report.certificates.iter().chain(justifies).map(|qc| (report.node_key, qc)));
+        // A node does not check the signatures on a justify if it knows the same QC, so it answers for none of those.
+        qcs.extend(report.certificates.iter().map(|qc| (Some(report.node_key), qc)));
+        qcs.extend(justifies.map(|qc| (None, qc)));
     }
     qcs.retain(|(_, qc)| qc.vote_data.epoch == committee.epoch());
     qcs.sort_by_key(|(_, qc)| Reverse(qc.rank()));
 
     let mut has_passed_over = false;
     for (reporter, qc) in qcs {
-        let qc = qc.clone().verify(committee).map_err(|flaw| Error::FalseReport(reporter, flaw))?;
+        let qc = match (qc.clone().verify(committee), reporter) {
+            (Ok(qc), _) => qc,
+            (Err(flaw), Some(reporter)) => return Err(Error::FalseReport(reporter, flaw)),
+            (Err(_), None) => continue,
+        };
         match path(&blocks, committed, qc.vote_data.block) {
             Ok(Some(branch)) => return Ok(branch),
             Ok(None) if has_passed_over => break,
@@ -67,7 +73,7 @@ fn path<'a>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::collections::BTreeSet;
 
     use epochal_protocol::{
@@ -83,7 +89,7 @@ mod tests {
     }
 
     /// It seats a committee of one.
-    fn genesis() -> Checkpoint {
+    pub fn genesis() -> Checkpoint {
         let (voting_key, node_key) = (secret().public(), PublicKey::ZERO);
         let seat =
             Seat { member: MemberId(0), stake: Stake(1), voting_key, node_key, address: String::new() };
@@ -95,7 +101,7 @@ mod tests {
     }
 
     /// The report of a node that holds a branch of so many certified blocks, all of one view.
-    fn report_of_branch(view: u64, length: u64) -> Report {
+    pub fn report_of_branch(view: u64, length: u64) -> Report {
         let committee = genesis().next_committee().unwrap();
         let (epoch, view) = (committee.epoch(), View(view));
         let (mut justify, mut blocks) = (Qc::root(&committee).into_inner(), Vec::new());
@@ -127,6 +133,7 @@ mod tests {
         }
         Report {
             node_key: PublicKey::ZERO,
+            time: Time(0),
             checkpoint: genesis().certified_by(QuorumSignature::NONE),
             position: Position(0),
             certificates: vec![justify],
@@ -156,6 +163,16 @@ mod tests {
         let qc_alone = Report { blocks: Vec::new(), ..whole.clone() };
         let blocks_alone = Report { certificates: Vec::new(), ..whole.clone() };
         assert_eq!(kept(&[&qc_alone, &blocks_alone], genesis().root(), Loss::Refused).unwrap(), whole.blocks);
+    }
+
+    #[test]
+    fn a_justify_whose_signatures_a_leader_spoiled_is_not_held_against_the_reporter() {
+        let (mut holder, certifier) = (report_of_branch(1, 2), report_of_branch(1, 1));
+        let mut header = holder.blocks[1].header().clone();
+        header.justify.quorum = QuorumSignature::NONE;
+        holder.blocks[1].proposal = Proposal::sign(NetworkId::ZERO, header, &secret());
+        holder.certificates.clear();
+        assert_eq!(kept(&[&holder, &certifier], genesis().root(), Loss::Refused).unwrap(), certifier.blocks);
     }
 
     #[test]

@@ -12,7 +12,7 @@ pub enum Error {
     FalseReport(PublicKey, Invalid),
     /// Two reports have the same node key, or offer the same voting key.
     #[error(
-        "the reports of nodes {0} and {1} share a key; ask their operators which is theirs, and leave the other out"
+        "the reports of nodes {0} and {1} share a key, so one holder made both; keep only the one that its operator stands by"
     )]
     SharedKey(PublicKey, PublicKey),
     /// This node has not stood down, or the plan lacks what it said when it did.
@@ -54,9 +54,9 @@ pub enum Error {
     /// No report is from a sitting member.
     #[error("no sitting member has reported, so there is nobody to seat")]
     NoSeats,
-    /// The plan's time would release unbonding stake early, or is not after the last block's.
+    /// The plan's time would release unbonding stake early or shorten the trusting period, or is not after the last block's.
     #[error(
-        "the plan is dated in the future, or before the last block; check the clocks, and draft it again"
+        "the plan is dated in the future, or before this node's report or the last block; check the clocks, and draft it again"
     )]
     WrongTime,
     /// The plan's checkpoint does not follow from its reports.

@@ -18,7 +18,7 @@ use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, T
 
 use crate::{Approval, Error, Loss, Report, SignedReport, Tally, branch};
 
-/// How far ahead of a survivor's clock a plan may be dated.
+/// How far a plan may be dated ahead of a survivor's clock, or before its report.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// A recovery checkpoint, with the reports from which it follows.
@@ -100,10 +100,11 @@ impl Recovery {
         let network = log.seating.network;
         let reports: Vec<_> = signed.iter().map(|report| report.verify(network)).collect::<Result<_, _>>()?;
         check_distinct(&reports)?;
-        check_own_report(&reports, node_key, recovered.signing.as_ref().map(|(keyring, _)| keyring))?;
+        let own = own_report(&reports, node_key, recovered.signing.as_ref().map(|(keyring, _)| keyring))?;
 
         let committees = log.extend(&reports, loss)?;
-        let tallies: Vec<_> = committees.iter().map(|committee| Tally::of(committee, &reports)).collect();
+        let tally = |committee| Tally::of(committee, &log.seating.next, &reports);
+        let tallies: Vec<_> = committees.iter().map(tally).collect();
         if loss == Loss::Refused
             && let Some(&Tally { epoch, witnessed, needed, .. }) =
                 tallies.iter().find(|tally| tally.margin().is_none())
@@ -112,6 +113,9 @@ impl Recovery {
         }
 
         let time = date(log.ledger.tip().ledger_head.time + Duration::from_micros(1))?;
+        if time + MAX_CLOCK_SKEW < own.time {
+            return Err(Error::WrongTime);
+        }
         let checkpoint = log.close(&reports, time)?;
         let Rebuilt { ledger, executions, checkpoints, .. } = log;
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
@@ -253,10 +257,14 @@ impl Rebuilt {
     }
 
     /// Closes the open epoch, and returns the recovery checkpoint.
+    ///
+    /// Anyone can replay the report of a member that has since been lost. So a report keeps a seat only if it erased that
+    /// seat's key, or was made after the seat was given and offers another key than the seat has.
     fn close(&mut self, reports: &[&Report], time: Time) -> Result<Checkpoint, Error> {
         let offers = self.seating.next.iter().filter_map(|seat| {
             let report = reports.iter().find(|report| report.node_key == seat.node_key)?;
-            Some((seat.member, report.offer))
+            let is_later = report.time > self.seating.ledger_head.time && report.offer != seat.voting_key;
+            (is_later || report.erased.contains(&seat.voting_key)).then_some((seat.member, report.offer))
         });
         let keys: FreshKeys = offers.collect();
         let execution = self.ledger.recover(self.seating.epoch().next(), time, &keys)?;
@@ -287,15 +295,15 @@ fn check_distinct(reports: &[&Report]) -> Result<(), Error> {
 }
 
 /// The offer is a standby key until the node first starts under the recovery checkpoint, and a voting key afterwards.
-fn check_own_report(
-    reports: &[&Report],
+fn own_report<'a>(
+    reports: &[&'a Report],
     node_key: PublicKey,
     keyring: Option<&Keyring>,
-) -> Result<(), Error> {
-    let own = reports.iter().find(|report| report.node_key == node_key);
-    let is_held = own.zip(keyring).is_some_and(|(own, keyring)| match keyring.standby() {
+) -> Result<&'a Report, Error> {
+    let own = reports.iter().copied().find(|report| report.node_key == node_key);
+    let held = own.zip(keyring).filter(|(own, keyring)| match keyring.standby() {
         Some(standby) => standby.key() == own.offer,
         None => keyring.public_keys().any(|key| key == own.offer),
     });
-    is_held.then_some(()).ok_or(Error::OwnReportMissing)
+    held.map(|(own, _)| own).ok_or(Error::OwnReportMissing)
 }

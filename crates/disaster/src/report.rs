@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_consensus::{Safety, Standby};
+use epochal_consensus::Safety;
 use epochal_protocol::{
     Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Invalid, NetworkId, Position, PublicKey,
-    Qc, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain, VotingKey,
+    Qc, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain, Time, VotingKey,
 };
 use epochal_storage::{Lane, Recovered, Store, Task};
 
@@ -17,6 +17,8 @@ use crate::Error;
 pub struct Report {
     /// The node that reports.
     pub node_key: PublicKey,
+    /// When it reported, by its own clock.
+    pub time: Time,
     /// Its latest checkpoint.
     pub checkpoint: CertifiedCheckpoint,
     /// The length of its committed log.
@@ -59,7 +61,7 @@ impl SignedReport {
         let signed = SignedMessage { key: report.node_key, message, signature: *signature };
         let flaw = if !signed.holds(network, SigningDomain::Report) {
             Invalid::Signature
-        } else if !Standby::is_possessed(&report.offer, &report.possession, network) {
+        } else if !report.offer.is_offered_by(&report.possession, network, report.node_key) {
             Invalid::Shape("it does not hold the key that it offers")
         } else if report.blocks.iter().any(|block| block.payload.hash() != block.header().payload_hash) {
             Invalid::Shape("a payload is not its block's")
@@ -79,6 +81,7 @@ pub fn stand_down(
     Recovered { signing, state, checkpoints, .. }: Recovered,
     trusted: &CertifiedCheckpoint,
     node_key: &SecretKey,
+    now: Time,
     rng: &mut SeededRng,
 ) -> Result<SignedReport, Error> {
     let kept = checkpoints.as_ref().map(|(latest, _)| &**latest);
@@ -94,13 +97,14 @@ pub fn stand_down(
 
     let mut report = Report {
         node_key: node_key.public(),
+        time: now,
         checkpoint,
         position: Position(0),
         certificates: vec![Qc::clone(safety.high_qc())],
         blocks: Vec::new(),
         erased: standby.erased().to_vec(),
         offer: standby.key(),
-        possession: standby.prove_possession(network),
+        possession: standby.prove_offer(network, node_key.public()),
     };
     if let Some(state) = state {
         // The data can be a commit or two ahead of the signing record.

@@ -23,11 +23,17 @@ pub struct Tally {
 impl Tally {
     /// A report counts by the key that it erased, and not by who made it. A member that had lost its key may have signed
     /// anything with it, and one that reported in an earlier epoch may have been given another since.
-    pub(crate) fn of(committee: &Committee, reports: &[&Report]) -> Self {
+    ///
+    /// `sitting` are the latest seats. A member whose node key changed in mid-handover has one report for both
+    /// committees, so its new key speaks for its old seat too. The old key, which may be stolen, never speaks for the new.
+    pub(crate) fn of(committee: &Committee, sitting: &[Seat], reports: &[&Report]) -> Self {
         let is_witness = |seat: &Seat| {
-            reports
-                .iter()
-                .any(|report| report.node_key == seat.node_key && report.erased.contains(&seat.voting_key))
+            let mut own = sitting.iter().filter(|later| later.member == seat.member).chain([seat]);
+            own.any(|own| {
+                reports
+                    .iter()
+                    .any(|report| report.node_key == own.node_key && report.erased.contains(&seat.voting_key))
+            })
         };
         let seats: Vec<SeatIndex> =
             committee.indices().filter(|&seat| is_witness(&committee[seat])).collect();
@@ -43,5 +49,26 @@ impl Tally {
     /// The most Byzantine stake among the witnesses with which nothing is lost, or `None` if there are too few.
     pub fn margin(&self) -> Option<u128> {
         self.witnessed.checked_sub(self.needed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{Checkpoint, PublicKey};
+
+    use super::*;
+    use crate::branch::tests::{genesis, report_of_branch};
+
+    #[test]
+    fn a_new_node_key_speaks_for_the_old_seat_and_not_the_other_way_round() {
+        let (old, mut new) = (genesis(), genesis());
+        new.next[0].node_key = PublicKey([7; 32]);
+        let is_witness = |seating: &Checkpoint, signer: &Checkpoint| {
+            let Seat { node_key, voting_key, .. } = signer.next[0];
+            let report = Report { node_key, erased: vec![voting_key], ..report_of_branch(1, 0) };
+            Tally::of(&seating.next_committee().unwrap(), &new.next, &[&report]).margin().is_some()
+        };
+        assert!(is_witness(&old, &old) && is_witness(&old, &new) && is_witness(&new, &new));
+        assert!(!is_witness(&new, &old));
     }
 }

@@ -78,6 +78,12 @@ pub enum Error {
     /// The replica rejects the trusted checkpoint.
     #[error("cannot start from the trusted checkpoint: {0}")]
     Untrusted(Invalid),
+    /// The data holds checkpoints that cannot be verified from the one of this epoch, which is trusted.
+    #[error(
+        "the data folder cannot be verified beyond the checkpoint of epoch {0} ({1}); move it aside, or run \
+         `epochal trust renew DIGEST --home DIR` with a recent digest from a source that you trust"
+    )]
+    UnverifiedData(Epoch, Invalid),
     /// The store could not be opened, copied or verified.
     #[error(transparent)]
     Store(#[from] StoreError),

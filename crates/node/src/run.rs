@@ -14,6 +14,7 @@ use tracing_subscriber::EnvFilter;
 use crate::account_index::Index;
 use crate::api::Auth;
 use crate::api::reload::Reloader;
+use crate::home::chain;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::dispatcher::Dispatcher;
@@ -61,6 +62,7 @@ pub fn run_with<M: Machine>(
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
     let (store, recovered) = Store::open(data, keys, home.store_options(&config)?)?;
+    chain::verify(&store, &recovered, &trusted.checkpoint)?;
     let store = Arc::new(store);
     disks.watch(&store);
     let ledger_head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);

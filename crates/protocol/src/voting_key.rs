@@ -43,7 +43,15 @@ impl VotingKey {
         member: MemberId,
         epoch: Epoch,
     ) -> bool {
-        let message = self.possession(network, member, epoch);
+        self.has_signed(&self.possession(network, member, epoch), proof)
+    }
+
+    /// Whether `proof` shows that the key's holder offers it for this node's seat in a recovery checkpoint.
+    pub fn is_offered_by(&self, proof: &BlsSignature, network: NetworkId, node_key: PublicKey) -> bool {
+        self.has_signed(&self.offer(network, node_key), proof)
+    }
+
+    fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
         proof
             .point()
             .zip(self.bls.checked_point())
@@ -52,6 +60,11 @@ impl VotingKey {
 
     fn possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsMessage {
         BlsMessage::new(network, SigningDomain::Possession, &(self, member, epoch))
+    }
+
+    /// It is longer than the message of an answer to a roll call, so neither proof can stand for the other.
+    fn offer(&self, network: NetworkId, node_key: PublicKey) -> BlsMessage {
+        BlsMessage::new(network, SigningDomain::Possession, &(self, node_key))
     }
 }
 
@@ -95,6 +108,11 @@ impl VotingSecret {
     /// Makes the proof that [`VotingKey::is_possessed`] verifies.
     pub fn prove_possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsSignature {
         BlsSignature(self.public.possession(network, member, epoch).sign(&self.bls).compress())
+    }
+
+    /// Makes the proof that [`VotingKey::is_offered_by`] verifies.
+    pub fn prove_offer(&self, network: NetworkId, node_key: PublicKey) -> BlsSignature {
+        BlsSignature(self.public.offer(network, node_key).sign(&self.bls).compress())
     }
 
     /// Signs the message of a [`VoteData`](crate::VoteData) or a [`Checkpoint`](crate::Checkpoint).

@@ -29,7 +29,7 @@ pub struct Args {
     /// Start from the checkpoint with this digest, and not from genesis
     #[arg(long, value_name = "DIGEST")]
     checkpoint: Option<Hash>,
-    /// Accept the recovery checkpoint with this digest. Give one for each disaster that the log has come through
+    /// Demand the recovery checkpoint with this digest. Give one for each disaster since the start of the audit
     #[arg(long = "recovery", value_name = "DIGEST")]
     recoveries: Vec<Hash>,
     /// Audit this file, from `epochal log --export`, and ask no node

@@ -1,5 +1,7 @@
 //! Executes the log's requests again, block by block, and holds the result against what was certified.
 
+use std::collections::BTreeSet;
+
 use epochal_ledger::limits::MAX_EXPIRIES_PER_BLOCK;
 use epochal_ledger::{Damage, Ledger, Tip};
 use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -30,6 +32,12 @@ pub enum Wrong {
          digest of the recovery checkpoint from a source that you trust, and give it as --recovery"
     )]
     Unvouched(Position),
+    /// The committee that the recovery replaced could have certified it all.
+    #[error(
+        "the log does not lead to the recovery checkpoint {0}; it stops short, or is a rival history, or the audit begins \
+         after that checkpoint"
+    )]
+    Unreached(Hash),
     #[error(transparent)]
     Damage(#[from] Damage),
 }
@@ -58,8 +66,8 @@ pub struct Replay {
     /// How far a quorum's signatures have been seen to reach.
     certified: Position,
     is_proven: bool,
-    /// The digests of the recovery checkpoints that were given out of band.
-    recoveries: Vec<Hash>,
+    /// The digests of the recovery checkpoints that were given out of band, and are still to come.
+    recoveries: BTreeSet<Hash>,
     /// Whether a recovery entry or an unsigned checkpoint has come, for which only one of those can vouch.
     awaits_recovery: bool,
     requests: u64,
@@ -71,6 +79,8 @@ impl Replay {
     pub fn new(base: Base, recoveries: Vec<Hash>) -> anyhow::Result<Self> {
         let ledger_head = base.checkpoint.ledger_head;
         let tip = Tip { ledger_head, frontier: base.frontier.clone() };
+        let recoveries =
+            recoveries.into_iter().filter(|&digest| digest != base.checkpoint.digest()).collect();
         Ok(Self {
             ledger: Ledger::open(base.pages.clone(), base.pages.hashes(), tip, CACHE_BYTES)?,
             committee: base.checkpoint.next_committee()?,
@@ -105,6 +115,9 @@ impl Replay {
         self.execute_block()?;
         if !self.is_proven {
             return Err(self.uncertified("it ends without a certificate"));
+        }
+        if let Some(&digest) = self.recoveries.first() {
+            return Err(Wrong::Unreached(digest));
         }
         self.ledger.check_supply()?.map_err(|imbalance| Wrong::At(self.certified, imbalance.to_string()))?;
         let currencies = self.ledger.currencies().to_vec();
@@ -185,7 +198,7 @@ impl Replay {
     fn authenticate(&mut self, certified: &CertifiedCheckpoint) -> Result<(), Wrong> {
         let checkpoint = &certified.checkpoint;
         let is_recovery = checkpoint.recovers_from(self.base.checkpoint.digest());
-        if is_recovery && self.recoveries.contains(&checkpoint.digest()) {
+        if is_recovery && self.recoveries.remove(&checkpoint.digest()) {
             self.awaits_recovery = false;
         } else if is_recovery || self.awaits_recovery {
             return Err(Wrong::Unvouched(self.certified));

@@ -86,9 +86,16 @@ fn every_documented_shape_is_what_the_command_prints() {
         ),
         ("verify", "verify --home stopped/validator-0"),
         ("backup and restore", "backup --home stopped/validator-0 --to backup"),
+        ("disaster report", "disaster report --home stopped/validator-0 --erase-voting-keys --out report"),
+        ("disaster plan and disaster check", "disaster plan report --home stopped/validator-0 --out plan"),
     ] {
         examples.check(heading, &stdout(line));
     }
+    let digest =
+        command::json(folder.path(), "disaster check plan --home stopped/validator-0")["digest"].take();
+    let sign =
+        format!("disaster sign plan --digest {} --key new.key --out approval", digest.as_str().unwrap());
+    examples.check("disaster sign and disaster adopt", &stdout(&sign));
     examples.check("A remark", &stderr("statement 1"));
     examples.check("An error", &stderr("balance 99"));
     assert!(examples.0.is_empty(), "never checked: {:?}", examples.0.keys());

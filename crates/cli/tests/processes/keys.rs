@@ -146,3 +146,20 @@ fn commands_that_share_a_module_and_race_for_sequences_each_pay_once() {
     ));
     assert_eq!(desk.cluster.json("balance 1")["balance"], 1_000_008);
 }
+
+#[test]
+fn an_operator_approves_a_recovery_with_a_key_that_never_leaves_the_module() {
+    let mut desk = Desk::with_token();
+    let operator = desk.uri("operator");
+    let operator_key = desk.run(&format!("epochal keygen {operator}"));
+    desk.cluster.as_operator(0, &format!("member rotate-operator-key {operator_key}"));
+    desk.cluster.kill(0);
+
+    desk.run("epochal disaster report --home node-0 --erase-voting-keys --out report");
+    let digest = desk.cluster.json("disaster plan report --home node-0 --out plan")["digest"].take();
+    let plan = format!("plan --digest {}", digest.as_str().unwrap());
+    desk.run(&format!("epochal disaster sign {plan} --key operator-0.key --out retired"));
+    desk.cluster.fails(&format!("disaster adopt {plan} retired --home node-0"), 1, "operators with 0 of");
+    desk.run(&format!("epochal disaster sign {plan} --key {operator} --out approval"));
+    desk.run(&format!("epochal disaster adopt {plan} approval --home node-0"));
+}

@@ -6,6 +6,7 @@ mod bad_input;
 mod cluster;
 mod command;
 mod disaster;
+mod disaster_aftermath;
 mod documents;
 mod flooding;
 mod health;

@@ -15,6 +15,7 @@ use epochal_storage::{
 };
 use rand::Rng;
 
+use crate::home::chain;
 use crate::{Config, Error, History, Home, Result};
 
 /// An archive that could not be opened. Every call fails with the reason.
@@ -79,6 +80,7 @@ impl Home {
         self.check_for_conflict()?;
         let (data, keys) = self.disks()?;
         let (store, recovered) = Store::open(data, keys, self.store_options(&config)?)?;
+        chain::verify(&store, &recovered, &self.trusted()?.checkpoint)?;
         Ok(StoppedNode { store, recovered, lock })
     }
 

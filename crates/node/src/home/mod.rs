@@ -3,6 +3,7 @@
 //!
 //! This module owns the layout. Files are replaced atomically, and whatever changes `data/` or `keys/` holds the lock.
 
+pub(crate) mod chain;
 pub mod config;
 mod conflict;
 pub mod credential;

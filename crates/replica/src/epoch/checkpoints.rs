@@ -102,7 +102,7 @@ pub(crate) fn recall(cx: &Context, given: &Checkpoint, safety: &Safety, out: &mu
 }
 
 /// Makes the light client open again to evidence against the checkpoints that were read back. Fails, with advice for the
-/// operator, if they do not start with the one that was given, or cross a recovery, as those of a restored backup might.
+/// operator, if they do not start with the one that was given.
 pub(crate) fn restore_trust(
     light_client: &mut LightClient,
     Recall { given, started_at }: Recall,
@@ -113,9 +113,6 @@ pub(crate) fn restore_trust(
         return Err("its disks follow a history that the trusted checkpoint rules out; \
                     move the data folder aside, delete the keys folder, and start it again"
             .into());
-    }
-    if chain.iter().skip(1).any(|kept| kept.is_unsigned()) {
-        return Err(format!("its disks hold a history that it cannot verify: {}", Invalid::Unsigned));
     }
     let start = &started_at.checkpoint;
     if light_client.pinned() == start && light_client.check(now).is_ok() {

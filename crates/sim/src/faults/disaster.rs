@@ -23,9 +23,9 @@ impl World {
         }
         self.note(id, "stood down");
         let (store, recovered) = self.open_store(id)?;
-        let machine = &self.machines[id];
+        let (machine, now) = (&self.machines[id], self.clock(id));
         let node_key = &self.participants.banks[machine.bank].node;
-        stand_down(&store, recovered, &machine.trusted, node_key, &mut self.rng.fork())
+        stand_down(&store, recovered, &machine.trusted, node_key, now, &mut self.rng.fork())
     }
 
     /// Signs any report with a machine's node key, as a Byzantine survivor would.

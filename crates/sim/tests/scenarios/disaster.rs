@@ -15,7 +15,7 @@ use crate::handover::{Step, reach};
 use crate::script::*;
 
 /// A quorum is five of these, and a blocking set three.
-fn seven(seed: u64) -> Verdict<World> {
+pub fn seven(seed: u64) -> Verdict<World> {
     running(Plan { seed, load: Some(ms(5)), ..Plan::calm(&[10; 7]) })
 }
 
@@ -26,13 +26,13 @@ fn destroy(world: &mut World, ids: &[MachineId]) {
     }
 }
 
-fn stand_down(world: &mut World, ids: &[MachineId]) -> Vec<SignedReport> {
+pub fn stand_down(world: &mut World, ids: &[MachineId]) -> Vec<SignedReport> {
     ids.iter().map(|&id| world.stand_down(id).expect("its disks work")).collect()
 }
 
 /// The rest of the runbook. The first survivor that can drafts the plan, each that can adopts it, and those that lag are
 /// given its digest. It starts nobody.
-fn agree(world: &mut World, survivors: &[MachineId], reports: &[SignedReport]) -> Verdict<RecoveryPlan> {
+pub fn agree(world: &mut World, survivors: &[MachineId], reports: &[SignedReport]) -> Verdict<RecoveryPlan> {
     let drafts: Vec<_> = survivors.iter().map(|&id| world.draft_plan(id, reports, Loss::Refused)).collect();
     let plan =
         drafts.iter().flatten().next().unwrap_or_else(|| panic!("nobody can draft a plan: {drafts:?}"));
@@ -52,7 +52,7 @@ fn agree(world: &mut World, survivors: &[MachineId], reports: &[SignedReport]) -
 }
 
 /// Starts the survivors, and demands that every request in doubt settles and that each serves every receipt.
-fn carry_on(world: &mut World, survivors: &[MachineId], plan: &RecoveryPlan) -> Verdict {
+pub fn carry_on(world: &mut World, survivors: &[MachineId], plan: &RecoveryPlan) -> Verdict {
     let in_doubt = world.requests_so_far();
     survivors.iter().try_for_each(|&id| world.start(id))?;
     assert!(settle(world, None)?.epoch > plan.checkpoint.epoch());
@@ -273,7 +273,9 @@ fn false_reports_are_refused_or_harmless() -> Verdict {
     assert!(refusal(&|it| it.offer = reports[0].report.offer).contains("does not hold"));
     let copied =
         |it: &mut Report| (it.offer, it.possession) = (reports[0].report.offer, reports[0].report.possession);
-    assert!(refusal(&copied).contains("SharedKey"));
+    assert!(refusal(&copied).contains("does not hold"));
+    let twice = world.draft_plan(honest[0], &[&reports[..], &reports[..1]].concat(), Loss::Refused);
+    assert!(matches!(twice, Err(Error::SharedKey(..))), "{twice:?}");
     assert!(refusal(&|it| it.position = Position(u64::MAX)).contains("Behind"));
     let stranger = (0..7).find(|id| !behind[..4].contains(id)).expect("there are seven");
     let impersonated = world.history.seats(Epoch(1))[stranger].node_key;

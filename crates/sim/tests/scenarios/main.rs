@@ -12,6 +12,7 @@ mod confirming;
 mod copying;
 mod crowding;
 mod disaster;
+mod disaster_attacks;
 mod execution;
 mod halts;
 mod handover;

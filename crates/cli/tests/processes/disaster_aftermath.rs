@@ -1,0 +1,107 @@
+//! What backups, archives and audits make of a log that has come through a disaster.
+
+use std::fs;
+
+use epochal_node::{Config, History, Home};
+use epochal_protocol::Epoch;
+use epochal_replica::Role;
+
+use crate::cluster::Cluster;
+use crate::command::until;
+use crate::traffic::Traffic;
+
+/// Bank 1 is lost in epoch 1, and bank 0 carries on alone, with an archive. `before.bin` is the log up to the disaster.
+/// Returns the digest of the recovery checkpoint.
+fn recovered() -> (Cluster, String) {
+    let mut cluster = Cluster::found(&[100; 2], "");
+    let home = Home::at(cluster.path().join("node-0"));
+    let history = History { segment_kib: 32, archive: Some("archive".into()), ..History::default() };
+    home.set_config(&Config { history, ..home.config().unwrap() }).unwrap();
+    (0..2).for_each(|node| cluster.start(node));
+    (0..2).for_each(|node| cluster.await_role(node, Role::Voting));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    cluster.succeeds("log --export before.bin");
+    (0..2).for_each(|node| cluster.kill(node));
+
+    cluster.succeeds("disaster report --home node-0 --erase-voting-keys --out report");
+    let digest = cluster.json("disaster plan report --home node-0 --out plan")["digest"].take();
+    let digest = digest.as_str().unwrap().to_owned();
+    for bank in 0..2 {
+        cluster.succeeds(&format!(
+            "disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}"
+        ));
+    }
+    cluster.succeeds(&format!("disaster adopt plan ok-0 ok-1 --digest {digest} --home node-0"));
+    cluster.genesis = digest.parse().unwrap();
+    cluster.use_nodes([0]);
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.succeeds(&format!("trust renew {digest}"));
+    (cluster, digest)
+}
+
+/// Puts a backup of node 0 in the place of node 1's data.
+fn restore_later_backup(cluster: &Cluster) {
+    cluster.succeeds("backup --home node-0 --to backup");
+    fs::remove_dir_all(cluster.path().join("node-1/data")).unwrap();
+    cluster.succeeds("restore --home node-1 --from backup");
+}
+
+/// Runs transfers until the archive reaches into that epoch.
+fn archive_into(cluster: &Cluster, digest: &str, epoch: u64) {
+    let traffic = Traffic::start(cluster, 1);
+    let audit = format!("audit genesis.json --archive node-0/archive --recovery {digest} --json");
+    until("the epoch is archived", || {
+        let (_, printed, _) = crate::command::run(cluster.path(), &audit);
+        serde_json::from_str::<serde_json::Value>(&printed).is_ok_and(|found| found["epoch"] == epoch)
+    });
+    traffic.finish(cluster);
+}
+
+#[test]
+fn an_archive_is_audited_across_a_recovery_only_with_its_digest() {
+    let (mut cluster, digest) = recovered();
+    archive_into(&cluster, &digest, 2);
+    cluster.kill(0);
+    cluster.fails("audit genesis.json --archive node-0/archive", 1, "give it as --recovery");
+    assert_eq!(
+        cluster.json(&format!("verify --archive node-0/archive --digest {digest}"))["proved"][0][0],
+        1
+    );
+}
+
+/// The old committee's keys can certify such a log, and the digest is all that tells it from the true one.
+#[test]
+fn an_audit_fails_a_log_that_never_reaches_the_recovery_that_it_was_given() {
+    let (cluster, digest) = recovered();
+    cluster.fails(&format!("audit genesis.json --log before.bin --recovery {digest}"), 1, "does not lead to");
+    cluster.succeeds(&format!("audit genesis.json --recovery {digest} --save state.bin"));
+    cluster.succeeds(&format!("audit state.bin --checkpoint {digest} --recovery {digest}"));
+}
+
+#[test]
+fn a_backup_that_was_refused_leaves_no_trust_behind() {
+    let (mut cluster, _) = recovered();
+    restore_later_backup(&cluster);
+    cluster.fails("node --home node-1", 1, "no committee signed");
+    fs::remove_dir_all(cluster.path().join("node-1/data")).unwrap();
+    cluster.start(1);
+    assert_eq!(cluster.status(1).epoch, Epoch(1));
+}
+
+#[test]
+fn a_backup_that_lacks_the_recovery_checkpoint_carries_no_node_across_it() {
+    let (mut cluster, digest) = recovered();
+    cluster.close_epoch();
+    archive_into(&cluster, &digest, 3);
+    restore_later_backup(&cluster);
+    fs::remove_file(cluster.path().join("node-1/data/checkpoint-0000000001")).unwrap();
+    let report = "disaster report --home node-1 --erase-voting-keys --out report";
+    for command in [report, "node --home node-1"] {
+        cluster.fails(command, 1, "a checkpoint is missing");
+    }
+
+    cluster.succeeds(&format!("trust renew {digest} --home node-1"));
+    cluster.start(1);
+    cluster.await_role(1, Role::Observing);
+}
