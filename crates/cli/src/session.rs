@@ -66,7 +66,7 @@ impl Session {
         Ok(holder.context("no governor has that key; if one should, name it with --as NUMBER")?.0)
     }
 
-    /// What some node says of the network, once it has reached every position that this client has seen. None of it
+    /// What some node says of the network, once it has a ledger with every position that this client has seen. None of it
     /// is proved.
     pub async fn node_status(&self) -> Result<Status> {
         let catch_up = async {
@@ -74,7 +74,7 @@ impl Session {
                 let detail = self.client.status(self.timeout).await?.detail;
                 let status: Status = serde_json::from_str(&detail)
                     .context("cannot understand the node's status; is it of another version?")?;
-                if status.position >= self.client.seen() {
+                if status.governance.is_some() && status.position >= self.client.seen() {
                     return Ok(status);
                 }
                 tokio::time::sleep(STATUS_RETRY).await;
