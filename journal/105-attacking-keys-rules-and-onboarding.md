@@ -29,6 +29,15 @@ Simulated clients had come to accept `WrongKey` from any node, for the member wh
 whose position is behind, so the simulator would have missed one that refused a key which it should know. It now demands that the key was set after the
 position in the reply. Plain HTTP to a TLS port is now also tried with the right token.
 
+Seeds 0 to 1599 of the family `administration` pass that stricter check. The last 1,500 met the refusal 40 times, always from a node that was behind.
+
+## Rekeying on real processes
+
+`bench/audit --rekeying --rate 1000` passed seeds 961 to 966, with 192,171 transfers and 25 handovers, on a test build and
+a machine with four times as much work as cores. Seeds 963 and 964 had maximum latencies of 16.5 s and 18.1 s, though commits never stopped for
+over 2.8 s between faults. Without `--rekeying` they had 4.2 s and 3.6 s, and a second run with it had 7.1 s and 3.9 s. The cause is not known,
+and should be looked for on a quiet machine.
+
 ## Found by reading, and not mended
 
 - **A caller shows one token to all its endpoints**, so any of those banks can use up that credential's budgets at the others. It needs a token for each
