@@ -108,6 +108,7 @@ a transfer's. The files and types that they name may have moved.
 | 081 | [No failover into an overload](081-no-failover-into-an-overload.md) | Corrected by [086](086-resting-the-api-threads.md), and revised by [087](087-overload-in-the-sdk.md) |
 | 086 | [Resting the API's threads, again](086-resting-the-api-threads.md) | |
 | 087 | [What an overload does to a client](087-overload-in-the-sdk.md) | |
+| 088 | [Counting the mechanisms](088-counting-the-mechanisms.md) | |
 | 049 | [Shared resources are divided by member, in bytes](049-shares-by-member.md) | |
 | 054 | [Dividing the shell's resources](054-dividing-the-shells-resources.md) | |
 | 055 | [No report of success or of final failure on one node's word](055-no-report-on-one-nodes-word.md) | |
