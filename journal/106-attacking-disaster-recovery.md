@@ -2,7 +2,7 @@
 
 **Problem.** A recovery checkpoint is the one exception to promise 3, so someone who had written none of it attacked it before it was merged.
 We found no way to lose or move a saved transfer within [the bound](../docs/disaster.md#what-can-be-lost). We found two ways across a recovery without
-its digest, one false verdict from the audit, and five ways to block a recovery that the bound allows.
+its digest, one false verdict from the audit, and five ways to block a recovery that the bound allows. Using a recovered network showed two more faults.
 
 | Attack | Cause | Fix |
 |---|---|---|
@@ -14,6 +14,11 @@ its digest, one false verdict from the audit, and five ways to block a recovery 
 | As drafter, date the plan just after the last block, which shortens or ends its trusting period | Only the last block bounded it from below | Each survivor refuses a plan that is dated over a minute before its own report |
 | As leader, spoil the signatures on a justify. An honest report that holds the block is called false | A node skips the signatures of a QC that it knows | Such a justify is passed over |
 | None: a node key changes in mid-handover, and its member can witness for only one committee | Each seat demanded its own node key | The new key speaks for both |
+| None: ask for a statement after any recovery. The index has stopped for good, and feeds with it | The indexer executes the log a second time, and knew only ordinary blocks | It replays as a replica does, and waits for the rest of a block that may be a recovery's |
+| None: repeat `adopt` after the next close. It asks for a new report, which erases the node's keys | Only a log that ended at the checkpoint counted as adopted | So does one in a later epoch |
+
+Two attacks failed. In 500 seeds the correct machines stood down one by one amid random faults and attacks, and the rest ran on after the plan was
+made. They committed nothing that it lacked. The Python and Java SDKs refuse a real recovered network without its digest, and read across the recovery with it.
 
 ## Options
 
@@ -32,4 +37,4 @@ must also differ from the key that the seat has.
 - A liar can still delay a plan by one round, by claiming a longer log. The message names it.
 - Whoever stole a lost member's node key can report for it, or answer a later roll call. That member counts as Byzantine.
 - The checker of recorded histories rejects the close of a recovery, so it cannot yet judge a run that crosses one.
-- The models know nothing of offers, dates, node keys, disks or the audit, which is where all eight faults lay.
+- The models know nothing of offers, dates, node keys, disks, the audit or the index, which is where all ten faults lay.

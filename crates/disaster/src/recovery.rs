@@ -41,10 +41,11 @@ pub struct Survivor<'a> {
 }
 
 impl Survivor<'_> {
-    /// Whether its log already ends at the plan's checkpoint, so that there is nothing left to check or to write.
+    /// Whether its log already ends at the plan's checkpoint or in a later epoch, so that there is nothing left to check or
+    /// to write. The caller must see that this checkpoint is its trust anchor.
     pub fn has_adopted(&self, plan: &Plan) -> bool {
-        let state = self.recovered.state.as_ref();
-        state.is_some_and(|state| state.ledger.tip().ledger_head == plan.checkpoint.ledger_head)
+        let head = self.recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
+        head.is_some_and(|head| head == plan.checkpoint.ledger_head || head.epoch > plan.checkpoint.epoch())
     }
 }
 

@@ -1,8 +1,8 @@
-//! What backups, archives and audits make of a log that has come through a disaster.
+//! What backups, archives, audits and statements make of a log that has come through a disaster.
 
 use std::fs;
 
-use epochal_node::{Config, History, Home};
+use epochal_node::{Config, History, Home, Statements};
 use epochal_protocol::Epoch;
 use epochal_replica::Role;
 
@@ -16,7 +16,8 @@ fn recovered() -> (Cluster, String) {
     let mut cluster = Cluster::found(&[100; 2], "");
     let home = Home::at(cluster.path().join("node-0"));
     let history = History { segment_kib: 32, archive: Some("archive".into()), ..History::default() };
-    home.set_config(&Config { history, ..home.config().unwrap() }).unwrap();
+    let statements = Some(Statements { genesis: "../genesis.json".into(), accounts_csv: None });
+    home.set_config(&Config { history, statements, ..home.config().unwrap() }).unwrap();
     (0..2).for_each(|node| cluster.start(node));
     (0..2).for_each(|node| cluster.await_role(node, Role::Voting));
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
@@ -104,4 +105,24 @@ fn a_backup_that_lacks_the_recovery_checkpoint_carries_no_node_across_it() {
     cluster.succeeds(&format!("trust renew {digest} --home node-1"));
     cluster.start(1);
     cluster.await_role(1, Role::Observing);
+}
+
+#[test]
+fn account_statements_go_on_across_a_recovery() {
+    let (cluster, _) = recovered();
+    cluster.succeeds("transfer --from 0 --to 1 --amount 2");
+    let statement = cluster.succeeds("statement 1 --json");
+    let lines = statement.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert_eq!(Vec::from_iter(lines.filter_map(|line| line["change"].as_i64())), [1, 2]);
+}
+
+/// It must not ask for a new report, which would erase the keys that the node now votes with.
+#[test]
+fn adopting_again_after_the_network_has_gone_on_changes_nothing() {
+    let (mut cluster, digest) = recovered();
+    cluster.close_epoch();
+    cluster.kill(0);
+    cluster.succeeds(&format!("disaster adopt plan ok-0 ok-1 --digest {digest} --home node-0"));
+    cluster.start(0);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 2");
 }

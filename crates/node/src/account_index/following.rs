@@ -32,7 +32,7 @@ impl Index {
         let mut indexer = spawn_blocking(open).await??;
         loop {
             self.reached.send_replace(Some(indexer.position()));
-            let reply = caller.ask(Call::Log { from: indexer.position().next(), limit: usize::MAX }).await;
+            let reply = caller.ask(Call::Log { from: indexer.wanted(), limit: usize::MAX }).await;
             if let Ok(Response::Log(page)) = reply.answer {
                 indexer = spawn_blocking(move || indexer.take(page).map(|()| indexer)).await??;
                 if indexer.position() < reply.position {

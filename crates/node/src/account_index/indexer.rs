@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use epochal_ledger::{Genesis, Ledger, Tip};
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::{AccountId, ClientId, Entry, LogPage, NetworkId, Outcome, Position, Sender};
+use epochal_protocol::{AccountId, ClientId, Content, Entry, LogPage, NetworkId, Outcome, Position, Sender};
 
 use super::error::IndexError;
 use super::store::{Batch, IndexStore, Row};
@@ -18,6 +18,8 @@ use crate::{Import, limits};
 pub struct Indexer {
     ledger: Ledger,
     store: Arc<IndexStore>,
+    /// The start of a block at the end of the last page, too short to tell whether that block is a disaster recovery.
+    unfinished: Vec<Entry>,
 }
 
 impl Indexer {
@@ -46,7 +48,7 @@ impl Indexer {
             }
         };
         let ledger = Ledger::open(store.clone(), store.page_hashes()?, tip, limits::STATEMENT_CACHE_BYTES)?;
-        Ok(Self { ledger, store })
+        Ok(Self { ledger, store, unfinished: Vec::new() })
     }
 
     /// The last position that has been indexed.
@@ -54,16 +56,28 @@ impl Indexer {
         self.ledger.tip().ledger_head.position
     }
 
-    /// Indexes the page of the log that begins just after [`Self::position`]. It fails if execution differs from
-    /// the log.
+    /// Where the next page must begin.
+    pub fn wanted(&self) -> Position {
+        self.unfinished.last().map_or(self.position(), |entry| entry.position).next()
+    }
+
+    /// Indexes the page of the log that begins at [`Self::wanted`]. It fails if execution differs from the log.
     pub fn take(&mut self, LogPage { proved, commit_proof }: LogPage) -> Result<(), IndexError> {
         let diverges = IndexError::Diverges(self.position().next());
-        if Frontier::new(self.position().0, proved.proof.before).as_ref() != Some(&self.ledger.tip().frontier)
-        {
+        let (mut entries, mut before) =
+            (std::mem::take(&mut self.unfinished), self.ledger.tip().frontier.clone());
+        entries.iter().for_each(|entry| before.push(entry.hash(), |_, _| ()));
+        if Frontier::new(before.leaves(), proved.proof.before) != Some(before) {
             return Err(diverges);
         }
+        entries.extend(proved.entries);
+        let end = commit_proof.ledger_head().map(|proven| proven.position);
+        if entries.last().map(|entry| entry.position) != end {
+            self.unfinished = entries.split_off(entries.len() - possible_recovery(&entries));
+        }
+
         let mut batch = Batch::default();
-        for block in proved.entries.chunk_by(|a, b| a.time == b.time) {
+        for block in entries.chunk_by(|a, b| a.time == b.time) {
             self.execute(block, &mut batch)?;
         }
         let ours = self.ledger.tip().ledger_head;
@@ -83,7 +97,7 @@ impl Indexer {
     /// that are beyond the page, such as the close of an epoch. They are indexed too, and the next page follows them.
     fn execute(&mut self, block: &[Entry], batch: &mut Batch) -> Result<(), IndexError> {
         let requests: Vec<_> = block.iter().filter_map(|entry| Some(entry.request()?.0.clone())).collect();
-        let execution = self.ledger.execute(block[0].epoch, block[0].time, &requests)?;
+        let execution = self.ledger.replay(block, &requests)?;
         if !execution.entries.starts_with(block) {
             return Err(IndexError::Diverges(block[0].position));
         }
@@ -132,5 +146,79 @@ impl Indexer {
             }
         }
         Ok(())
+    }
+}
+
+/// The length of the last block, if it may be the start of a recovery's, which cannot be executed without its close.
+fn possible_recovery(entries: &[Entry]) -> usize {
+    let precedes_close = |entry: &Entry| {
+        matches!(entry.content, Content::DayEnd { .. } | Content::Expired(_) | Content::DisasterRecovery)
+    };
+    let last = entries.chunk_by(|a, b| a.time == b.time).next_back();
+    last.filter(|block| block.iter().all(precedes_close)).map_or(0, <[Entry]>::len)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use epochal_ledger::{Founder, FreshKeys, Rules};
+    use epochal_protocol::log_tree::RangeProof;
+    use epochal_protocol::{
+        CommitProof, Epoch, MemberId, ProvedEntries, SecretKey, Stake, Time, VotingSecret,
+    };
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn indexer(folder: &TempDir) -> Indexer {
+        let (key, secret) =
+            (|seed| SecretKey::from_seed(&[seed; 32]).public(), VotingSecret::from_seed(&[1; 64]));
+        let founder = Founder {
+            name: "Bank".into(),
+            operator_key: key(1),
+            node_key: key(2),
+            voting_key: secret.public(),
+            possession: secret.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0)),
+            address: "bank:7100".into(),
+            stake: Stake(1000),
+            ceiling: None,
+        };
+        let genesis = Genesis {
+            name: "Test".into(),
+            time: Time(1),
+            rules: Rules::default(),
+            governors: vec![key(3)],
+            governor_threshold: 1,
+            founders: vec![founder],
+            clients: Vec::new(),
+            accounts: Vec::new(),
+            currencies: Vec::new(),
+        };
+        let network = genesis.build(std::iter::empty(), |_, _, _| Ok::<_, IndexError>(())).unwrap().network;
+        Indexer::open(Arc::new(IndexStore::open(folder.path()).unwrap()), network, &genesis, None).unwrap()
+    }
+
+    #[test]
+    fn a_page_may_end_anywhere_in_the_block_of_a_recovery() {
+        let folders = [(); 2].map(|()| TempDir::new().unwrap());
+        let [mut source, mut follower] = folders.each_ref().map(indexer);
+        let keys = FreshKeys::from([(MemberId(0), VotingSecret::from_seed(&[2; 64]).public())]);
+        let days_later = Time(1) + Duration::from_secs(3 * 86_400);
+        let block = source.ledger.recover(Epoch(1), days_later, &keys).unwrap();
+        assert!(matches!(block.entries[0].content, Content::DayEnd { .. }));
+
+        let mut frontier = Frontier::default();
+        for entry in &block.entries {
+            assert_eq!(follower.wanted(), entry.position);
+            let proof =
+                RangeProof { before: frontier.peaks().map(|(_, hash)| hash).collect(), after: Vec::new() };
+            let proved = ProvedEntries { entries: vec![entry.clone()], proof };
+            follower
+                .take(LogPage { proved, commit_proof: CommitProof::Checkpoint(Arc::new(block.ledger_head)) })
+                .unwrap();
+            frontier.push(entry.hash(), |_, _| ());
+        }
+        assert_eq!(follower.ledger.tip().ledger_head, block.ledger_head);
     }
 }

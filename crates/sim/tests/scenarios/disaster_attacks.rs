@@ -1,10 +1,12 @@
-//! Attempts to block a disaster recovery, or to bias its seats, with copied reports and false dates.
+//! Attempts to block a disaster recovery, or to bias its seats, with copied reports and false dates, and to commit
+//! behind its back.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use epochal_disaster::{Error, Loss, Plan, Report, SignedReport};
 use epochal_protocol::MemberId;
-use epochal_sim::{Crash, Verdict, World, seconds};
+use epochal_sim::{Crash, FaultPhase, PROGRESS_LIMIT, Verdict, World, ms, seconds};
 
 use crate::disaster::{agree, carry_on, seven, stand_down};
 
@@ -75,4 +77,58 @@ fn a_plan_that_is_dated_a_little_early_makes_no_report_good_for_the_next_disaste
     let second = world.draft_plan(0, &reports, Loss::Refused).expect("a blocking set has reported");
     assert_eq!(second.checkpoint.next.len(), 2);
     Ok(())
+}
+
+/// Nobody is really lost. Correct machines stand down one by one amid random faults, attacks and churn, until some plan
+/// can be made. All the others then run on for a while, and whatever they commit must be in that plan.
+fn rest_runs_on(seed: u64) -> Verdict {
+    let mut world = World::new(epochal_sim::Plan::draw(seed))?;
+    let mut phase = FaultPhase::new(&world);
+    (0..=seed % 8).try_for_each(|_| phase.inject_round(&mut world))?;
+    world.machines().for_each(|id| world.skew_clock(id, 0));
+
+    let mut sound = Vec::from_iter(phase.sound().iter().copied());
+    let first = seed as usize % sound.len();
+    sound.rotate_left(first);
+    let (mut survivors, mut reports, mut plan) = (Vec::new(), Vec::new(), None);
+    for id in sound {
+        world.run_for(ms(seed * 7 % 90))?;
+        world.crash(id, Crash::PowerLoss);
+        world.disks(id).iter().for_each(|disk| disk.mend());
+        survivors.push(id);
+        reports.extend(stand_down(&mut world, &[id]));
+        plan =
+            survivors.iter().find_map(|&id| Some((id, world.draft_plan(id, &reports, Loss::Refused).ok()?)));
+        if plan.is_some() {
+            break;
+        }
+    }
+    let (drafter, plan) = plan.expect("a quorum of correct machines has reported");
+
+    world.clear_faults();
+    let others: Vec<_> = world.machines().filter(|id| !survivors.contains(id)).collect();
+    others.iter().try_for_each(|&id| world.start(id))?;
+    world.run_for(seconds(3))?;
+    let approvals = world.approvals(&plan, world.machines());
+    world.adopt_plan(drafter, &plan, &approvals, Loss::Refused)?.expect("it drafted the plan");
+    survivors.iter().for_each(|&id| world.give_digest(id, &plan));
+    world.renew_clients_trust(&plan.checkpoint);
+    survivors.iter().try_for_each(|&id| world.start(id))?;
+    let payment = world.pay(Some(drafter));
+    world.run_until("a transfer is saved", PROGRESS_LIMIT, |world| world.saved(payment).is_some())
+}
+
+fn rest_runs_on_for(mut seeds: Range<u64>) -> Verdict {
+    seeds.try_for_each(|seed| rest_runs_on(seed).inspect_err(|_| eprintln!("seed {seed}")))
+}
+
+#[test]
+fn validators_that_run_on_through_a_recovery_commit_nothing_that_it_lacks() -> Verdict {
+    rest_runs_on_for(0..16)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn validators_that_run_on_through_a_recovery_commit_nothing_that_it_lacks_over_many_seeds() -> Verdict {
+    rest_runs_on_for(16..500)
 }
