@@ -152,6 +152,12 @@ impl Fixture {
         Qc::root(&self.cx.committee)
     }
 
+    /// The same as if its view had failed, so that the next view's first block is awaited. It would not verify.
+    pub fn root_qc_after_timeout(&self) -> Qc {
+        let root = self.root_qc().into_inner();
+        Qc { vote_data: VoteData { last: false, ..root.vote_data }, ..root }
+    }
+
     /// A QC on the block that commits nothing.
     pub fn qc(&self, block: &Block) -> Verified<Qc> {
         certify(&self.cx.committee, vote_data(block.header()))

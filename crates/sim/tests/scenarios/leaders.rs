@@ -70,7 +70,7 @@ fn a_turn_that_is_sat_out_is_told_apart_from_that_of_a_dead_leader() -> Verdict 
 }
 
 #[test]
-fn a_leader_that_turns_slow_hands_over_early_and_in_good_order() -> Verdict {
+fn a_leader_that_turns_slow_hands_over_on_time_and_in_good_order() -> Verdict {
     let mut world = in_their_stride()?;
     wait(&mut world, "it is next", |world| world.next_leaders(0).next() == Some(SLOW))?;
     let timeouts = world.coverage.count("TimedOut");
@@ -164,14 +164,16 @@ fn while_views_fail_each_leader_is_sent_only_what_its_small_blocks_could_use() -
 /// A heartbeat that carried a QC which voters had heard left them two heartbeats without news.
 #[test]
 fn a_leader_is_not_timed_out_in_the_lull_after_a_transfer() -> Verdict {
-    // The term must be long enough to hold those heartbeats.
-    let tuning = Tuning { term_ms: 1000, ..Tuning::default() };
-    let mut world = running(Plan { tuning, load: None, ..Plan::calm(&[25; 4]) })?;
-    wait_for_a_fresh_term_of_m0(&mut world)?;
-    let timeouts = world.coverage.count("TimedOut");
-    settle(&mut world, Some(1))?;
-    world.run_for(seconds(1))?;
-    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    // Only the longer term can hold those heartbeats.
+    for term_ms in [Tuning::default().term_ms, 1000] {
+        let tuning = Tuning { term_ms, ..Tuning::default() };
+        let mut world = running(Plan { tuning, load: None, ..Plan::calm(&[25; 4]) })?;
+        wait_for_a_fresh_term_of_m0(&mut world)?;
+        let timeouts = world.coverage.count("TimedOut");
+        settle(&mut world, Some(1))?;
+        world.run_for(seconds(1))?;
+        assert_eq!(world.coverage.count("TimedOut"), timeouts, "with terms of {term_ms} ms");
+    }
     Ok(())
 }
 
@@ -189,4 +191,26 @@ fn a_censor_that_leads_just_after_everyone_has_stalled_keeps_nobody_waiting_five
     world.run_for(ms(50))?;
     let payment = world.pay(Some(honest));
     world.run_until("the transfer is saved", seconds(5), |world| world.saved(payment).is_some())
+}
+
+/// Its own terms are the only ones with requests, and it makes its rounds long.
+#[test]
+fn one_leader_cannot_stretch_the_terms_of_an_idle_network() -> Verdict {
+    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&[25; 4]) })?;
+    world.delay_link(SLOW, ms(80));
+    world.lose_messages(Box::new(|from, _, message| {
+        from == SLOW && matches!(message, Message::Forward { .. })
+    }));
+    for _ in 0..9 {
+        let payment = world.pay(Some(SLOW));
+        world.stop_retrying();
+        let before = world.history.position();
+        wait(&mut world, &format!("{payment:?} is placed"), |world| world.history.position() > before)?;
+        wait(&mut world, "another leads", |world| leader(world, 0) != SLOW)?;
+    }
+    for honest in [0, 2, 3] {
+        let turn = next_turn(&mut world, honest)?;
+        assert!(turn < ms(world.plan.tuning.term_ms + 100), "m{honest} led for {turn:?}");
+    }
+    Ok(())
 }

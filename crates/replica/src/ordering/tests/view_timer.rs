@@ -48,7 +48,7 @@ impl Scene {
     /// Shows headers by which the present leader waited so long for a QC.
     fn show_round(&mut self, round: Duration) {
         let (view, fixture) = (self.timer.view(), &mut self.fixture);
-        let first = fixture.block(view.0, fixture.tree.root(), &fixture.root_qc());
+        let first = fixture.block(view.0, fixture.tree.root(), &fixture.root_qc_after_timeout());
         let second = fixture.block(view.0, at(&first), &fixture.qc(&first));
         for header in
             [first.header(), &Header { time: first.header().time + round, ..second.header().clone() }]

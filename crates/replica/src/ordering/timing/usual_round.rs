@@ -6,6 +6,8 @@
 //! the first that carries its QC is the leader's own measure of a round.
 //!
 //! A Byzantine leader can write any times. The figure is therefore a median over several terms, not counting the present.
+//! A term in which nobody waited counts as zero. Otherwise, on an idle network, the only terms to count would be those that
+//! a Byzantine leader had chosen to fill.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +26,8 @@ pub(super) struct UsualRound {
     /// The rounds of the present view, and their time in all.
     rounds: u32,
     time: Duration,
+    /// Whether a header of the present view has carried a QC of that view.
+    has_progressed: bool,
     /// The mean round of each recent term, the newest first.
     terms: VecDeque<Duration>,
     median: Duration,
@@ -43,18 +47,20 @@ impl UsualRound {
         self.awaited.retain(|(block, _)| block.height > justified.height);
         // A first block that follows a `last` one is not awaited if the network is idle.
         let justify = &header.justify.vote_data;
+        self.has_progressed |= justify.view == view;
         let is_first = justify.view < view && !justify.last && header.parent == justified.id;
         if (is_first || header.payload_len > 0) && self.awaited.len() < limits::WINDOW as usize {
             self.awaited.push_back((at, header.time));
         }
     }
 
-    /// The present view has ended. It counts only if a round of it was timed.
+    /// The present view has ended. It counts only if its leader got as far as a QC.
     pub fn end_view(&mut self) {
         self.awaited.clear();
-        let Some(mean) = std::mem::take(&mut self.time).checked_div(std::mem::take(&mut self.rounds)) else {
+        let mean = std::mem::take(&mut self.time) / std::mem::take(&mut self.rounds).max(1);
+        if !std::mem::take(&mut self.has_progressed) {
             return;
-        };
+        }
         self.terms.push_front(mean);
         self.terms.truncate(TERMS);
         let mut sorted = Vec::from(self.terms.clone());
@@ -76,12 +82,13 @@ mod tests {
     /// the first is awaited, unless they have payloads.
     fn show_term(usual: &mut UsualRound, gaps_ms: [u64; 2], payload_len: u32) {
         let mut fixture = Fixture::new();
-        let (mut parent, mut justify, mut time) = (fixture.tree.root(), fixture.root_qc(), Time(0));
+        let (mut parent, mut justify, mut time) =
+            (fixture.tree.root(), fixture.root_qc_after_timeout(), Time(0));
         for gap_ms in [0, gaps_ms[0], gaps_ms[1]] {
             time = time + millis(gap_ms);
             let mut block = fixture.block(1, parent, &justify);
             block.proposal.header = Header { time, payload_len, ..block.header().clone() };
-            (parent, justify) = (block.header().reference(), fixture.qc(&block));
+            (parent, justify) = (block.header().reference(), fixture.qc(&block).into_inner());
             usual.on_header(parent, block.header(), View(1));
         }
     }
