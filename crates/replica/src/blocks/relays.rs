@@ -80,17 +80,21 @@ pub(crate) fn choose_relays(
         Vec::from_iter(alive.map(|seat| (cx.committee[seat].node_key, cx.committee[seat].stake)));
     let mut relays = draw_by_stake(&candidates, fewest.max(2 * MIN_RELAYS), rng);
     // A third may fail. So a sixth are taken on chance, and the rest if possible on their record.
-    if let Some(rest) = relays.get_mut(wanted / 6..) {
-        rest.sort_by_key(|relay| !peers.has_relayed_lately(relay, cx.now));
-    }
+    let mut unproven = relays.split_off(relays.len().min(wanted / 6));
+    relays.extend(unproven.extract_if(.., |relay| peers.has_relayed_lately(relay, cx.now)));
     // A shard that goes by a relay near us makes one long hop to other sites, and none to ours. Two thirds are needed, so
     // if three quarters go that way no voter waits for a second long hop. It loads our site's links, so a backlog does
-    // without.
+    // without. Any peer can seem near, so that is never a reason to pass over one with a record.
     if !is_one_site && !is_backlogged {
-        let (near, far): (Vec<_>, Vec<_>) = relays.iter().partition(|relay| peers.is_near(cx, relay));
-        let (favoured, spare) = near.split_at(near.len().min((3 * wanted).div_ceil(4)));
-        relays = [favoured, &far, spare].concat();
+        let mut places = (3 * wanted).div_ceil(4);
+        for group in [&mut relays, &mut unproven] {
+            let (near, far): (Vec<_>, Vec<_>) = group.iter().partition(|relay| peers.is_near(cx, relay));
+            let (favoured, spare) = near.split_at(near.len().min(places));
+            places -= favoured.len();
+            *group = [favoured, &far, spare].concat();
+        }
     }
+    relays.extend(unproven);
     relays.truncate(wanted);
     if relays.len() < fewest { Vec::new() } else { relays }
 }
@@ -145,6 +149,7 @@ pub(crate) fn relay(cx: &Context, leader: PublicKey, shard: Shard, peers: &Peers
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::ops::Range;
 
     use rand::SeedableRng;
 
@@ -183,6 +188,29 @@ mod tests {
         assert_eq!(relays(1 << 20), live);
         let light = relays(100 << 10);
         assert!(light.len() == 12 && light.is_subset(&signers));
+    }
+
+    /// Any peer can seem near, by answering a ping before it has come.
+    #[test]
+    fn near_peers_that_never_relay_are_not_preferred_to_distant_ones_that_do() {
+        let mut fixture = Fixture::with_stakes(&[1; 40]);
+        fixture.connect_all();
+        let Fixture { cx, safety, peers, out, .. } = &mut fixture;
+        cx.round_trip = millis(80);
+        let (byzantine, near) = (1..14, 14..18);
+        for seat in 1..40 {
+            peers.on_round_trip(&node(seat), millis(if seat < near.end { 1 } else { 80 }));
+            if !byzantine.contains(&seat) {
+                peers.on_relayed(&node(seat), cx.now);
+            }
+        }
+        for _ in 0..100 {
+            let relays = choose_relays(cx, safety, peers, millis(400), 100 << 10, false, &mut out.rng);
+            let among =
+                |seats: &Range<u16>| seats.clone().filter(|&seat| relays.contains(&node(seat))).count();
+            assert!(3 * among(&byzantine) <= relays.len(), "{} of {}", among(&byzantine), relays.len());
+            assert_eq!(among(&near), near.len());
+        }
     }
 
     #[test]
