@@ -21,17 +21,17 @@ fn a_transfer_takes_four_long_hops_and_a_handover_adds_at_most_five() -> Verdict
 }
 
 /// On these links and processors, spreading and checking the backlog would take the new epoch's first leader a long hop.
-/// No term ends here, since a close that comes just after a change of leader has that one's backlog as well.
+/// The closes are spread over a term, since one that comes just after a change of leader has that one's backlog as well.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn the_requests_that_miss_a_close_are_spread_during_the_handover() -> Verdict {
     let machines = "--validators 12 --cores 2 --threads 2 --cpu-percent 170 --link-mbit 300 --large-state";
     let flags = "--clients 300 --accounts 10000 --stakes 10 --rate 30000 --round-trip-ms 80 --seconds 2";
-    let report =
-        Load::from_flags(&format!("{flags} {machines} --tune term_ms=60000 --event 500,close-epoch"))
-            .run()?;
-    assert_eq!((report.handovers, report.unresolved()), (1, 0), "{report}");
-    assert!(report.whole.max_ms < 520.0, "{report}");
+    for close_ms in [500, 600, 700, 800] {
+        let report = Load::from_flags(&format!("{flags} {machines} --event {close_ms},close-epoch")).run()?;
+        assert_eq!((report.handovers, report.unresolved()), (1, 0), "{report}");
+        assert!(report.whole.max_ms < 520.0, "with a close at {close_ms} ms\n{report}");
+    }
     Ok(())
 }
 
