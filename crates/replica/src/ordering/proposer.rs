@@ -19,6 +19,8 @@ use crate::{Confirm, Message};
 const LARGE_BLOCK_BYTES: usize = 192 << 10;
 /// Where large blocks follow one another fast, confirming no more often than this keeps the cost to a few percent.
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
+/// A check that has run this long when the term ends is waited for. Quicker ones have each had many chances in the term.
+const SLOW_CHECK: Duration = Duration::from_millis(25);
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -65,6 +67,8 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
+    /// When the oldest check that is still running began.
+    pub checking_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -99,12 +103,14 @@ pub(crate) struct Proposed {
 
 impl Supply {
     /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
-    /// good order, so would every other, and nothing would ever commit. It stays until it has placed some, or until it is
-    /// timed out, which makes the next leader's batches smaller.
+    /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
+    /// timed out, which makes the next leader's batches smaller. Any peer can make the first batch a trivial one, so it also
+    /// stays for the slow checks that it began before its term `ends`.
     ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
-    fn lets_term_end(self) -> bool {
-        !self.awaits_first_check && !self.is_closed
+    fn lets_term_end(self, ends: Time) -> bool {
+        let awaits_slow_check = self.checking_since.is_some_and(|since| since + SLOW_CHECK < ends);
+        !(self.awaits_first_check || awaits_slow_check || self.is_closed)
     }
 }
 
@@ -224,7 +230,7 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc && supply.lets_term_end() {
+        Some(if has_own_qc && supply.lets_term_end(term.ends) {
             term.ends.min(previous + wait)
         } else {
             previous + wait
@@ -248,7 +254,7 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
-        let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
+        let last = cx.now >= term.ends && content.left.lets_term_end(term.ends) && has_own_qc;
         let has_requests = !content.body.payload.requests().is_empty();
         term.is_idle &= !has_requests;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.

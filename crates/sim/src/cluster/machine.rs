@@ -49,6 +49,8 @@ pub(crate) struct Machine {
     pub skew: i64,
     /// How many times slower than planned its disks and jobs are.
     pub slowness: u32,
+    /// What is added to the time that it takes to check one byte of requests.
+    pub checking_delay: Duration,
     /// What is added to each batch of reads from its history.
     pub read_delay: Duration,
     /// What is added to each turn of its executor, and to each fetch of pages.
@@ -116,6 +118,7 @@ impl World {
             backup: None,
             skew: 0,
             slowness: 1,
+            checking_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
             execution_delay: Duration::ZERO,
             page_delay: Duration::ZERO,
@@ -376,7 +379,7 @@ impl World {
             }
             Action::Work(job) if process.runtime.is_some() => self.queue_job(id, job),
             Action::Work(job) => {
-                let checking = self.plan.checking * job.signed_bytes() as u32;
+                let checking = (self.plan.checking + machine.checking_delay) * job.signed_bytes() as u32;
                 process.checks_until = process.checks_until.max(self.now) + checking;
                 let done = process.checks_until + self.rng.about(self.plan.job * machine.slowness);
                 self.event_queue.add(

@@ -162,6 +162,11 @@ impl World {
         self.machines[id].slowness = times;
     }
 
+    /// Makes a machine take this much longer to check each byte of requests.
+    pub fn delay_checking(&mut self, id: MachineId, delay: Duration) {
+        self.machines[id].checking_delay = delay;
+    }
+
     /// Makes each batch of reads from a machine's history take this much longer, as a remote archive would.
     pub fn delay_reads(&mut self, id: MachineId, delay: Duration) {
         self.machines[id].read_delay = delay;
@@ -229,7 +234,7 @@ impl World {
         self.crash_points.clear();
         for machine in &mut self.machines {
             (machine.crash_on_disk_error, machine.slowness, machine.link_delay) = (None, 1, Duration::ZERO);
-            machine.read_delay = Duration::ZERO;
+            (machine.read_delay, machine.checking_delay) = (Duration::ZERO, Duration::ZERO);
             (machine.execution_delay, machine.page_delay) = (Duration::ZERO, Duration::ZERO);
             machine.data.mend();
             machine.keys.mend();

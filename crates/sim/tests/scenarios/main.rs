@@ -28,4 +28,5 @@ mod regressions;
 mod script;
 mod search;
 mod seeds;
+mod slow_checks;
 mod withholding;

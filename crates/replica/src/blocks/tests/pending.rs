@@ -4,6 +4,7 @@ use epochal_protocol::{Block, BlockRef, Header, Height, Payload, Signature, View
 use super::{Scene, at};
 use crate::blocks::Verdict;
 use crate::job::Finding;
+use crate::mempool::proposal_queue::tests::transfers;
 use crate::testing::Fixture;
 use crate::{Action, Shard, Task, limits};
 
@@ -205,6 +206,22 @@ fn only_certified_blocks_far_below_the_last_commit_go_unchecked_and_the_rest_are
     assert_eq!(Vec::from_iter(checked), Vec::from_iter(expected));
     assert_eq!(scene.fixture.tree.head(), at(&chain[1]));
     assert!(scene.assemble().is_empty());
+}
+
+#[test]
+fn a_forgery_far_below_the_last_commit_is_still_checked_and_stays_out_of_the_tree() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(scene.fixture.cx.tuning.far_blocks as usize + 2);
+    scene.fixture.safety.observe_qc(&scene.fixture.commit_qc(chain.last().unwrap()));
+    // These are signed for another network.
+    let payload = Payload::new(&transfers(0, 0..1, 1));
+    let forgery = scene.fixture.block_with(1, scene.fixture.tree.root(), &scene.fixture.root_qc(), payload);
+    scene.deliver(&forgery);
+
+    let Some(Action::Work(job)) = scene.assemble().pop() else { panic!("it was taken unchecked") };
+    let Finding::Payload(block, verdict) = job.run().finding else { panic!("another job") };
+    scene.pending.on_checked(block, verdict);
+    assert!(scene.assemble().is_empty() && !scene.fixture.tree.holds(at(&forgery)));
 }
 
 #[test]

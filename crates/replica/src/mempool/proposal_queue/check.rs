@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Verified};
+use epochal_protocol::{
+    BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
+};
 
 use super::unchecked::Slice;
 
@@ -69,6 +71,7 @@ impl VerifiedNames {
 pub(crate) struct BatchCheck {
     pub(super) slices: Vec<Slice>,
     pub(super) names: VerifiedNames,
+    pub(super) begun: Time,
 }
 
 /// Requests with valid signatures, none of them costly, and none with a name that was seen before in its term.
@@ -77,6 +80,8 @@ pub(crate) struct CheckedBatch {
     pub(super) requests: Vec<Request>,
     /// Their total weight.
     pub(super) bytes: usize,
+    /// When its job was handed to the workers.
+    pub(super) begun: Time,
     names: VerifiedNames,
 }
 
@@ -100,7 +105,7 @@ impl BatchCheck {
         drop(names);
 
         let bytes = fresh.iter().map(Request::weight).sum();
-        CheckedBatch { requests: Request::copy_all(&fresh), bytes, names: self.names }
+        CheckedBatch { requests: Request::copy_all(&fresh), bytes, begun: self.begun, names: self.names }
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {

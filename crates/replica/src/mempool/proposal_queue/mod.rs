@@ -45,6 +45,8 @@ pub(crate) struct ProposalQueue {
     /// When the oldest unchecked request came.
     since: Option<Time>,
     jobs: usize,
+    /// When each of those jobs began, oldest first, if that was after the queue was last cleared.
+    running: Vec<Time>,
     next_check: Time,
     /// Whether a job has come back since the queue was cleared.
     has_checked: bool,
@@ -119,7 +121,12 @@ impl ProposalQueue {
 
     /// Whether requests have come, and the first of them have yet to be checked.
     pub fn awaits_first_check(&self) -> bool {
-        !self.has_checked && (self.unchecked.len() > 0 || self.names.is_some() && self.jobs > 0)
+        !self.has_checked && (self.unchecked.len() > 0 || !self.running.is_empty())
+    }
+
+    /// When the oldest check that is still running for this term began.
+    pub fn checking_since(&self) -> Option<Time> {
+        self.running.first().copied()
     }
 
     pub fn has_ready(&self) -> bool {
@@ -160,6 +167,8 @@ impl ProposalQueue {
     pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
+            let job = self.running.iter().position(|&begun| begun == batch.begun);
+            self.running.remove(job.expect("each job of this term is listed"));
             self.has_checked = true;
             self.ready_bytes += batch.bytes;
             self.ready.extend(batch.requests);
@@ -206,15 +215,16 @@ impl ProposalQueue {
             && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
         {
             self.next_check = now + pace / 8;
-            let check = self.next_job(block_bytes, &mut out.rng);
+            let check = self.next_job(now, block_bytes, &mut out.rng);
             out.work(Work::Batch(check));
         }
     }
 
-    fn next_job(&mut self, room: usize, rng: &mut SeededRng) -> BatchCheck {
+    fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
+        self.running.push(now);
         let names = self.names(rng).clone();
-        BatchCheck { slices: self.unchecked.take(room), names }
+        BatchCheck { slices: self.unchecked.take(room), names, begun: now }
     }
 
     /// Has one block's worth of answers and accusations checked, leaving out those that the ledger has no use for.

@@ -40,7 +40,7 @@ fn take_batches(queue: &mut ProposalQueue, count: usize) -> Vec<Request> {
 }
 
 fn next_job(queue: &mut ProposalQueue) -> BatchCheck {
-    queue.next_job(FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
+    queue.next_job(Time(0), FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
 }
 
 fn run(job: BatchCheck) -> CheckedBatch {

@@ -16,6 +16,7 @@ const IDLE: Supply = Supply {
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
+    checking_since: None,
     has_carried: false,
     is_closed: false,
 };
@@ -122,6 +123,19 @@ fn a_term_does_not_end_while_its_first_requests_are_being_checked_or_its_close_i
     assert_eq!(scene.wait(IDLE), Some(Duration::ZERO));
     assert!(scene.wait(Supply { awaits_first_check: true, ..IDLE }) > Some(Duration::ZERO));
     assert!(scene.wait(Supply { is_closed: true, ..IDLE }) > Some(Duration::ZERO));
+}
+
+/// If later checks counted too, a steady flood would keep the leader from handing over until it was timed out.
+#[test]
+fn a_term_waits_only_for_the_checks_that_began_well_before_its_end() {
+    let mut scene = Scene::new();
+    let (began, first) = (scene.fixture.cx.now, scene.propose_with(BlockBody::empty(), None));
+    scene.certify(&first);
+    scene.propose_with(BlockBody::empty(), None);
+    scene.fixture.advance(2 * TERM);
+    let wait = |since| scene.wait(Supply { checking_since: Some(began + since), ..IDLE });
+    assert!(wait(TERM / 2) > Some(Duration::ZERO));
+    assert_eq!(wait(TERM - millis(1)), Some(Duration::ZERO));
 }
 
 #[test]

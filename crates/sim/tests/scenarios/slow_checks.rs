@@ -1,0 +1,93 @@
+//! Validators that cannot check signatures as fast as requests come: one alone, or all of them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochal_protocol::{ClientId, Operation, Payload, Request, RequestId, SecretKey, Sender, Sequence};
+use epochal_replica::{Confirm, Message, Tuning};
+use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const SLOW: MachineId = 0;
+
+/// Makes a transfer every 10 ms for five seconds, which the slow validator would need half a minute to check. Its blocks
+/// come up to 20 ms late, so that commit certificates overtake them, as they do shards. Returns its greatest lag in blocks.
+fn outrun_the_slow_validator(world: &mut World) -> Verdict<u64> {
+    world.delay_checking(SLOW, Duration::from_micros(400));
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let tap = held.clone();
+    world.lose_messages(Box::new(move |from, to, message| {
+        let is_held = to == SLOW && matches!(message, Message::Block(_));
+        if is_held {
+            tap.borrow_mut().push((from, message.clone()));
+        }
+        is_held
+    }));
+    let mut greatest_lag = 0;
+    for turn in 1..=500 {
+        world.pay(Some(1));
+        world.run_for(ms(10))?;
+        if turn % 2 == 0 {
+            held.take().into_iter().for_each(|(from, block)| world.slip(from, SLOW, block));
+        }
+        let height = |id| world.status(id).expect("running").height.0;
+        greatest_lag = greatest_lag.max(height(1).saturating_sub(height(SLOW)));
+    }
+    world.heal_network();
+    Ok(greatest_lag)
+}
+
+#[test]
+fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_is_needed() -> Verdict {
+    let tuning = Tuning { confirm: Confirm::Always, ..Tuning::default() };
+    let mut world = running(Plan { tuning, load: None, ..Plan::calm(&[4, 32, 32, 32]) })?;
+    let replays = world.coverage.count("ReplayBegan");
+    let lag = outrun_the_slow_validator(&mut world)?;
+    assert!(lag > world.plan.tuning.far_blocks, "it lagged by only {lag} blocks");
+
+    // The blocks that it must still check take it about two seconds.
+    world.crash(3, Crash::Kill);
+    let payment = world.pay(Some(1));
+    world.run_until("the transfer is saved", seconds(3), |world| world.saved(payment).is_some())?;
+    assert_eq!(world.coverage.count("ReplayBegan"), replays);
+    Ok(())
+}
+
+/// A full batch takes longer than a term to check, so a leader that handed over on time would have placed none of it. A
+/// Byzantine peer makes sure that each leader's first batch is one worthless request, which is checked at once.
+#[test]
+fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verdict {
+    const HOLDER: MachineId = 0;
+    const BYZANTINE: MachineId = 12;
+    const BACKLOG: u64 = 2000;
+    let stakes = [vec![1], vec![100; 12]].concat();
+    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+    let network = world.status(HOLDER).expect("running").network;
+    let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+    let worthless = Request::sign(network, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+    let requests = Payload::new([&worthless.expect("a client may void a sequence")]);
+
+    // The backlog reaches no leader until the machines have turned slow.
+    let all = world.history.position().0 + BACKLOG;
+    (0..BACKLOG).for_each(|_| _ = world.pay(Some(HOLDER)));
+    world.stop_retrying();
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Forward { .. })));
+    world.run_for(ms(50))?;
+    world.heal_network();
+    world.machines().for_each(|id| world.delay_checking(id, Duration::from_micros(4)));
+
+    let (mut position, mut moved) = (world.history.position(), world.elapsed());
+    while position.0 < all {
+        for to in world.machines() {
+            world.slip(BYZANTINE, to, Message::Forward { requests: requests.clone(), light: 0 });
+        }
+        world.run_for(ms(20))?;
+        if world.history.position() > position {
+            (position, moved) = (world.history.position(), world.elapsed());
+        }
+        assert!(world.elapsed() - moved < seconds(5), "nothing commits after {position:?}");
+    }
+    Ok(())
+}
