@@ -34,6 +34,14 @@ tests:
       - {series: 'epochal_milestones_total{milestone="timed_out", instance="well"}', values: 0+1x20}
       - {series: 'epochal_milestones_total{milestone="timed_out", instance="ill"}', values: 0+30x20}
       - {series: 'epochal_milestones_total{milestone="turn_declined", instance="well"}', values: 0+30x20}
+      - {series: 'epochal_milestones_total{milestone="entered_view", instance="well"}', values: 0+240x20}
+      - {series: 'epochal_milestones_total{milestone="entered_view", instance="ill"}', values: 0+220x20}
+      # Every view fails, and lasts four seconds, since the timeouts have backed off.
+      - {series: 'epochal_milestones_total{milestone="timed_out", instance="failing"}', values: 0+15x20}
+      - {series: 'epochal_milestones_total{milestone="entered_view", instance="failing"}', values: 0+15x20}
+      # One leader in ten fails, among distant validators whose terms are long.
+      - {series: 'epochal_milestones_total{milestone="timed_out", instance="distant"}', values: 0+8x20}
+      - {series: 'epochal_milestones_total{milestone="entered_view", instance="distant"}', values: 0+80x20}
       - {series: 'epochal_problems_total{code="BUSY", instance="well"}', values: 5x20}
       - {series: 'epochal_problems_total{code="BUSY", instance="ill"}', values: 0+600x20}
       - {series: 'epochal_wait_seconds_bucket{le="0.16", instance="well"}', values: 0+100x20}
@@ -60,6 +68,8 @@ tests:
           - {labels: '{alertname="EpochalEvidence", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalRollCallStuck", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalTimeouts", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalTimeouts", instance="failing"}', value: 1}
+          - {labels: '{alertname="EpochalTimeouts", instance="distant"}', value: 1}
           - {labels: '{alertname="EpochalSlow", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalOverloaded", instance="ill"}', value: 1}
   - interval: 1m

@@ -74,10 +74,12 @@ groups:
         annotations: {summary: "A roll call has been open for ten minutes."}
 
       - alert: EpochalTimeouts
-        expr: rate(epochal_milestones_total{milestone="timed_out"}[5m]) > 0.4
+        expr: >-
+          rate(epochal_milestones_total{milestone="timed_out"}[5m])
+          > ignoring (milestone) 0.09 * rate(epochal_milestones_total{milestone="entered_view"}[5m])
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Views keep ending in timeouts."}
+        annotations: {summary: "Over 9% of views end in a timeout."}
 
       - alert: EpochalSlow
         expr: histogram_quantile(0.99, rate(epochal_wait_seconds_bucket[1m])) > 2
