@@ -45,6 +45,10 @@ pub(crate) fn check(history: &History, findings: &mut Findings) {
                 entry.epoch
             );
         }
+        // A recovery needs the operators' approval, and a history records none.
+        if matches!(entry.content, Content::DisasterRecovery) {
+            found!(findings, WrongCommittee, "nobody approved the recovery at position {position}");
+        }
         if let Content::Close { next, .. } = &entry.content {
             members.judge(next, |member, what| {
                 found!(findings, WrongCommittee, "at the close of epoch {epoch}, member {member} {what}");

@@ -150,6 +150,13 @@ fn a_seat_above_the_ceiling_that_the_governors_set_is_named() {
 }
 
 #[test]
+fn a_disaster_recovery_is_named_since_no_run_approves_one() {
+    let mut log = contents();
+    log.push(Content::DisasterRecovery);
+    assert_eq!(verdict(&history(log)), [Kind::WrongCommittee]);
+}
+
+#[test]
 fn a_checkpoint_that_is_missing_or_signed_by_strangers_or_seats_others_is_named() {
     assert_eq!(with_records(|history| history.checkpoints.clear()), [Kind::WrongCommittee]);
     let kinds = with_records(|history| {
