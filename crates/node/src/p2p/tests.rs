@@ -272,7 +272,10 @@ async fn a_peer_is_cut_off_when_no_longer_admitted_and_redials_until_it_is_again
 
 #[tokio::test]
 async fn a_malformed_or_oversized_message_costs_the_link() {
-    for frame in [Frame::of(&1u8), Frame::of(&vec![0u8; epochal_replica::limits::MAX_MESSAGE_BYTES])] {
+    // This one would decode, so only its size can cost the link.
+    let oversized = frame(WIRE_VERSION, &vec![0; epochal_replica::limits::MAX_MESSAGE_BYTES - 5]);
+    assert_eq!(oversized.body().len(), epochal_replica::limits::MAX_MESSAGE_BYTES + 1);
+    for frame in [Frame::of(&1u8), oversized] {
         let (caller, mut host) = pair(1, 2).await;
         caller.peers.send(&[key(2)], Channel::Consensus, |_| Some(frame.clone()));
         assert_eq!(host.next().await, Heard::Disconnected(1));

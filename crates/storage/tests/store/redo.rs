@@ -29,13 +29,18 @@ fn a_start_writes_no_page_and_an_idle_node_has_written_them_all_some_heartbeats_
     let disk = unflushed(0, BLOCKS);
     let mut node = Node::open_with(&disk, hasty()).unwrap();
     assert!(account_pages(&disk) == account_pages(&founded(0)));
+    // An ordinary start has so few pages to redo that it writes them at once.
+    let written = unflushed(0, BLOCKS);
+    Node::open(&written).unwrap();
+    assert!(account_pages(&written) != account_pages(&disk));
     for _ in 0..100 {
         let heartbeat = Committed { executions: Vec::new(), commit_proof: Some(CHAIN.commit_proof(BLOCKS)) };
         node.run(Lane::Log, vec![Task::Commit(heartbeat)]).unwrap();
         node.run(Lane::Background, Vec::new()).unwrap();
     }
     disk.lose_power();
-    // The file now needs none of the sealed segments' effects.
+    assert!(account_pages(&disk) == account_pages(&written));
+    // The watermarks have moved too, so a start no longer needs the oldest segment's effects.
     let names = disk.list().unwrap();
     let logs =
         Vec::from_iter(names.iter().filter(|name| name.starts_with("log-") && name.ends_with(".index")));
