@@ -103,9 +103,10 @@ without it. Figures are what it reported with the bug.
 - **Two faults had no test.** Nothing checked that a useless block or timeout goes unverified. The new scripts send one with a false signature, and
   see that its sender is not banned. That is a proxy for the cost, which they do not measure.
 - **The scenario that was written for the whispered answer passes with the fault put back.** Its slow validator now takes a turn as leader soon after the grace, and logs
-  the answers itself. It is kept, since it runs the `whisper` attack, but the proof rests on the scenario in the table.
+  the answers itself. Its blocks are now lost, so that it truly never leads, and the scenario fails with the fault again.
 - **The test of relaying passed without the rule on the length of shards**, because a limit at the relay was added later. The bug now breaks both.
-- **The test of one large commit** failed with its bug at first, and passed with it after later changes to state sync and its tests. The table names one that still fails.
+- **The test of one large commit** failed with its bug at first, and passed with it after later changes to state sync and its tests. The table names one that never stopped failing.
+  Since then it fails again, for no reason that was found. It now also asserts that the copy did not end before the commit.
 - The guess beforehand was that the tests of fair shares were the weak ones, since none had been seen to fail. Every one of them failed at the first try.
 
 The same attacks showed that leavers might wait for ever for the history to be held, that a pause restarted a state sync, and that there was no way to recover

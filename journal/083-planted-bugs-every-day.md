@@ -22,11 +22,13 @@ Most of those were random forgers or seeds, which meet a given rule by chance. S
 now have scripts in which the test plays the leader, block by block. Eight more names went stale with the next few changes of timing, and six of those bugs
 have scripts too. Others still rest on a seed, so expect a few searches after any such change.
 
-Two bugs are no longer caught by the scenarios that were written for them, and are left to unit tests. By one, a flood of reads shuts out a light reader.
-By the other, a leader charges nothing for a turn. Its scenario passed once the first window had been made smaller, presumably since little then queues at the leader.
+For a while two bugs were no longer caught by the scenarios that were written for them. By one, a flood of reads shuts out a light reader. That reader
+came together with the flood, and passed it in an earlier fair queue, so the scenario now also gives the flood a head start.
+By the other, a leader charges nothing for a turn. Its scenario passed once the first window had been made smaller, and we guessed that little then queued at the leader.
+In fact two floods of 512 were served whole before the honest 256, which is exactly the fair fifth. The scenario now also looks at the share halfway.
 
 Two later bugs, about silent servers that are near and about words that a start leaves dirty, were also given to unit tests. No scenario had caught them
-when the search was stopped, after about two minutes.
+when the search was stopped, after about two minutes. The scenario of the silent servers turned out to be covered by two defences, and a further bug breaks both.
 
 **The two misses** were about public archives. Members vouched for a range that they had not checked, or that only one archive held, and no entry was lost,
 because a later check found the missing volume and made them keep their own copies. That second guard holds only while someone still has a

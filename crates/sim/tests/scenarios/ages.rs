@@ -17,8 +17,8 @@ const PATIENT: usize = 256;
 const EARLY: usize = 3;
 
 /// One validator's clients have truly waited longest, and its requests reach the leader together with four floods.
-/// Gives the part that they have of the queue, up to the last of them.
-fn share_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<f64> {
+/// Gives the part that they have of the queue, up to the middle one of them and up to the last.
+fn shares_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<[f64; 2]> {
     // The requests are gathered within one term, and ordered within the next.
     let (tuning, checking) = (Tuning { term_ms: 1000, ..Tuning::default() }, Duration::from_nanos(200));
     let mut world = running(Plan { tuning, checking, load: None, ..Plan::calm(&[10; 13]) })?;
@@ -47,17 +47,20 @@ fn share_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<f64> {
     wait(&mut world, "all is on the log", |world| world.history.entries().len() >= all)?;
 
     let is_patient = |entry: &Entry| entry.request().is_some_and(|(sent, _)| patient.contains(&sent.id()));
-    let last = world.history.entries().iter().rposition(is_patient).expect("all is on the log");
-    Ok(PATIENT as f64 / (last + 1 - before) as f64)
+    let entries = world.history.entries().iter().enumerate();
+    let places: Vec<_> = entries.filter(|(_, entry)| is_patient(entry)).map(|(place, _)| place).collect();
+    Ok([PATIENT / 2, PATIENT].map(|count| count as f64 / (places[count - 1] + 1 - before) as f64))
 }
 
 #[test]
 fn four_floods_leave_an_honest_peer_a_fifth_of_the_blocks_whatever_age_they_claim() -> Verdict {
     let by_stake = 1.0 / (FLOODERS + 1) as f64;
     for attacks in [&[][..], &[Attack::FalseAge]] {
-        let share = share_of_the_truly_eldest(attacks)?;
+        let [halfway, share] = shares_of_the_truly_eldest(attacks)?;
         // Its last turn may come after all the others' in that round.
         assert!((0.9 * by_stake..1.125 * by_stake).contains(&share), "{share} with {attacks:?}");
+        // A leader that served whole batches in order would give the same share in the end, if two floods came first.
+        assert!((0.8 * by_stake..1.25 * by_stake).contains(&halfway), "{halfway} halfway with {attacks:?}");
     }
     Ok(())
 }

@@ -116,6 +116,10 @@ fn an_answer_that_only_a_validator_which_never_leads_has_heard_does_not_hold_up_
     world.run_for(seconds(20))?;
     assert!(world.coverage.count("turn declined") > 0, "the load is too light for anyone to sit out");
 
+    // One idle term would bring it back as a leader, and it would then log the answers itself.
+    world.lose_messages(Box::new(|from, _, message| {
+        from == SLOW && matches!(message, Message::Block(_) | Message::Header(_) | Message::Shard(_))
+    }));
     let epoch = world.history.epoch();
     world.call_close();
     world.run_until("the epoch closes", seconds(5), |world| world.history.epoch() > epoch)?;

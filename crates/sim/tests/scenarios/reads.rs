@@ -52,9 +52,16 @@ fn reads_give_way_while_transfers_queue_and_all_are_answered_with_no_retry() -> 
 
 #[test]
 fn a_light_reader_is_neither_refused_nor_kept_waiting_behind_a_flood() -> Verdict {
+    // A reader that comes with the flood passes it among the calls that have yet to be looked at. One that comes later
+    // must pass it among the balances that wait to be proved.
+    [0, 20].into_iter().try_for_each(light_reader_passes_a_flood)
+}
+
+fn light_reader_passes_a_flood(head_start_ms: usize) -> Verdict {
     let mut world = slow_network()?;
     pay_for(&mut world, 10, 1000)?;
     let flood: Vec<_> = (0..4 * STORM).map(|nth| world.read(nth, 0, 0)).collect();
+    pay_for(&mut world, 10, head_start_ms)?;
     let reads: Vec<_> = (0..100).map(|nth| world.read(nth, 0, 1)).collect();
     pay_for(&mut world, 10, 400)?;
     assert!(reads.iter().all(|&read| world.is_finished(read)));

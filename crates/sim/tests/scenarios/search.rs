@@ -100,6 +100,8 @@ fn blocks_that_are_kept_from_a_needed_voter_cost_little_more_than_the_leaders_ow
     Ok(())
 }
 
+/// Two defences each suffice here: later servers are drawn by stake, and one that was silent no longer counts as near.
+/// So this fails only if both are broken. Other tests cover each alone.
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn silent_history_servers_that_seem_near_do_not_each_cost_a_wait() -> Verdict {

@@ -262,7 +262,10 @@ fn passes_across_one_commit(blocks: usize, writes: usize, tuning: StateSyncTunin
     (rig.blocks_per_commit, rig.writes_per_block) = (blocks, writes);
     rig.run_for(TICK);
     (rig.blocks_per_commit, rig.writes_per_block) = usual;
+    let committed = rig.servers[0].proven.0.ledger_head.position;
     rig.finish();
+    let copied = rig.copied.as_ref().expect("it has finished").0.ledger_head.position;
+    assert!(copied >= committed, "the copy ended before the commit, so this tests nothing");
     progress(&rig).passes
 }
 
