@@ -16,7 +16,7 @@ use crate::state::file::{self as state_file, StateFile};
 use crate::state::pages;
 use crate::state::redone_root::{MAX_EFFECTS_BYTES, redone_root};
 use crate::state::sync_effects;
-use crate::state::write_back::Watermarks;
+use crate::state::watermarks::Watermarks;
 use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, recovery};
 
 const CHUNK_BYTES: u64 = 1 << 20;

@@ -17,7 +17,7 @@ use crate::log::record::Head;
 use crate::state::effects::LogSegment;
 use crate::state::file::StateFile;
 use crate::state::redo::Redo;
-use crate::state::write_back::Watermarks;
+use crate::state::watermarks::Watermarks;
 
 /// What start-up learns from the log.
 #[derive(Default)]

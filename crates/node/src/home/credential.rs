@@ -1,5 +1,6 @@
 //! Tokens for the client API. A token grants access only: moving money also takes the account owner's signature.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -11,7 +12,7 @@ use sha2::{Digest, Sha256};
 use toml_edit::{DocumentMut, InlineTable, Value};
 use zeroize::Zeroizing;
 
-use crate::{Config, Error};
+use crate::Error;
 
 /// A bearer token. A node's config holds only its digest.
 pub struct Credential(Zeroizing<String>);
@@ -103,12 +104,18 @@ impl<'de> Deserialize<'de> for Grant {
     }
 }
 
-/// The text of a config with one credential set, or removed if `grant` is `None`. Its comments are kept.
+/// The text of a config with one credential set, or removed if `grant` is `None`. Its comments are kept. `listed`
+/// holds the credentials that the text has now.
 ///
 /// A token is valid while any name lists it, and another bank chooses the digest that it asks to have listed. So a token
 /// never gets a second name here, and a revocation takes all the names that an edit by hand has given it.
-pub(crate) fn edit(path: &Path, text: &str, name: &str, grant: Option<Grant>) -> Result<String, Error> {
-    let listed = Config::parse(text).map_err(|flaw| Error::bad_file(path, flaw))?.credentials;
+pub(crate) fn edit(
+    path: &Path,
+    text: &str,
+    listed: &BTreeMap<String, Grant>,
+    name: &str,
+    grant: Option<Grant>,
+) -> Result<String, Error> {
     let names_of =
         |digest| listed.iter().filter(move |(_, grant)| grant.digest == digest).map(|(name, _)| name);
     let mut config: DocumentMut = text.parse().map_err(|flaw| Error::bad_file(path, flaw))?;

@@ -105,7 +105,8 @@ impl Home {
         folder.lock().map_err(Error::file("lock", &self.path))?;
         let path = self.config_file();
         let text = fs::read_to_string(&path).map_err(Error::file("read", &path))?;
-        replace(&path, credential::edit(&path, &text, name, grant)?.as_bytes())
+        let listed = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?.credentials;
+        replace(&path, credential::edit(&path, &text, &listed, name, grant)?.as_bytes())
     }
 
     /// Whether the running node has loaded the credentials of `config.toml` as it is now. It is `None` if no node runs.

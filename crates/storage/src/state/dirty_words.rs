@@ -14,10 +14,8 @@ use parking_lot::Mutex;
 use crate::Options;
 use crate::error::Result;
 use crate::state::parallel;
-use crate::state::write_back::Watermarks;
+use crate::state::watermarks::{BANDS, Watermarks, band_of};
 
-/// Chunks are assigned round-robin to this many bands, so that a band is an even share of a state of any size.
-pub const BANDS: usize = 32;
 const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;
 const GROUP_PAGES: u64 = 8;
 const GROUPS_PER_CHUNK: usize = (CHUNK_PAGES / GROUP_PAGES) as usize;
@@ -51,11 +49,6 @@ pub struct Recall<'a> {
     batch: Vec<(Position, Effects)>,
     batch_bytes: usize,
     earlier_bytes: usize,
-}
-
-/// The band to which a page belongs.
-pub fn band_of(page: PageIndex) -> usize {
-    chunk_of(page) as usize % BANDS
 }
 
 fn chunk_of(page: PageIndex) -> u64 {

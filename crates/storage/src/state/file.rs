@@ -18,7 +18,8 @@ use crate::state::dirty_words::Word;
 use crate::state::hash_journal::{self, HashJournal};
 use crate::state::pages::{self, ChunkBuffer, Pages};
 use crate::state::sync_effects;
-use crate::state::write_back::{ChangeQueue, Watermarks, WriteBack, Writes};
+use crate::state::watermarks::Watermarks;
+use crate::state::write_back::{ChangeQueue, WriteBack, Writes};
 
 const REDO_FILE: &str = "state.redo";
 /// The name of the journal of a state sync.

@@ -20,4 +20,5 @@ pub mod redo;
 pub mod redone_root;
 pub mod sync;
 pub mod sync_effects;
+pub mod watermarks;
 pub mod write_back;

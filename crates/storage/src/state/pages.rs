@@ -14,7 +14,8 @@ use epochal_ledger::{
 use epochal_protocol::Hash;
 
 use crate::error::Result;
-use crate::state::dirty_words::{BANDS, DirtyWords, Word};
+use crate::state::dirty_words::{DirtyWords, Word};
+use crate::state::watermarks::BANDS;
 use crate::{Advice, DiskFile};
 
 const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];

@@ -17,7 +17,7 @@ use crate::state::effects::{self, LogSegment};
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
 use crate::state::parallel;
-use crate::state::write_back::Watermarks;
+use crate::state::watermarks::Watermarks;
 
 /// The inputs of one redo.
 pub struct Redo<'a> {

@@ -11,14 +11,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_ledger::{Effects, PAGES_PER_CHUNK, PageHashes, PageIndex};
 use epochal_protocol::Position;
 use parking_lot::Mutex;
 
 use crate::error::Result;
-use crate::state::dirty_words::{BANDS, band_of};
 use crate::state::pages::{ChunkBuffer, Pages};
+use crate::state::watermarks::{BANDS, Watermarks};
 use crate::task::Committed;
 
 /// Rounds advance for each word that becomes dirty, which bounds their memory. They also advance for words that change
@@ -29,32 +28,6 @@ const PAGES_PER_COMMIT: f64 = 8.0;
 /// a page. At full load either is about a flush cycle.
 const COMMITS_TO_DRAIN: f64 = 16_000.0;
 const CHANGES_TO_DRAIN: f64 = 20_000_000.0;
-
-/// How much of the log the files reflect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Watermarks {
-    /// The saved hash of a page that has not changed since this position is right.
-    pub hashes: Position,
-    /// The pages of each band hold all effects up to its position.
-    pub bands: [Position; BANDS],
-}
-
-impl Watermarks {
-    /// Watermarks that are all at one position.
-    pub fn all_at(position: Position) -> Self {
-        Self { hashes: position, bands: [position; BANDS] }
-    }
-
-    /// The position from which recovery must read effects.
-    pub fn oldest(&self) -> Position {
-        self.bands.into_iter().fold(self.hashes, Position::min)
-    }
-
-    /// Whether the page may lack effects that end at `until`.
-    pub fn lacks(&self, page: PageIndex, until: Position) -> bool {
-        self.bands[band_of(page)] < until
-    }
-}
 
 /// Carries what blocks changed from the log lane to the background lane, which empties it whenever it runs. It is inert
 /// while there is no ledger.

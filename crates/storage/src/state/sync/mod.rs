@@ -27,7 +27,7 @@ use crate::error::Result;
 use crate::state::file::StateFile;
 use crate::state::pages::ChunkBuffer;
 use crate::state::sync_effects;
-use crate::state::write_back::Watermarks;
+use crate::state::watermarks::Watermarks;
 use crate::task::{EffectsMark, SyncBegun, SyncProgress, SyncStart};
 use crate::{Disk, StoreError};
 use journal::{Journal, Record};
