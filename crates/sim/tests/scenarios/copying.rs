@@ -248,3 +248,21 @@ fn a_join_under_uniform_writes_survives_pauses_kills_handovers_and_liars_and_fet
     assert!(fetched < LARGE_STATE_BYTES * 13 / 10 && hashed < LARGE_STATE_BYTES / 10);
     run_until_whole(&mut world, newcomer)
 }
+
+#[test]
+fn a_node_fills_its_cache_before_it_votes_unless_the_network_is_waiting_for_it() -> Verdict {
+    let is_voting = |world: &World, id| world.status(id).is_some_and(|status| status.role == Role::Voting);
+    // Without load no block needs a page, so only the filling of the cache is slow.
+    let mut world = running(Plan { load: None, ..plan() })?;
+    (0..4).for_each(|id| world.delay_page_reads(id, seconds(3)));
+    world.crash(3, Crash::Kill);
+    world.start(3)?;
+    world.run_for(seconds(2))?;
+    assert!(!is_voting(&world, 3));
+
+    (0..4).for_each(|id| world.crash(id, Crash::Kill));
+    (0..4).try_for_each(|id| world.start(id))?;
+    world.run_until("a quorum votes", seconds(1), |world| {
+        (0..4).filter(|&id| is_voting(world, id)).count() >= 3
+    })
+}

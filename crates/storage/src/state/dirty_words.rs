@@ -5,6 +5,7 @@
 //! encoding, which is decoded whole to find a page's words, and made anew when words are added.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 
 use epochal_ledger::{Effects, PAGE_BYTES, PAGES_PER_CHUNK, PageIndex};
@@ -12,16 +13,15 @@ use epochal_protocol::Position;
 use parking_lot::Mutex;
 
 use crate::Options;
-use crate::error::Result;
 use crate::state::parallel;
-use crate::state::watermarks::{BANDS, Watermarks, band_of};
+use crate::state::watermarks::{BANDS, band_of};
 
 const CHUNK_PAGES: u64 = PAGES_PER_CHUNK as u64;
 const GROUP_PAGES: u64 = 8;
 const GROUPS_PER_CHUNK: usize = (CHUNK_PAGES / GROUP_PAGES) as usize;
 /// Recovery sorts effects in batches, so that each group is encoded once for many words. Sorting takes about four times a
 /// batch's bytes. The cache is empty as yet, so a batch has a fraction of its size, within these bounds.
-const BATCH_BYTES: (usize, usize) = (16 << 20, 96 << 20);
+const BATCH_BYTES: (usize, usize) = (16 << 20, 40 << 20);
 const CACHE_BYTES_PER_BATCH_BYTE: usize = 32;
 /// In a very long redo, a batch is this fraction of all that came before it.
 const BATCH_FRACTION: usize = 16;
@@ -38,18 +38,6 @@ type Band = BTreeMap<u64, Box<[Effects; GROUPS_PER_CHUNK]>>;
 /// the page readers seldom wait.
 #[derive(Default)]
 pub struct DirtyWords([Mutex<Band>; BANDS]);
-
-/// Makes dirty, on several threads, the words that a file lacks at recovery.
-pub struct Recall<'a> {
-    dirty: &'a DirtyWords,
-    marks: Watermarks,
-    threads: usize,
-    least_batch_bytes: usize,
-    /// The effects of this batch, each with the position at which it ends.
-    batch: Vec<(Position, Effects)>,
-    batch_bytes: usize,
-    earlier_bytes: usize,
-}
 
 fn chunk_of(page: PageIndex) -> u64 {
     page.0 / CHUNK_PAGES
@@ -72,51 +60,58 @@ fn words_of(groups: &[Effects; GROUPS_PER_CHUNK]) -> impl Iterator<Item = Word> 
     groups.iter().flat_map(Effects::words)
 }
 
-impl<'a> Recall<'a> {
-    /// Forgets all dirty words, in order to collect those that a file with these watermarks may lack.
-    pub fn new(dirty: &'a DirtyWords, marks: Watermarks, options: &Options) -> Self {
-        dirty.clear();
-        Self {
-            dirty,
-            marks,
-            threads: options.redo_threads.max(1),
-            least_batch_bytes: (options.cache_bytes / CACHE_BYTES_PER_BATCH_BYTE)
-                .clamp(BATCH_BYTES.0, BATCH_BYTES.1),
-            batch: Vec::new(),
-            batch_bytes: 0,
-            earlier_bytes: 0,
-        }
-    }
-
-    /// Adds the next effects, which end at `until`.
-    pub fn push(&mut self, until: Position, effects: &Effects) -> Result<()> {
-        self.batch_bytes += effects.bytes();
-        self.batch.push((until, effects.clone()));
-        let is_full = self.batch_bytes >= self.least_batch_bytes.max(self.earlier_bytes / BATCH_FRACTION);
-        if is_full { self.end_batch() } else { Ok(()) }
-    }
-
-    /// Makes the words that have been added dirty. The threads first share out the effects, and then the bands.
-    pub fn end_batch(&mut self) -> Result<()> {
-        let (batch, marks) = (std::mem::take(&mut self.batch), self.marks);
-        self.earlier_bytes += std::mem::take(&mut self.batch_bytes);
-        let shares = batch.chunks(batch.len().div_ceil(self.threads).max(1));
-        let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
-        parallel::for_each(self.threads, shares.zip(&mut dealt), |(share, bands)| {
-            for (until, effects) in share {
-                let lacking = effects.words().filter(|&(page, ..)| marks.lacks(page, *until));
-                lacking.for_each(|word| bands[band_of(word.0)].push(placed(word)));
-            }
-            Ok(())
-        })?;
-        parallel::for_each(self.threads, 0..BANDS, |band| {
-            self.dirty.set(Vec::from_iter(dealt.iter().map(|bands| &bands[band][..])).concat());
-            Ok(())
-        })
-    }
-}
-
 impl DirtyWords {
+    /// Makes dirty exactly the words that the file `lacks`. `read` must show its argument the effects in order, each with
+    /// the position at which it ends.
+    pub fn recall<R>(
+        &self,
+        lacks: impl Fn(PageIndex, Position) -> bool + Sync,
+        options: &Options,
+        read: impl FnOnce(&mut dyn FnMut(Position, &Effects)) -> R,
+    ) -> R {
+        self.clear();
+        let threads = options.redo_threads.max(1);
+        let least_bytes =
+            (options.cache_bytes / CACHE_BYTES_PER_BATCH_BYTE).clamp(BATCH_BYTES.0, BATCH_BYTES.1);
+        let read_batches = |send: &dyn Fn(Vec<(Position, Effects)>)| {
+            let (mut batch, mut bytes, mut sent_bytes) = (Vec::new(), 0, 0);
+            let outcome = read(&mut |until, effects| {
+                batch.push((until, effects.clone()));
+                bytes += effects.bytes();
+                if bytes - sent_bytes >= least_bytes.max(sent_bytes / BATCH_FRACTION) {
+                    sent_bytes = bytes;
+                    send(std::mem::take(&mut batch));
+                }
+            });
+            send(batch);
+            outcome
+        };
+        parallel::pipe(threads, read_batches, |batch| self.set_lacking(&batch, &lacks, threads))
+    }
+
+    /// The threads first share out the effects, and then the bands.
+    fn set_lacking(
+        &self,
+        batch: &[(Position, Effects)],
+        lacks: &(impl Fn(PageIndex, Position) -> bool + Sync),
+        threads: usize,
+    ) {
+        let shares = batch.chunks(batch.len().div_ceil(threads).max(1));
+        let mut dealt = vec![<[Vec<Placed>; BANDS]>::default(); shares.len()];
+        let Ok(()) =
+            parallel::for_each::<_, Infallible>(threads, shares.zip(&mut dealt), |(share, bands)| {
+                for (until, effects) in share {
+                    let lacking = effects.words().filter(|&(page, ..)| lacks(page, *until));
+                    lacking.for_each(|word| bands[band_of(word.0)].push(placed(word)));
+                }
+                Ok(())
+            });
+        let Ok(()) = parallel::for_each::<_, Infallible>(threads, 0..BANDS, |band| {
+            self.set(Vec::from_iter(dealt.iter().map(|bands| &bands[band][..])).concat());
+            Ok(())
+        });
+    }
+
     /// Sets the words of some effects, oldest first. Says how many were clean before, and how many were not.
     pub fn add(&self, effects: impl Iterator<Item = Effects>) -> (usize, usize) {
         let mut words = Vec::new();

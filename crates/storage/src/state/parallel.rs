@@ -1,15 +1,15 @@
 //! Spreads the work of recovery over processors, which have nothing else to do until it ends.
 
+use std::sync::mpsc;
+
 use parking_lot::Mutex;
 
-use crate::error::Result;
-
 /// Visits each item once, and stops at the first error. With one thread it starts none, and keeps the order.
-pub fn for_each<T>(
+pub fn for_each<T, E: Send>(
     threads: usize,
     items: impl Iterator<Item = T> + Send,
-    visit: impl Fn(T) -> Result<()> + Sync,
-) -> Result<()> {
+    visit: impl Fn(T) -> Result<(), E> + Sync,
+) -> Result<(), E> {
     let items = Mutex::new(Some(items));
     let next = || items.lock().as_mut()?.next();
     let work = || std::iter::from_fn(next).try_for_each(&visit).inspect_err(|_| *items.lock() = None);
@@ -29,5 +29,24 @@ pub fn join<A: Send, B>(threads: usize, first: impl Fn() -> A + Sync, second: im
             if threads > 1 { std::thread::Builder::new().spawn_scoped(scope, &first).ok() } else { None };
         let second = second();
         (other.map_or_else(&first, |other| other.join().expect("a thread panicked")), second)
+    })
+}
+
+/// Passes each item that `produce` sends to `consume`, in order. Unless there is only one thread, the next item is made
+/// while the last is consumed.
+pub fn pipe<T: Send, R>(
+    threads: usize,
+    produce: impl FnOnce(&dyn Fn(T)) -> R,
+    consume: impl Fn(T) + Sync,
+) -> R {
+    let (sender, items) = mpsc::sync_channel(0);
+    std::thread::scope(|scope| {
+        let consumer = || items.into_iter().for_each(&consume);
+        if threads > 1 && std::thread::Builder::new().spawn_scoped(scope, consumer).is_ok() {
+            // Sending fails only if the consumer has panicked, which the scope reports.
+            produce(&move |item| _ = sender.send(item))
+        } else {
+            produce(&consume)
+        }
     })
 }

@@ -12,7 +12,6 @@ use rustc_hash::FxHashSet;
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
-use crate::state::dirty_words::Recall;
 use crate::state::effects::{self, LogSegment};
 use crate::state::file::StateFile;
 use crate::state::pages::{PAGES_AT_ONCE, Pages};
@@ -73,12 +72,13 @@ impl Redo<'_> {
 
     /// Makes dirty the words that the file lacks, and says whether the log had them all.
     fn recall_words(&self, pages: &Pages) -> Result<bool> {
-        let mut lacking = Recall::new(&pages.dirty, self.marks, self.dir.options());
-        let is_whole = self.each_effect(self.marks.oldest()..self.position(), |until, effects| {
-            lacking.push(until, effects)
-        })?;
-        lacking.end_batch()?;
-        Ok(is_whole)
+        let lacks = |page, until| self.marks.lacks(page, until);
+        pages.dirty.recall(lacks, self.dir.options(), |show| {
+            self.each_effect(self.marks.oldest()..self.position(), |until, effects| {
+                show(until, effects);
+                Ok(())
+            })
+        })
     }
 
     /// Reads the pages that changed after a position, and saves their hashes. Says whether the log had every change.
