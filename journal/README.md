@@ -69,10 +69,12 @@ a transfer's. The files and types that they name may have moved.
 | 005 | [A dense Merkle tree over one file](005-state-store.md) | |
 | 010 | [Leaves of 512 bytes, hashed sixteen at a time, and flushed in slow laps](010-state-tree.md) | Revised by [028](028-deferred-writes.md) and [035](035-redo-in-memory.md) |
 | 022 | [A state that outgrows memory](022-large-state.md) | Revised by [028](028-deferred-writes.md) (writes), [034](034-flat-memory.md) (memory) and [035](035-redo-in-memory.md) (restarts) |
-| 028 | [Keep the changed words, not their pages](028-deferred-writes.md) | |
-| 035 | [Redo into the cache, and read only the commits](035-redo-in-memory.md) | |
+| 028 | [Keep the changed words, not their pages](028-deferred-writes.md) | Revised by [092](092-what-bounded-a-cold-state.md) |
+| 035 | [Redo into the cache, and read only the commits](035-redo-in-memory.md) | Superseded by [093](093-a-start-that-reads-no-page.md) |
 | 044 | [A page that the file lacks may leave the cache](044-shedding-pages.md) | |
 | 065 | [Reading pages ahead of execution](065-pages-ahead-of-execution.md) | |
+| 092 | [What bounded a cold state](092-what-bounded-a-cold-state.md) | |
+| 093 | [A start that reads no page](093-a-start-that-reads-no-page.md) | |
 | 052 | [A quota on each member's state, and an end to the heap](052-state-quotas.md) | |
 | 021 | [Statements, audits, and trying the documents](021-statements-and-audits.md) | Revised by [073](073-proving-a-statement.md) |
 | 071 | [Currencies, deadlines and freezes, at little cost to the plain transfer](071-a-ledger-for-settlement.md) | |
@@ -91,6 +93,7 @@ a transfer's. The files and types that they name may have moved.
 | 050 | [Answers that come late, or do not fit](050-late-and-large-answers.md) | |
 | 068 | [A state sync that keeps its work](068-a-sync-that-keeps-its-work.md) | |
 | 069 | [History by range](069-history-by-range.md) | |
+| 094 | [Four faults around the archives, and two tests that had gone slack](094-archives-and-slack-tests.md) | |
 
 ## Clients, overload and fair shares
 

@@ -66,7 +66,8 @@ def run_with_restart(out, kill_at, flags):
     status = subprocess.run([*command, "--validators", "4", "--seed", "1", *flags]).returncode
 
     with open(out / "run/transfers.csv") as transfers:
-        settled = (int(row["done_us"] or 0) / 1e6 for row in csv.DictReader(transfers))
-        first = min((second for second in settled if second > restart_at), default=None)
+        # A node can give receipts from its log before anything commits, so only later transfers count.
+        later = (row for row in csv.DictReader(transfers) if int(row["due_us"]) > (kill_at + 1) * 1e6)
+        first = min((int(row["done_us"]) / 1e6 for row in later if row["done_us"]), default=None)
     print(f"receipts resumed {first - restart_at:.3f} s after the restart" if first else "no receipts after the restart")
     return status
