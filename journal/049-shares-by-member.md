@@ -22,7 +22,7 @@ server's sixteen places, the leader's turns and ages, and the first-come memory 
 | Option | State sync of 13 MB from 8 servers, with one member crowding (93 ms alone) |
 |---|---|
 | By node key, as before | 4.78 s |
-| Three quarters by stake, and one quarter equally among all members ("Divide served blocks among members, by stake and in bytes") | 1.38 s |
+| Three quarters by stake, and one quarter equally among all members (3ed4bcf) | 1.38 s |
 | **Seats by stake with a fixed eighth; members without a seat divide a further eighth, up to a mean seat each** | 0.59 s |
 
 These are from `crowding.rs` in the simulator's scenarios. **Wrong guess:** that one rule for all members would do. It left a newcomer,

@@ -86,8 +86,8 @@ networks dearly. But a term of a second already put a change of leader into ever
 | Three sites, a quarter of the stake censoring | 3,218 | 2,251 | 1,701 |
 
 On real machines, with 150 validators in three sites at 30,000 a second, one run with 400 ms had a median of 245 ms and a p99 of 395.
-The calm seconds of a run with 1,000 ms had about 260 and 400. We made 400 ms the default in the commit "Shorten a leader's term to
-400 ms", and took it back in the next, because five scenarios failed. Three only assume terms of a second. But in one, a voter on a slow
+The calm seconds of a run with 1,000 ms had about 260 and 400. We made 400 ms the default in b100299,
+and took it back in 24d80c1, because five scenarios failed. Three only assume terms of a second. But in one, a voter on a slow
 link read as silent to an observer, and we did not find out why that or the fifth failed. Operators can set `term_ms`; validators
 need not agree on it, though a censor's turn ends only when a third of the stake has timed it out.
 

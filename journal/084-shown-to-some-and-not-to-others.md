@@ -48,8 +48,7 @@ The strategy as it was found has epochs of 3 s, which let the attacker lead twic
 The longer wait applies only once the leader has proposed. A dead leader is still found by pings, and a Byzantine one could already use its
 whole turn by making one QC now and then.
 
-**Wrong guess.** That the validator had to be kept near the head during the attacker's term. It was built in "Let a validator that a leader has left
-out catch up in time for the next", and removed in "Stop answering repeated timeouts with the high QC". No test could tell that it was there, and a distant
+**Wrong guess.** That the validator had to be kept near the head during the attacker's term. It was built in 5bb61ec, and removed in 77fd5bd. No test could tell that it was there, and a distant
 validator was then usually in the middle of one replay when it needed to begin another.
 
 ## The back-off should have ended it

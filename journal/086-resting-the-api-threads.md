@@ -7,8 +7,7 @@ SDK, for writing each call at once.
 and woke the replica's thread 16,000 times. At ce2520c they slept between rounds, and [journal 062](062-fair-queues-at-the-node.md) had removed that in the belief
 that messages would grow with the load. They do so only for a large client.
 
-Each row is one run of `epochal-lab run --rate R --seconds 6 --seed 5` on a 32-core EPYC without IFMA, at the commit "Try resting the API's threads on a fixed
-period, and spacing the SDK's messages". Cores are those of the four validators' API threads together.
+Each row is one run of `epochal-lab run --rate R --seconds 6 --seed 5` on a 32-core EPYC without IFMA, at 5a1c1ab. Cores are those of the four validators' API threads together.
 
 | Rounds at most every | The SDK's messages at most every | Cores, user and kernel | µs a transfer | p50 and p99, ms | Settled of 200,000 a second |
 |---|---|---|---|---|---|

@@ -12,7 +12,8 @@ What does change is the rule for proposing: a leader signs in a view that has no
 stand no higher than the early one. The signing record refuses that, so the leader cannot be accused, and gives up its view. A Byzantine leader can thus
 cost its honest successor a turn, by showing the `last` block to it alone.
 
-We built it as a prototype, on top of the copies that the next leader is sent as a term ends. From `epochal-sim load`, one run each, worst-window p99 in ms:
+We built it as a prototype (a094997), on top of the copies that the next leader is sent as a term ends (e29b039). Both are on a side
+branch, which was merged without its changes. From `epochal-sim load`, one run each, worst-window p99 in ms:
 
 | | Terms of a second, at 13cbb57 | Short terms, with copies | And early proposals |
 |---|---|---|---|

@@ -21,7 +21,7 @@ pages only for the store to drop them.
 
 | | |
 |---|---|
-| A slower pace, with words of 12 bytes in sorted vectors ("Start without reading the pages that changed") | The rows above. At 12 words a page they would take 80 bytes a page, which is more than the tree |
+| A slower pace, with words of 12 bytes in sorted vectors (1511c5e) | The rows above. At 12 words a page they would take 80 bytes a page, which is more than the tree |
 | **A slower pace, with words in the encoding of effects, eight pages to a group; and flushes of 4,096 bare hashes** | 46,120 to 51,200, in about 40 bytes a page |
 | A thread of its own for write-back | Not built. The lane was 38% busy at 16 words a page |
 | Direct I/O, or io_uring | Not built. It needs unsafe code, or a thread for each read in flight |

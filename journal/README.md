@@ -16,7 +16,7 @@ a transfer's. The files and types that they name may have moved.
 | 023 | [Where the protocol as built departs from the first design](023-departures.md) | |
 | 015 | [The shell: threads, links and the allocator](015-the-shell.md) | The allocator is superseded by [043](043-the-allocator.md) |
 | 074 | [Parts that own their state](074-parts-that-own-their-state.md) | |
-| 064 | [An executor on its own thread](064-an-executor-thread.md) | |
+| 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
 ## Consensus, and spreading blocks
@@ -27,16 +27,16 @@ a transfer's. The files and types that they name may have moved.
 | 003 | [Spread a block through some relays, not none and not all](003-spreading-blocks.md) | Revised by [033](033-distance-and-copies.md) (near relays) and [048](048-uncommitted-chains.md) (the length of a shard) |
 | 024 | [How often to propose, and how many blocks to keep in flight](024-pace-and-window.md) | Revised by [032](032-pace-under-shortage.md) |
 | 025 | [What sets the tail: changes of leader, and overload](025-terms-and-overload.md) | Revised by [030](030-terms-and-failed-leaders.md) (leaders), [027](027-silence-and-overload.md) (overload) and [049](049-shares-by-member.md) (serving blocks) |
-| 026 | [A second vote to commit, where it pays](026-confirmations.md) | Revised by [075](075-collectors.md) |
+| 026 | [A second vote to commit, where it pays](026-confirmations.md) | Revised by [075](075-collectors.md) and [104](104-where-a-round-goes.md) |
 | 030 | [How long a term lasts, how a dead leader is passed over, and two stalls](030-terms-and-failed-leaders.md) | The failure detector is revised by [075](075-collectors.md), and the length of a term by [090](090-short-terms.md) |
 | 032 | [What a leader should do when processors are short, and what holds it up when they are not](032-pace-under-shortage.md) | |
 | 033 | [Near relays, and copies that give way](033-distance-and-copies.md) | More relays are near, since [104](104-where-a-round-goes.md) |
-| 037 | [Slow leaders, by nature and on purpose](037-slow-leaders.md) | |
+| 037 | [Slow leaders, by nature and on purpose](037-slow-leaders.md) | Ending a term early is removed by [090](090-short-terms.md) |
 | 038 | [Why starved validators stalled](038-starvation.md) | |
 | 048 | [Validity rules, not eviction, bound an uncommitted chain](048-uncommitted-chains.md) | |
 | 066 | [The leader handles batches, and blocks grow with the rate](066-batches-at-the-leader.md) | |
 | 067 | [Compact blocks and a faster log tree, with no change for clients](067-compact-blocks.md) | |
-| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | Terms are shortened by [090](090-short-terms.md) |
+| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | Terms are shortened by [090](090-short-terms.md). Proposing before the last QC is tried in [091](091-proposing-before-the-last-qc.md) |
 | 104 | [Where a round goes at full scale](104-where-a-round-goes.md) | |
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
@@ -72,7 +72,7 @@ a transfer's. The files and types that they name may have moved.
 | 028 | [Keep the changed words, not their pages](028-deferred-writes.md) | Revised by [092](092-what-bounded-a-cold-state.md) |
 | 035 | [Redo into the cache, and read only the commits](035-redo-in-memory.md) | Superseded by [093](093-a-start-that-reads-no-page.md) |
 | 044 | [A page that the file lacks may leave the cache](044-shedding-pages.md) | |
-| 065 | [Reading pages ahead of execution](065-pages-ahead-of-execution.md) | |
+| 065 | [Reading pages ahead of execution](065-pages-ahead-of-execution.md) | Continued in [092](092-what-bounded-a-cold-state.md) |
 | 092 | [What bounded a cold state](092-what-bounded-a-cold-state.md) | |
 | 093 | [A start that reads no page](093-a-start-that-reads-no-page.md) | |
 | 052 | [A quota on each member's state, and an end to the heap](052-state-quotas.md) | |
@@ -86,11 +86,11 @@ a transfer's. The files and types that they name may have moved.
 | | Entry | Since then |
 |---|---|---|
 | 013 | [One log, of segments that stand alone](013-the-log.md) | |
-| 014 | [The archive holds our own files, and we keep their hashes](014-archive.md) | Revised by [056](056-the-archive-can-lose-things.md) |
+| 014 | [The archive holds our own files, and we keep their hashes](014-archive.md) | Revised by [056](056-the-archive-can-lose-things.md), and extended by [069](069-history-by-range.md) |
 | 056 | [The archive can lose things, and a page has a price](056-the-archive-can-lose-things.md) | |
-| 011 | [Copy by difference, and keep no record of progress](011-copy.md) | Revised by [036](036-ending-a-copy.md) and [050](050-late-and-large-answers.md) |
+| 011 | [Copy by difference, and keep no record of progress](011-copy.md) | Revised by [036](036-ending-a-copy.md) and [050](050-late-and-large-answers.md). Since [068](068-a-sync-that-keeps-its-work.md), progress is recorded |
 | 036 | [A copy ends as a start does](036-ending-a-copy.md) | |
-| 050 | [Answers that come late, or do not fit](050-late-and-large-answers.md) | |
+| 050 | [Answers that come late, or do not fit](050-late-and-large-answers.md) | Unverified answers are superseded by [068](068-a-sync-that-keeps-its-work.md) |
 | 068 | [A state sync that keeps its work](068-a-sync-that-keeps-its-work.md) | |
 | 069 | [History by range](069-history-by-range.md) | |
 | 094 | [Four faults around the archives, and two tests that had gone slack](094-archives-and-slack-tests.md) | |
@@ -99,16 +99,16 @@ a transfer's. The files and types that they name may have moved.
 
 | | Entry | Since then |
 |---|---|---|
-| 016 | [Resend when overtaken, not when late](016-client-failover.md) | Revised by [027](027-silence-and-overload.md) and [045](045-turning-back.md) |
-| 027 | [Silence, and overload](027-silence-and-overload.md) | Admission is revised by [039](039-overload-by-age.md) |
+| 016 | [Resend when overtaken, not when late](016-client-failover.md) | Revised by [027](027-silence-and-overload.md) and [045](045-turning-back.md), and then superseded by [061](061-one-queue-in-the-sdk.md) |
+| 027 | [Silence, and overload](027-silence-and-overload.md) | Admission is revised by [039](039-overload-by-age.md), and failover is superseded by [061](061-one-queue-in-the-sdk.md) |
 | 039 | [Who bears an overload, and what turning it away costs](039-overload-by-age.md) | Ages at the leader are superseded by [049](049-shares-by-member.md), and at the node by [062](062-fair-queues-at-the-node.md) |
 | 041 | [A cheaper storm, and smoother full blocks](041-a-cheaper-storm.md) | Runs by sender at the leader are removed by [066](066-batches-at-the-leader.md) |
 | 045 | [A stream that has shrunk turns its backlog back](045-turning-back.md) | Superseded by [061](061-one-queue-in-the-sdk.md) |
-| 046 | [Where the rest of an overload's rate goes](046-what-an-overload-keeps.md) | Continued in [047](047-rationing-a-storm.md) |
+| 046 | [Where the rest of an overload's rate goes](046-what-an-overload-keeps.md) | Continued in [047](047-rationing-a-storm.md), and superseded with it |
 | 047 | [Rationing a storm](047-rationing-a-storm.md) | Superseded by [061](061-one-queue-in-the-sdk.md) and [062](062-fair-queues-at-the-node.md) |
-| 060 | [Credit in place of refusals](060-credit.md) | |
+| 060 | [Credit in place of refusals](060-credit.md) | The first window is revised by [087](087-overload-in-the-sdk.md) |
 | 061 | [One queue in the SDK](061-one-queue-in-the-sdk.md) | |
-| 062 | [Fair queues at the node](062-fair-queues-at-the-node.md) | |
+| 062 | [Fair queues at the node](062-fair-queues-at-the-node.md) | The API's threads rest again, since [086](086-resting-the-api-threads.md) |
 | 081 | [No failover into an overload](081-no-failover-into-an-overload.md) | Corrected by [086](086-resting-the-api-threads.md), and revised by [087](087-overload-in-the-sdk.md) |
 | 086 | [Resting the API's threads, again](086-resting-the-api-threads.md) | |
 | 087 | [What an overload does to a client](087-overload-in-the-sdk.md) | |
@@ -151,6 +151,33 @@ a transfer's. The files and types that they name may have moved.
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
+
+## Where the replaced designs are
+
+Each of these commits made the change that its entry describes, so its parent holds the design that lost. An option that was built and
+then dropped is named, with its commit, in its own entry.
+
+| Entry | Commit | What it replaced |
+|---|---|---|
+| 049 | 3ed4bcf, b1db9f5 | Serving peers, and the leader's queue, without shares by member |
+| 057 | 8c118bd | Our own batch equation |
+| 060, 061, 062 | 393fb45 | Refusals, admission by age, the rations, and the SDK's line for each validator |
+| 064 | ed811bd | Execution on the ordering thread |
+| 066 | 60485d1 | A leader that queued single requests |
+| 067 | e990456 | Blocks that held requests as they were signed |
+| 068 | 12c0b6f | A state sync that began again after a pause |
+| 069 | c8dc934 | Every member holding the whole log |
+| 074 | 2ddb5c3 | A replica that was implemented in 24 files |
+| 075 | 9974333 | Votes that went only to the leader |
+| 078 | e11b288 | Verifying each QC as it came |
+| 080 | 1ffc0ef | A turn without a ceiling |
+| 089 | 085ace2 | Idle links during a handover |
+| 090 | da46abc | Terms of a second |
+| 092 | c85a19c | Changed words in sorted vectors |
+| 093 | 1511c5e | A start that read every changed page |
+| 102 | e9d8345 | Hashing on the executor's thread alone |
+| 103 | 2fcea91 | Replaying for any missing block |
+| 104 | f379427 | Five ninths of the relays near the leader |
 
 ## Older results
 
