@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 pub const SECOND: i64 = 1_000_000;
 
-/// Monotonic, so that a step of the wall clock cannot bend a wait.
+/// A run's clock. It is monotonic, so that a step of the wall clock cannot distort a latency.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     made: Instant,
@@ -23,7 +23,7 @@ impl Clock {
         self.made_us + self.made.elapsed().as_micros() as i64
     }
 
-    /// Zero if that moment has passed.
+    /// The time that is left until that moment, or zero if it has passed.
     pub fn until(self, at_us: i64) -> Duration {
         span(at_us - self.now())
     }

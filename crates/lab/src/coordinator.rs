@@ -1,4 +1,4 @@
-//! Where the hosts of a run meet. One of them keeps the desk, and the others ask it for the few facts
+//! Coordinates the hosts of a run. One of them runs the coordinator, and the others ask it for the few facts
 //! that cannot come from the seed. Every answer is a number, and no host can make another do anything.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +63,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub async fn open(plan: &Plan) -> Result<Arc<Self>> {
-        let address = (plan.layout.listen_on, plan.layout.hosts[plan.layout.gatherer()].desk_port);
+        let address = (plan.layout.listen_on, plan.layout.hosts[plan.layout.gatherer()].coordinator_port);
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address:?}"))?;
         let (coordinator, fingerprint, hosts) =
@@ -120,7 +120,7 @@ impl Coordinator {
     }
 }
 
-/// A host's line to the desk. Its calls keep trying, so each needs a time limit round it.
+/// A host's client of the coordinator. Its calls keep trying, so each needs a time limit round it.
 pub struct Line {
     address: String,
     fingerprint: u64,
@@ -131,7 +131,7 @@ impl Line {
     pub fn new(plan: &Plan, host: usize) -> Self {
         let coordinator = &plan.layout.hosts[plan.layout.gatherer()];
         Self {
-            address: format!("{}:{}", coordinator.name, coordinator.desk_port),
+            address: format!("{}:{}", coordinator.name, coordinator.coordinator_port),
             fingerprint: plan.fingerprint(),
             host,
         }
@@ -145,7 +145,7 @@ impl Line {
         }
     }
 
-    /// Waits for a fact only for as long as the desk is there.
+    /// Waits for a fact only for as long as the coordinator is running.
     pub async fn ask_while_open(&self, fact: Fact) {
         let _ = self.exchange(&codec::encode(&Note::Ask(fact))).await;
     }
@@ -163,7 +163,7 @@ impl Line {
         }
     }
 
-    /// Nothing if the desk belongs to another run.
+    /// Sends a note and returns its answer, or `None` if the coordinator belongs to another run.
     async fn exchange(&self, note: &[u8]) -> Result<Option<u64>> {
         let mut stream = timeout(CONNECT_LIMIT, TcpStream::connect(&self.address)).await??;
         stream.set_nodelay(true)?;

@@ -46,7 +46,7 @@ pub struct Director {
     pub meter: Arc<Meter>,
     pub line: Arc<Line>,
     pub client: Client,
-    /// Only on the host that gathers.
+    /// What carries out changes of committee. Only the host that gathers the records has it.
     pub chair: Option<(Arc<Coordinator>, Governance)>,
     pub failures: Mutex<Vec<String>>,
 }
@@ -249,7 +249,7 @@ impl Director {
         Ok(())
     }
 
-    /// For what every host does alike.
+    /// Records a fault that every host carries out, so that it is listed only once.
     fn note_once(&self, fault: Fault) {
         if self.chair.is_some() {
             self.fleet.note(fault);

@@ -18,7 +18,7 @@ use crate::plan::{Holder, Plan};
 use crate::proxy::Proxy;
 use crate::{lying, process};
 
-/// Under a home: the old copy of its `data` and `keys`.
+/// The folder in a home that holds the backup of its `data` and `keys`.
 const BACKUP: &str = "backup";
 /// More threads than this only get in each other's way.
 const MOST_THREADS: usize = 8;
@@ -66,7 +66,7 @@ impl Homes {
         template.tuning = serde_json::from_value(tuning).context("--tune")?;
 
         let root = match &machine.data {
-            Some(data) => data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].desk_port)),
+            Some(data) => data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].coordinator_port)),
             None => machine.out.join("homes"),
         };
         Ok(Self { plan, proxy, root, binary, upgraded_binary, template })

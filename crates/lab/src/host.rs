@@ -109,7 +109,7 @@ pub fn run(plan: Plan, index: usize, machine: &Machine, resume: bool) -> Result<
     });
 
     fleet.stop_all();
-    // Dropping this one waits for any work on the homes.
+    // Dropping this runtime blocks until any work on the validators' homes has ended.
     drop(main);
     clients.into_iter().chain([rude, wires]).for_each(Runtime::shutdown_background);
     if machine.keep || resume && outcome.is_err() {

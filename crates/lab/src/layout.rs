@@ -11,9 +11,9 @@ use epochal_protocol::ClientId;
 const LOCAL_PORTS: Range<u16> = 16_384..32_768;
 /// Runs on one machine claim ports a page at a time, by listening on the page's first.
 const PAGE: u16 = 32;
-/// Peers, clients and operators.
+/// One port each for peers, clients and operators.
 const PORTS_PER_VALIDATOR: usize = 3;
-/// The desk's and the proxy's.
+/// One port for the coordinator, and one for the proxy.
 const PORTS_PER_HOST: usize = 2;
 
 /// `name`, or `name@site` with sites numbered from 0.
@@ -37,9 +37,9 @@ impl FromStr for HostName {
 #[derive(Clone, Debug)]
 pub struct Host {
     pub name: String,
-    /// Nothing if the host stands for every site.
+    /// The host's site, or `None` if it runs validators of every site.
     pub site: Option<u32>,
-    pub desk_port: u16,
+    pub coordinator_port: u16,
     pub proxy_port: u16,
 }
 
@@ -69,7 +69,7 @@ impl Layout {
     pub fn local(validators: u32, sites: u32) -> Result<Self> {
         let (ports, claims) = claim(PORTS_PER_HOST + PORTS_PER_VALIDATOR * validators as usize)?;
         let name = Ipv4Addr::LOCALHOST.to_string();
-        let host = Host { name, site: None, desk_port: ports[0], proxy_port: ports[1] };
+        let host = Host { name, site: None, coordinator_port: ports[0], proxy_port: ports[1] };
         let places = (ports[PORTS_PER_HOST..].chunks(PORTS_PER_VALIDATOR).zip(0..validators))
             .map(|(ports, validator)| Place::new(0, validator % sites, |nth| ports[nth]));
         let (hosts, places) = (vec![host], places.collect());
@@ -93,7 +93,7 @@ impl Layout {
             .map(|(index, (host, turn))| Host {
                 name: host.name.clone(),
                 site: Some(host.site.unwrap_or(turn % sites)),
-                desk_port: nth_port(PORTS_PER_HOST * index),
+                coordinator_port: nth_port(PORTS_PER_HOST * index),
                 proxy_port: nth_port(PORTS_PER_HOST * index + 1),
             })
             .collect();

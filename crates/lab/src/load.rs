@@ -31,7 +31,7 @@ use crate::workload::{Call, Step};
 
 /// Steps a second that one thread takes with ease, receipts and all.
 const STEPS_PER_THREAD: usize = 15_000;
-/// The same for steps of one client, which share their messages.
+/// The same rate when all the steps are one client's. It is higher, because they travel in shared batches.
 const STEPS_PER_THREAD_OF_ONE_CLIENT: usize = 70_000;
 /// For the rush of retries when validators fail. Threads with nothing to do cost nothing.
 const SPARE_THREADS: usize = 4;
@@ -66,7 +66,7 @@ struct Offering {
 
 struct Prepared {
     step: Step,
-    /// For a transfer; and for a resend, the transfer's.
+    /// The signed request, if the step is a transfer or the resend of one.
     request: Option<Request>,
 }
 

@@ -42,7 +42,7 @@ pub fn run(home: &Home) -> Result<()> {
     })?)
 }
 
-/// Adds to what the validator tells.
+/// Adds a Byzantine behaviour to those that the validator shows.
 pub fn tell(home: &Home, lie: Lie) -> Result<()> {
     fs::create_dir_all(home.path())?;
     let mut file = fs::File::options().create(true).append(true).open(lies_of(home))?;

@@ -1,4 +1,4 @@
-//! What one host's validators use while the load is measured, and how long newcomers take to copy.
+//! What one host's validators use while the load is measured, and how long newcomers take to sync the state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -133,7 +133,7 @@ impl Meter {
         self.gauges().into_iter().map(usage).collect()
     }
 
-    /// Waits until a newcomer holds the state and follows the log, and takes its own account of the copy. A process
+    /// Waits until a newcomer holds the state and follows the log, and reads its own figures for the sync. A process
     /// counts only what it fetched itself, so the last account of each that was killed on the way is added.
     pub async fn time_join(self: Arc<Self>, validator: u32) {
         let (started, mut by_process) = (Instant::now(), BTreeMap::new());

@@ -42,7 +42,7 @@ pub fn start(validator: &Home, targets: &Targets) -> Result<()> {
         std::thread::spawn(move || {
             if let Err(error) = epochal_node::run_with(&home, |_, _, _| Ok(observer)) {
                 eprintln!("observer {nth} stopped: {error}");
-                // The run must not pass for a crowd that was not there.
+                // Fail the run, which would otherwise pass without the attack having taken place.
                 std::process::exit(1);
             }
         });

@@ -26,7 +26,7 @@ pub struct Records {
     /// For each two-phase payment, when it was due and when its acceptance was certified.
     pub two_phase: Option<Vec<(i64, Option<i64>)>>,
     pub rude_clients: u32,
-    /// By validator.
+    /// Each validator's node key, by its index.
     pub node_keys: Vec<PublicKey>,
     pub zero: Time,
     pub length_us: i64,
@@ -101,13 +101,13 @@ pub struct Usage {
     /// The share of the window for which it ran.
     pub presence: f64,
     pub cpu_us: u64,
-    /// Over the whole run.
+    /// The most anonymous memory that it held at any time in the run.
     pub peak_anonymous_kib: u64,
-    /// Nothing unless one process ran from the window's start to its end.
+    /// Its traffic with peers, or `None` unless one process ran from the window's start to its end.
     pub traffic: Option<Traffic>,
 }
 
-/// Between validators, before encryption.
+/// Traffic between validators, counted before encryption.
 #[derive(Clone, Copy, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
     pub sent_bytes: u64,
@@ -116,13 +116,13 @@ pub struct Traffic {
     pub received_messages: u64,
 }
 
-/// A newcomer's copy of the state.
+/// A newcomer's state sync.
 #[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Join {
     pub validator: u32,
     pub bytes: u64,
     pub seconds: f64,
-    /// From the start of its process until it answered clients.
+    /// The time from the start of its process until it answered clients.
     pub ready_seconds: f64,
 }
 

@@ -84,7 +84,7 @@ impl Flood {
         };
         if let Some((client, first)) = named {
             let key = plan.key(Holder::Client(client)).public();
-            // One further on, so that no signature is of its own request.
+            // Each signature is attached to the next sequence's request, so that none is valid.
             requests = (first + 1..)
                 .zip(&requests)
                 .map(|(at, real)| forge(real, client, key, at, network))
@@ -118,7 +118,7 @@ impl Flood {
         !matches!(self.case, Rudeness::OneKey | Rudeness::ManyKeys | Rudeness::Batches)
     }
 
-    /// It comes back after any failure.
+    /// Floods one node, and connects again after any failure.
     async fn flood(self: Arc<Self>, endpoint: String) {
         loop {
             _ = match self.case {

@@ -16,7 +16,7 @@ use crate::clock::{Clock, SECOND};
 use crate::governance::{Governance, created};
 use crate::plan::{Holder, Plan};
 
-/// So long that no fault makes a measured hold expire.
+/// A hold's lifetime, which is so long that no fault makes a measured hold expire.
 const HOLD_SECONDS: u32 = 3_600;
 const FUNDS: u64 = 1 << 40;
 /// The holder of the operator key and the node key of the tourist's member.
@@ -32,7 +32,7 @@ struct Trader {
 
 struct Market<'a> {
     governance: &'a Governance,
-    /// It issues both currencies.
+    /// The client that pays, which also issues both currencies.
     payer: Trader,
     payee: Trader,
     /// It takes the tour. Its member has no seat and no other client, so that freezing it stops nothing else.

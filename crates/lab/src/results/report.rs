@@ -228,7 +228,7 @@ fn rules(values: impl Iterator<Item = f64> + Clone, logarithmic: bool) -> Vec<f6
     }
 }
 
-/// To 1, 2 or 5 times a power of ten.
+/// Rounds up to 1, 2 or 5 times a power of ten.
 fn round_up(value: f64) -> f64 {
     let power = 10f64.powf(value.log10().floor());
     [1.0, 2.0, 5.0]

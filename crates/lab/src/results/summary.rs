@@ -109,7 +109,7 @@ pub struct Generator {
     pub fell_behind: bool,
     pub lag_p99_ms: f64,
     pub lag_max_ms: f64,
-    /// Used by the lab itself, on all hosts together.
+    /// The cores that the lab itself used, on all hosts together.
     pub cores: f64,
 }
 

@@ -45,7 +45,7 @@ impl Waits {
         Self::of(history.transfers.iter().map(done), length_us, history.end_us)
     }
 
-    /// From when each payment was due, and when it was done if ever.
+    /// Takes the time at which each payment was due, and the time at which it was done, if it ever was.
     pub fn of(
         transfers: impl Iterator<Item = (i64, Option<i64>)> + Clone,
         length_us: i64,
@@ -68,7 +68,7 @@ impl Waits {
         Tick { waits: self.percentiles(0..i64::MAX), ..self.tick(0..self.length_us + 1) }
     }
 
-    /// From the start of the warm-up to the last receipt.
+    /// The figures for each step of time, from the start of the warm-up to the last receipt.
     pub fn timeline(&self, step_us: i64) -> Vec<Tick> {
         let first = self.due.first().map_or(0, |due| due.div_euclid(step_us)).min(0);
         let last = self.receipts.last().map_or(0, |&done| done).max(self.length_us - 1) / step_us;
@@ -105,7 +105,7 @@ impl Waits {
 }
 
 impl Percentiles {
-    /// By nearest rank, of spans in microseconds.
+    /// The percentiles of these spans, which are in microseconds, by the nearest-rank method.
     pub fn of(mut spans: Vec<i64>) -> Self {
         let mut at = |percent: usize| match (spans.len() * percent).div_ceil(100) {
             0 => f64::NAN,

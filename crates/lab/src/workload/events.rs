@@ -9,7 +9,7 @@ use epochal_byzantine::Lie;
 use super::Population;
 use super::table::{number, rows};
 
-/// Founders and newcomers together.
+/// The most validators in a run, founders and newcomers together.
 const MAX_VALIDATORS: u32 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +42,7 @@ pub enum Action {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Whom {
     pub listed: Vec<u32>,
-    /// Also whoever leads just then.
+    /// Whether the event also applies to whoever leads when it is due.
     pub leader: bool,
 }
 

@@ -54,7 +54,7 @@ impl Workload {
         Ok(Self { population, trace, events, length_us: seconds * SECOND })
     }
 
-    /// Founders and newcomers.
+    /// The number of validators, founders and newcomers together.
     pub fn everyone(&self) -> u32 {
         let named = self.events.iter().flat_map(|event| &event.whom.listed);
         named.map(|validator| validator + 1).fold(self.population.validators, u32::max)

@@ -28,7 +28,7 @@ pub fn rows<const N: usize>(
             ensure!(!is_header || cells == header, "the header must be `{}`", header.join(","));
             if std::mem::take(&mut is_header) { Ok(()) } else { row(cells) }
         };
-        // A record's own position is that of the blank lines before it.
+        // The line is counted from the record's end, since the position of its start precedes any blank lines.
         let line = || text[..reader.position().byte() as usize].trim_end().lines().count();
         read().with_context(|| format!("line {}", line()))?;
     }
