@@ -84,7 +84,7 @@ class Payments:
     def _sign_and_store(self, name: str, operation: epochal.Operation) -> epochal.Request:
         (following,) = self._db.execute("SELECT coalesce(max(sequence) + 1, 0) FROM payments").fetchone()
         sequence = max(following, self._lowest_free)
-        request = epochal.Signer(self._client.trust.network, self._key, self._sender, sequence).sign(
+        request = epochal.Signer(self._client.light_client.network, self._key, self._sender, sequence).sign(
             operation
         )
         self._db.execute("REPLACE INTO payments VALUES (?, ?, ?, NULL)", (name, sequence, bytes(request)))

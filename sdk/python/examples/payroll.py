@@ -52,7 +52,9 @@ async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
     async with await epochal.AsyncClient.connect(profile) as client:
         if not signed.exists():
             sender, key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
-            signer = epochal.Signer(client.trust.network, key, sender, (await client.sequences(sender)).next)
+            signer = epochal.Signer(
+                client.light_client.network, key, sender, (await client.sequences(sender)).next
+            )
             keep(signed, [signer.sign(batch) for batch in batches])
         requests = [epochal.Request(bytes.fromhex(line)) for line in signed.read_text().split()]
         if [request.operation for request in requests] != batches:

@@ -90,7 +90,7 @@ class Localnet:
 
     def signer(self, client: epochal.Client) -> epochal.Signer:
         sender, key = epochal.Sender.client(0), epochal.SecretKey.read(self.folder / "client.key")
-        return epochal.Signer(client.trust.network, key, sender, client.sequences(sender).next)
+        return epochal.Signer(client.light_client.network, key, sender, client.sequences(sender).next)
 
 
 def balance_of(client: epochal.Client, number: int) -> int:

@@ -61,7 +61,7 @@ def problem(code: str, position: int = 0) -> Json:
     ],
     ids=lambda lie: repr(lie)[:40],
 )
-def test_a_liar_is_passed_over(serve: Serve, lie: Any) -> None:
+def test_a_byzantine_validator_is_passed_over(serve: Serve, lie: Any) -> None:
     endpoints = [DEAD, serve(validator(lie)), serve(validator("receipt in epoch 1"))]
     with Client(Profile(endpoints, GENESIS)) as client:
         assert client.submit(REQUEST) == decode(Receipt, blob("receipt in epoch 1"))
@@ -124,7 +124,7 @@ def test_an_outcome_is_true_only_if_nothing_was_refused() -> None:
 
 def test_a_true_receipt_counts_only_for_its_own_request(serve: Serve) -> None:
     with Client(Profile([serve(validator("receipt in epoch 1"))], GENESIS)) as client:
-        signer = epochal.Signer(client.trust.network, epochal.SecretKey(bytes(32)), REQUEST.sender, 0)
+        signer = epochal.Signer(client.light_client.network, epochal.SecretKey(bytes(32)), REQUEST.sender, 0)
         with pytest.raises(epochal.SequenceTaken):
             client.submit(signer.void(REQUEST.sequence))
         with pytest.raises(epochal.OutcomeUnknown, match="another sequence"):
@@ -171,10 +171,10 @@ def test_a_fork_stops_the_client_until_it_is_given_a_later_digest(
 def test_a_longer_rival_history_is_exposed_by_a_validator_that_seems_behind(
     serve: Serve, tmp_path: Path
 ) -> None:
-    trust = epochal.Trust(decode(epochal.CertifiedCheckpoint, blob("checkpoint 0")).checkpoint)
+    light_client = epochal.LightClient(decode(epochal.CertifiedCheckpoint, blob("checkpoint 0")).checkpoint)
     for name in RIVAL_HISTORY:
-        trust.hear(decode(epochal.CertifiedCheckpoint, blob(name)))
-    trust.save(tmp_path / "trust")
+        light_client.update(decode(epochal.CertifiedCheckpoint, blob(name)))
+    light_client.save(tmp_path / "trust")
     profile = Profile(
         [serve(validator("receipt in epoch 2", history=TRUE_HISTORY))], trust_file=tmp_path / "trust"
     )

@@ -128,11 +128,11 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
         payroll.with_suffix(".csv.signed").unlink(missing_ok=True)
         return run("payroll.py", profile, 7, payroll)
 
-    liar, before = serve(lie), balance_of(client, 8)
-    assert pay_again(liar).stdout == "1 paid, 0 refused\n"
-    captive = pay_again(liar)
+    byzantine, before = serve(lie), balance_of(client, 8)
+    assert pay_again(byzantine).stdout == "1 paid, 0 refused\n"
+    captive = pay_again(byzantine)
     assert captive.stdout == "" and "the sequence went to another request" in captive.stderr
-    assert pay_again(liar, localnet.profile.endpoints[0]).stdout == "1 paid, 0 refused\n"
+    assert pay_again(byzantine, localnet.profile.endpoints[0]).stdout == "1 paid, 0 refused\n"
     client.seen = int(localnet.forward("get_status", {})["position"])
     assert balance_of(client, 8) == before + 20
 

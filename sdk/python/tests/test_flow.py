@@ -6,9 +6,9 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from epochal import limits
-from epochal.asking import Asking
 from epochal.endpoint import Endpoint
 from epochal.flow import Flow
+from epochal.retry_loop import RetryLoop
 
 Delay = Callable[[int], Awaitable[object]]
 
@@ -30,7 +30,7 @@ def submit_all(calls: int, delay: Delay) -> list[tuple[int, int]]:
                 async with connections[validator]:
                     await delay(validator)
 
-            await Asking(endpoints, 0, attempt, flow).run(60)
+            await RetryLoop(endpoints, 0, attempt, flow).run(60)
 
         await asyncio.gather(*map(submit, range(calls)))
 

@@ -60,7 +60,7 @@ def test_transfers_settle_once_each_through_handovers(
     assert client.submit(epochal.Request(bytes(oldest.request))).entry == oldest
     assert balance_of(client, 2) == before + len(receipts)
     with pytest.raises(epochal.trust.Retired):
-        client.trust.verify(receipts[0])
+        client.light_client.verify(receipts[0])
 
 
 def test_outcomes_are_certified_whatever_they_are(localnet: Localnet, client: Client) -> None:
@@ -82,7 +82,7 @@ def test_outcomes_are_certified_whatever_they_are(localnet: Localnet, client: Cl
         client.submit(signer.void(refused.sequence))
     assert client.receipt(signer.sender, signer.next_sequence) is None
     thief = epochal.Signer(
-        client.trust.network, epochal.SecretKey(bytes(32)), signer.sender, signer.next_sequence
+        client.light_client.network, epochal.SecretKey(bytes(32)), signer.sender, signer.next_sequence
     )
     with pytest.raises(epochal.Declined, match="key"):
         client.submit(thief.transfer(Transfer(0, 1, 1)))
@@ -90,7 +90,7 @@ def test_outcomes_are_certified_whatever_they_are(localnet: Localnet, client: Cl
 
 def test_the_command_reads_a_trust_file_that_the_sdk_wrote(localnet: Localnet, client: Client) -> None:
     client.balance(0)
-    client.trust.save(path := localnet.folder / "python.trust")
+    client.light_client.save(path := localnet.folder / "python.trust")
     options = ["--profile", str(localnet.folder / "epochal.toml"), "--trust-file", str(path)]
     subprocess.run([os.environ["EPOCHAL"], "balance", "0", *options], check=True, timeout=120)
 
@@ -113,17 +113,19 @@ def test_a_lying_proxy_is_caught_in_every_lie(localnet: Localnet, client: Client
             lies["balance"] += 1
         return answer
 
-    liar, truth = serve(lie), balance_of(client, 0)
+    byzantine, truth = serve(lie), balance_of(client, 0)
     overdraft = localnet.signer(client).transfer(Transfer(0, 1, 10**9))
     assert client.submit(overdraft).entry.outcome == Refused(Refusal.INSUFFICIENT_FUNDS)
 
-    with Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive:
+    with Client(dataclasses.replace(localnet.profile, endpoints=[byzantine])) as captive:
         with pytest.raises(epochal.OutcomeUnknown):
             captive.submit(overdraft, deadline=3)
         with pytest.raises(epochal.OutcomeUnknown):
             captive.balance(0, deadline=3)
     assert lies.keys() == {"receipt", "balance"}
 
-    with Client(dataclasses.replace(localnet.profile, endpoints=[liar, *localnet.profile.endpoints])) as free:
+    with Client(
+        dataclasses.replace(localnet.profile, endpoints=[byzantine, *localnet.profile.endpoints])
+    ) as free:
         assert free.submit(overdraft).entry.outcome == Refused(Refusal.INSUFFICIENT_FUNDS)
         assert balance_of(free, 0) == truth

@@ -18,7 +18,11 @@ from epochal.statement import Notice, Notices, Postings
 
 def new_payee(localnet: Localnet, client: Client) -> tuple[Signer, int]:
     """A client of another bank, and its empty account."""
-    network, key, bank = client.trust.network, SecretKey(os.urandom(32)), Sender(epochal.Role.OPERATOR, 1)
+    network, key, bank = (
+        client.light_client.network,
+        SecretKey(os.urandom(32)),
+        Sender(epochal.Role.OPERATOR, 1),
+    )
     bank_key = SecretKey.read(localnet.folder / "operator-1.key")
     operator = Signer(network, bank_key, bank, client.sequences(bank).next)
     registered = client.submit(operator.sign(RegisterClient(key.public))).entry.outcome
@@ -31,7 +35,7 @@ def new_payee(localnet: Localnet, client: Client) -> tuple[Signer, int]:
 
 def outbox_of(localnet: Localnet, client: Client) -> epochal.Outbox:
     key = SecretKey.read(localnet.folder / "client.key")
-    return epochal.Outbox(localnet.folder / "outbox", client.trust.network, key, Sender.client(0))
+    return epochal.Outbox(localnet.folder / "outbox", client.light_client.network, key, Sender.client(0))
 
 
 def test_a_two_phase_payment_settles_through_a_handover(localnet: Localnet, client: Client) -> None:

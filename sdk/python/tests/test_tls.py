@@ -65,7 +65,7 @@ def test_a_caller_with_a_credential_pays_over_tls(profile: epochal.Profile) -> N
     assert profile.key
     with epochal.Client(profile) as client:
         key = epochal.SecretKey.read(profile.key)
-        signer = epochal.Signer(client.trust.network, key, epochal.Sender.client(0), 0)
+        signer = epochal.Signer(client.light_client.network, key, epochal.Sender.client(0), 0)
         assert client.submit(signer.transfer(epochal.Transfer(0, 1, 4)), 120).entry.outcome == epochal.Done()
         assert client.balance(1).account == epochal.Account(13, 0, "EUR", postings=1)
 

@@ -8,7 +8,17 @@ import pytest
 from vectors import VECTORS, blob
 
 import epochal
-from epochal import CertifiedCheckpoint, Entry, Receipt, Request, Trust, decode, encode, entry, operations
+from epochal import (
+    CertifiedCheckpoint,
+    Entry,
+    LightClient,
+    Receipt,
+    Request,
+    decode,
+    encode,
+    entry,
+    operations,
+)
 from epochal.proofs import Balance, LogPage
 
 RENAMED = {
@@ -72,35 +82,33 @@ def reads(value: Any) -> Any:
     return fields if isinstance(value, NOT_VARIANTS) else {name: fields} if fields else name
 
 
-def judge(trust: Trust, step: dict[str, Any], data: bytes) -> Any:
+def judge(light_client: LightClient, step: dict[str, Any], data: bytes) -> Any:
     now = step.get("now", 0)
     try:
         match step["blob"].split()[0]:
             case "checkpoint":
-                return "moved" if trust.hear(decode(CertifiedCheckpoint, data), now) else "known"
+                return "moved" if light_client.update(decode(CertifiedCheckpoint, data), now) else "known"
             case "receipt":
-                trust.verify(receipt := decode(Receipt, data), now)
+                light_client.verify(receipt := decode(Receipt, data), now)
                 return {"position": receipt.entry.position}
             case "page":
                 page = decode(LogPage, data)
-                page.proof.verify(page.entries, trust.open(page.seal, now))
+                page.proof.verify(page.entries, light_client.verify_commit(page.commit_proof, now))
                 return {"positions": [entry.position for entry in page.entries]}
             case "currency":
                 supply = decode(Balance, data)
-                return {
-                    "currency": reads(supply.proof.currency(step["account"], trust.open(supply.seal, now)))
-                }
+                head = light_client.verify_commit(supply.commit_proof, now)
+                return {"currency": reads(supply.proof.currency(step["account"], head))}
             case _:
                 balance = decode(Balance, data)
-                return {
-                    "account": reads(balance.proof.account(step["account"], trust.open(balance.seal, now)))
-                }
+                head = light_client.verify_commit(balance.commit_proof, now)
+                return {"account": reads(balance.proof.account(step["account"], head))}
     except epochal.EpochalError as error:
         return type(error).__name__.lower()
 
 
-def trust_in(name: str) -> Trust:
-    return Trust(decode(CertifiedCheckpoint, blob(name)).checkpoint)
+def light_client_at(name: str) -> LightClient:
+    return LightClient(decode(CertifiedCheckpoint, blob(name)).checkpoint)
 
 
 @pytest.mark.parametrize("vector", VECTORS["requests"])
@@ -160,34 +168,34 @@ def test_amounts_are_never_rounded() -> None:
 @pytest.mark.parametrize("name", VECTORS["scenarios"])
 def test_trust_gives_every_verdict_that_the_scenario_expects(name: str) -> None:
     scenario = VECTORS["scenarios"][name]
-    trust = trust_in(scenario["pinned"])
-    assert trust.pinned.digest.hex() == scenario["digest"]
+    light_client = light_client_at(scenario["pinned"])
+    assert light_client.pinned.digest.hex() == scenario["digest"]
     for step in scenario["steps"]:
-        assert judge(trust, step, blob(step["blob"])) == step["expect"], step["blob"]
+        assert judge(light_client, step, blob(step["blob"])) == step["expect"], step["blob"]
 
 
 @pytest.mark.parametrize(
     "name", ["receipt in epoch 1", "page in epoch 1", "balance in epoch 1", "checkpoint 1"]
 )
 def test_no_byte_of_an_answer_can_be_changed(name: str) -> None:
-    trust, rng = trust_in("checkpoint 0"), random.Random(1)
+    light_client, rng = light_client_at("checkpoint 0"), random.Random(1)
     for index in range(len(blob(name))):
         bent = bytearray(blob(name))
         bent[index] ^= 1 << rng.randrange(8)
-        verdict = judge(trust, {"blob": name, "account": 1}, bytes(bent))
+        verdict = judge(light_client, {"blob": name, "account": 1}, bytes(bent))
         assert verdict in ("malformed", "invalid", "behind", "retired", "overruled"), index
 
 
 def test_a_trust_file_keeps_what_was_heard_and_a_conflict(tmp_path: Path) -> None:
-    trust, path = trust_in("checkpoint 0"), tmp_path / "trust"
-    trust.hear(decode(CertifiedCheckpoint, blob("checkpoint 1")))
-    trust.save(path)
-    assert Trust.load(path).latest == trust.latest
+    light_client, path = light_client_at("checkpoint 0"), tmp_path / "trust"
+    light_client.update(decode(CertifiedCheckpoint, blob("checkpoint 1")))
+    light_client.save(path)
+    assert LightClient.load(path).latest == light_client.latest
     with pytest.raises(epochal.Conflict):
-        trust.hear(decode(CertifiedCheckpoint, blob("checkpoint 1 of a rival")))
-    trust.save(path)
+        light_client.update(decode(CertifiedCheckpoint, blob("checkpoint 1 of a rival")))
+    light_client.save(path)
     with pytest.raises(epochal.Conflict):
-        Trust.load(path).check()
+        LightClient.load(path).check()
 
 
 @pytest.mark.parametrize("amount", [-1, 1 << 64, 2.5, True, "7"])

@@ -5,8 +5,8 @@
 """
 
 from .blocking import Client
-from .certificates import CertifiedCheckpoint, Checkpoint, Seat, Statement
-from .client import AsyncClient, Reading, Sequences
+from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
+from .client import AsyncClient, Sequences, VerifiedBalance
 from .codec import decode, encode
 from .entry import (
     Approvals,
@@ -56,7 +56,7 @@ from .proofs import Receipt
 from .records import Account, CurrencyStatus, parse_account, printed_account
 from .request import Request, Role, SecretKey, Sender, Signer
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Mark
-from .trust import Conflict, Distrust, Expired, Trust
+from .trust import Conflict, Expired, LightClient, TrustError
 
 __all__ = [
     "Accept",
@@ -76,7 +76,6 @@ __all__ = [
     "DayEnd",
     "Declined",
     "DisasterRecovery",
-    "Distrust",
     "Done",
     "Entry",
     "EpochClosed",
@@ -93,6 +92,8 @@ __all__ = [
     "Issue",
     "KeyReused",
     "Kind",
+    "LedgerHead",
+    "LightClient",
     "Line",
     "Lines",
     "MAX_TRANSFERS",
@@ -109,7 +110,6 @@ __all__ = [
     "PaymentId",
     "PlacedHold",
     "Profile",
-    "Reading",
     "Receipt",
     "Redeem",
     "Refusal",
@@ -127,10 +127,10 @@ __all__ = [
     "SequenceTaken",
     "Sequences",
     "Signer",
-    "Statement",
     "Transfer",
     "Transfers",
-    "Trust",
+    "TrustError",
+    "VerifiedBalance",
     "Void",
     "decode",
     "encode",

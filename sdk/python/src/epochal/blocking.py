@@ -6,7 +6,7 @@ import threading
 from collections.abc import Coroutine, Iterator
 from typing import Any, Self, TypeVar
 
-from .client import AsyncClient, Reading, Sequences
+from .client import AsyncClient, Sequences, VerifiedBalance
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
@@ -33,7 +33,7 @@ class Client:
         except BaseException:
             self._stop()
             raise
-        self.trust = self._client.trust
+        self.light_client = self._client.light_client
 
     @property
     def seen(self) -> int:
@@ -62,7 +62,7 @@ class Client:
     def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
         return self._wait(self._client.receipt(sender, sequence, deadline))
 
-    def balance(self, account: int, deadline: float = DEADLINE) -> Reading:
+    def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
         return self._wait(self._client.balance(account, deadline))
 
     def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:

@@ -17,7 +17,7 @@ _TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 
 @dataclass(frozen=True)
-class Statement:
+class LedgerHead:
     """The whole ledger after some block. Its time is in microseconds since 1970."""
 
     epoch: U64
@@ -42,7 +42,7 @@ class Checkpoint:
     """How one epoch ends, and who sits in the next. Genesis is the checkpoint of epoch 0."""
 
     network: Hash
-    statement: Statement
+    ledger_head: LedgerHead
     next: tuple[Seat, ...]
     next_version: U32
     trusting_seconds: U64
@@ -50,7 +50,7 @@ class Checkpoint:
 
     @property
     def epoch(self) -> int:
-        return self.statement.epoch
+        return self.ledger_head.epoch
 
     @functools.cached_property
     def digest(self) -> bytes:
@@ -78,11 +78,11 @@ class BlockRef:
 @dataclass(frozen=True)
 class Commit:
     block: BlockRef
-    statement: Statement
+    ledger_head: LedgerHead
 
 
 @dataclass(frozen=True)
-class Ballot:
+class VoteData:
     epoch: U64
     view: U64
     block: BlockRef
@@ -92,7 +92,7 @@ class Ballot:
 
 @dataclass(frozen=True)
 class Qc:
-    ballot: Ballot
+    vote_data: VoteData
     quorum: QuorumSignature
 
 
@@ -117,9 +117,9 @@ class Committee:
         self.quorum = 2 * sum(seat.stake for seat in seats) // 3 + 1
 
     def verify_qc(self, qc: Qc) -> None:
-        if qc.ballot.epoch != self.epoch or qc.ballot.view == 0:
-            raise Invalid("the ballot is not of a view in this committee's epoch")
-        self._verify("vote", encode(qc.ballot), qc.quorum)
+        if qc.vote_data.epoch != self.epoch or qc.vote_data.view == 0:
+            raise Invalid("the vote is not of a view in this committee's epoch")
+        self._verify("vote", encode(qc.vote_data), qc.quorum)
 
     def verify_checkpoint(self, certified: CertifiedCheckpoint) -> None:
         checkpoint = certified.checkpoint

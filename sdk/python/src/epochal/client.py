@@ -10,15 +10,14 @@ from dataclasses import dataclass
 from statistics import median_high
 from typing import Any, Self, TypeVar
 
-from .asking import SETBACKS, Asking
-from .certificates import Statement
+from .certificates import LedgerHead
 from .codec import decode, require
 from .cross_check import CrossCheck
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .flow import Flow
-from .limits import DEADLINE, MAX_RACES, PATIENCE, READS_AT_ONCE, SECOND_OPINIONS
+from .limits import DEADLINE, MAX_RACES, MIN_TIMEOUT, READS_AT_ONCE, SECOND_OPINIONS
 from .movement import movements
 from .operations import Operation
 from .outbox import Outbox
@@ -26,6 +25,7 @@ from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, LeafProof, LogPage, Receipt
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
 from .request import Request, Sender
+from .retry_loop import ATTEMPT_ERRORS, RetryLoop
 from .statement import (
     AccountStatement,
     FeedPage,
@@ -39,13 +39,13 @@ from .statement import (
     feed_items,
     lines_of,
 )
-from .trust import Trust
+from .trust import LightClient
 
 T = TypeVar("T")
 
 
 @dataclass(frozen=True)
-class Reading:
+class VerifiedBalance:
     """An account as it stood after the entry at `position`."""
 
     epoch: int
@@ -65,7 +65,7 @@ class Sequences:
 
 
 class AsyncClient:
-    """Believes no validator: all that it returns as fact was verified under its trust.
+    """Believes no validator: all that it returns as fact was verified by its light client.
 
     It prefers its first endpoint, and uses the others while that one fails. Any number of calls may run at
     once. A call that has no verified answer after `deadline` seconds raises `OutcomeUnknown`.
@@ -74,7 +74,7 @@ class AsyncClient:
     def __init__(self, endpoints: Sequence[Endpoint], cross_check: CrossCheck) -> None:
         """Use `connect`."""
         self._endpoints, self._cross_check = endpoints, cross_check
-        self.trust = cross_check.trust
+        self.light_client = cross_check.light_client
         self.seen = 0
         """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
         self._owners: dict[int, int] = {}
@@ -86,12 +86,12 @@ class AsyncClient:
         tls = ssl.create_default_context(cafile=profile.ca_file)
         endpoints = [Endpoint(url, profile.token, tls) for url in dict.fromkeys(profile.endpoints)]
         try:
-            trust = await _first_trust(profile, endpoints, deadline)
-            trust.check()
+            light_client = await _first_light_client(profile, endpoints, deadline)
+            light_client.check()
         except BaseException:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
             raise
-        return cls(endpoints, CrossCheck(trust, endpoints, profile.trust_file))
+        return cls(endpoints, CrossCheck(light_client, endpoints, profile.trust_file))
 
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
         """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
@@ -157,11 +157,11 @@ class AsyncClient:
                 return None
             raise
 
-    async def balance(self, account: int, deadline: float = DEADLINE) -> Reading:
+    async def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
         """A proved reading, no older than anything that this client had verified when it was called."""
         require(0 <= account < MAX_ACCOUNTS, "an account's number is below 2^40")
         found, head = await self._read(account, LeafProof.account, deadline)
-        return Reading(head.epoch, head.position, found, head.time)
+        return VerifiedBalance(head.epoch, head.position, found, head.time)
 
     async def currencies(self, deadline: float = DEADLINE) -> dict[str, CurrencyStatus]:
         """Every currency by its code, each with its proved supply. Decimals never change, and may be kept."""
@@ -174,19 +174,19 @@ class AsyncClient:
         return known
 
     async def _read(
-        self, account: int, verify: Callable[[LeafProof, int, Statement], T], deadline: float
-    ) -> tuple[T, Statement]:
+        self, account: int, verify: Callable[[LeafProof, int, LedgerHead], T], deadline: float
+    ) -> tuple[T, LedgerHead]:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> tuple[T, Statement]:
+        async def attempt(endpoint: Endpoint) -> tuple[T, LedgerHead]:
             answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
             balance = decode(Balance, unbase64(answer.get("proof")))
-            statement = await self._cross_check.open(balance.seal, endpoint)
-            if statement.position < seen:
+            head = await self._cross_check.verify_commit(balance.commit_proof, endpoint)
+            if head.position < seen:
                 raise Invalid("the reading is older than was asked")
-            found = verify(balance.proof, account, statement)
-            self.seen = max(self.seen, statement.position)
-            return found, statement
+            found = verify(balance.proof, account, head)
+            self.seen = max(self.seen, head.position)
+            return found, head
 
         return await self._ask(attempt, deadline)
 
@@ -197,7 +197,8 @@ class AsyncClient:
         async def attempt(endpoint: Endpoint) -> list[Entry]:
             answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
             page = decode(LogPage, unbase64(answer.get("page")))
-            page.proof.verify(page.entries, await self._cross_check.open(page.seal, endpoint))
+            head = await self._cross_check.verify_commit(page.commit_proof, endpoint)
+            page.proof.verify(page.entries, head)
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
             entries = list(page.entries[: limit or None])
@@ -237,7 +238,8 @@ class AsyncClient:
             answer = await endpoint.call("get_statement", fields)
             page = decode(Postings, unbase64(answer.get("postings"))).page
             for receipt in (posting.receipt for posting in page):
-                receipt.proof.verify([receipt.entry], await self._cross_check.open(receipt.seal, endpoint))
+                head = await self._cross_check.verify_commit(receipt.commit_proof, endpoint)
+                receipt.proof.verify([receipt.entry], head)
             lines = lines_of(page, account, start, reference)
             through, following = number(answer, "position"), number(answer, "next")
             if through < seen or (following and (not lines or following <= lines[-1].position)):
@@ -301,9 +303,8 @@ class AsyncClient:
             page, lowest = decode(Notices, unbase64(answer.get("notices"))).page, start
             for notice in page:
                 entry = notice.receipt.entry
-                notice.receipt.proof.verify(
-                    [entry], await self._cross_check.open(notice.receipt.seal, endpoint)
-                )
+                head = await self._cross_check.verify_commit(notice.receipt.commit_proof, endpoint)
+                notice.receipt.proof.verify([entry], head)
                 named = {account for each in movements(entry) for account in accounts_named(each)}
                 if entry.position < lowest or not named.issuperset(notice.accounts):
                     raise Invalid("the feed is out of order, or names other accounts")
@@ -345,11 +346,11 @@ class AsyncClient:
             hints[endpoint] = Sequences(number(answer, "floor"), number(answer, "next"))
 
         async def second_opinion(endpoint: Endpoint) -> None:
-            with contextlib.suppress(*SETBACKS):
-                await asyncio.wait_for(attempt(endpoint), PATIENCE)
+            with contextlib.suppress(*ATTEMPT_ERRORS):
+                await asyncio.wait_for(attempt(endpoint), MIN_TIMEOUT)
 
         await self._ask(attempt, deadline)
-        others = sorted((each for each in self._endpoints if each not in hints), key=lambda e: e.is_shunned)
+        others = sorted((each for each in self._endpoints if each not in hints), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
         return Sequences(
             median_high(hint.floor for hint in hints.values()),
@@ -358,7 +359,7 @@ class AsyncClient:
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""
-        return await Asking(self._endpoints, 0, lambda each: each.call("get_status", {})).run(deadline)
+        return await RetryLoop(self._endpoints, 0, lambda each: each.call("get_status", {})).run(deadline)
 
     async def close(self) -> None:
         await self._cross_check.close()
@@ -374,35 +375,37 @@ class AsyncClient:
         self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float, flow: Flow | None = None
     ) -> T:
         # Nothing is sent once trust has failed, since no answer could be verified.
-        self.trust.check()
+        self.light_client.check()
         self._cross_check.poll_if_due()
-        return await Asking(self._endpoints, self.seen, attempt, flow).run(deadline)
+        return await RetryLoop(self._endpoints, self.seen, attempt, flow).run(deadline)
 
     async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
         receipt = decode(Receipt, unbase64(answer.get("receipt")))
         logged = receipt.entry.request
         if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
             raise Invalid("the receipt is for another sequence")
-        statement = await self._cross_check.open(receipt.seal, by)
-        receipt.proof.verify([receipt.entry], statement)
-        self.seen = max(self.seen, statement.position)
+        head = await self._cross_check.verify_commit(receipt.commit_proof, by)
+        receipt.proof.verify([receipt.entry], head)
+        self.seen = max(self.seen, head.position)
         return receipt
 
 
-async def _first_trust(profile: Profile, endpoints: Sequence[Endpoint], deadline: float) -> Trust:
+async def _first_light_client(
+    profile: Profile, endpoints: Sequence[Endpoint], deadline: float
+) -> LightClient:
     if profile.trust_file and profile.trust_file.exists():
-        return Trust.load(profile.trust_file)
+        return LightClient.load(profile.trust_file)
     digest = bytes.fromhex(profile.digest or "")
     require(len(digest) == 32, "there is no trust file, so the profile needs the digest of a checkpoint")
-    return await Asking(endpoints, 0, functools.partial(_find, digest)).run(deadline)
+    return await RetryLoop(endpoints, 0, functools.partial(_find, digest)).run(deadline)
 
 
-async def _find(digest: bytes, endpoint: Endpoint) -> Trust:
+async def _find(digest: bytes, endpoint: Endpoint) -> LightClient:
     """The digest is what is trusted, so the checkpoint itself may come from anyone."""
     epoch = 0
     while page := (await endpoint.checkpoints(epoch))[0]:
         for certified in page:
             if certified.checkpoint.digest == digest:
-                return Trust(certified.checkpoint)
+                return LightClient(certified.checkpoint)
         epoch += len(page)
     raise Problem("NOT_FOUND", f"no checkpoint has the digest {digest.hex()}; check it and the endpoints")

@@ -1,5 +1,5 @@
-"""Keeps trust up to date from several validators, so that one honest validator is enough to reveal a close
-that the others hide, or a fork."""
+"""Keeps the light client up to date from several validators, so that one honest validator is enough to reveal
+a close that the others hide, or a fork."""
 
 import asyncio
 import itertools
@@ -9,17 +9,19 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from . import limits
-from .asking import LIES, SETBACKS
-from .certificates import CertifiedCheckpoint, Statement
+from .certificates import CertifiedCheckpoint, LedgerHead
 from .endpoint import Endpoint
 from .errors import Invalid
-from .proofs import Seal
-from .trust import Behind, Conflict, Diverges, Expired, Trust
+from .proofs import CommitProof
+from .retry_loop import ATTEMPT_ERRORS, LIES
+from .trust import Behind, Conflict, Diverges, Expired, LightClient
 
 
 class CrossCheck:
-    def __init__(self, trust: Trust, endpoints: Sequence[Endpoint], trust_file: Path | None) -> None:
-        self.trust, self._trust_file = trust, trust_file
+    def __init__(
+        self, light_client: LightClient, endpoints: Sequence[Endpoint], trust_file: Path | None
+    ) -> None:
+        self.light_client, self._trust_file = light_client, trust_file
         self._turns, self._width = itertools.cycle(endpoints), min(len(endpoints), limits.POLL_WIDTH)
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
@@ -32,19 +34,19 @@ class CrossCheck:
             self._poll = asyncio.create_task(self._run_poll())
         return self._poll
 
-    async def open(self, seal: Seal, sender: Endpoint) -> Statement:
-        """Whoever sent a seal of a later epoch has the checkpoints up to it."""
-        # Trust may have slept through a close, after which retired keys could forge answers.
+    async def verify_commit(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
+        """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
+        # The light client may have slept through a close, after which retired keys could forge answers.
         if time.monotonic() >= self._stale:
             await asyncio.shield(self.poll_if_due())
         while True:
             try:
-                return self.trust.open(seal)
+                return self.light_client.verify_commit(commit_proof)
             except Behind:
-                page, _ = await sender.checkpoints(self.trust.latest.epoch + 1)
+                page, _ = await sender.checkpoints(self.light_client.latest.epoch + 1)
                 if not page:
                     raise
-                await self._hear_or_find_fork(page, sender)
+                await self._update_or_find_fork(page, sender)
 
     async def close(self) -> None:
         tasks = [task for task in (self._poll, *self._comparisons.values()) if task]
@@ -69,42 +71,42 @@ class CrossCheck:
             async with asyncio.timeout(limits.POLL_TIMEOUT):
                 await self._compare(endpoint)
         except (Conflict, Expired):
-            pass  # Trust itself now says so to every call.
-        except SETBACKS as setback:
-            if isinstance(setback, LIES):
-                endpoint.shun(limits.SHUN_LIAR)
+            pass  # The light client itself now says so to every call.
+        except ATTEMPT_ERRORS as error:
+            if isinstance(error, LIES):
+                endpoint.eject(limits.EJECT_BYZANTINE)
             return False
         return True
 
     async def _compare(self, endpoint: Endpoint) -> None:
-        ours = self.trust.latest.epoch
+        ours = self.light_client.latest.epoch
         page, theirs = await endpoint.checkpoints(ours)
         if not page:
             # It is behind us, or else we were led down a rival history that is longer than the true one.
             page, _ = await endpoint.checkpoints(max(min(theirs, ours) - 1, 0))
         while page:
-            await self._hear_or_find_fork(page, endpoint)
+            await self._update_or_find_fork(page, endpoint)
             following = page[-1].checkpoint.epoch + 1
             if not ours < following < theirs:
                 break
             page, _ = await endpoint.checkpoints(following)
 
-    async def _hear_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:
+    async def _update_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:
         try:
-            self._hear(page)
+            self._update(page)
         except Diverges:
-            # At the fork, trust either overrules the other history or stops with the evidence.
-            epoch = self.trust.pinned.epoch + 1
-            while epoch <= self.trust.latest.epoch and (page := (await sender.checkpoints(epoch))[0]):
-                self._hear(page)
+            # At the fork, the light client either overrules the other history or stops with the evidence.
+            epoch = self.light_client.pinned.epoch + 1
+            while epoch <= self.light_client.latest.epoch and (page := (await sender.checkpoints(epoch))[0]):
+                self._update(page)
                 epoch += len(page)
             raise Invalid("its checkpoints do not follow one another") from None
 
-    def _hear(self, page: Iterable[CertifiedCheckpoint]) -> None:
+    def _update(self, page: Iterable[CertifiedCheckpoint]) -> None:
         changed = False
         try:
             for certified in page:
-                changed |= self.trust.hear(certified)
+                changed |= self.light_client.update(certified)
         except Conflict:
             changed = True
             raise
@@ -113,4 +115,4 @@ class CrossCheck:
                 # A checkpoint that one validator gave is held against the others' at once.
                 self._due = -math.inf
                 if self._trust_file:
-                    self.trust.save(self._trust_file)
+                    self.light_client.save(self._trust_file)

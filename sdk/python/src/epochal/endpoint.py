@@ -32,7 +32,7 @@ class Problem(EpochalError):
 class Endpoint:
     def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
         self.url = url
-        self._shunned_until = 0.0
+        self._ejected_until = 0.0
         self._attempts: set[asyncio.Task[Any]] = set()
         self._http = httpx.AsyncClient(
             base_url=url,
@@ -44,8 +44,8 @@ class Endpoint:
         )
 
     @property
-    def is_shunned(self) -> bool:
-        return time.monotonic() < self._shunned_until
+    def is_ejected(self) -> bool:
+        return time.monotonic() < self._ejected_until
 
     @property
     def attempts(self) -> int:
@@ -57,8 +57,8 @@ class Endpoint:
         self._attempts.add(attempt)
         attempt.add_done_callback(self._attempts.discard)
 
-    def shun(self, seconds: float) -> None:
-        self._shunned_until = max(self._shunned_until, time.monotonic() + seconds)
+    def eject(self, seconds: float) -> None:
+        self._ejected_until = max(self._ejected_until, time.monotonic() + seconds)
 
     async def call(self, method: str, fields: dict[str, str | int]) -> Answer:
         body = bytearray()

@@ -22,7 +22,7 @@ class Flow:
     @property
     def timeout(self) -> float:
         """A latency that is unusually long at present."""
-        return min(max(1.5 * self._latency + 4 * self._deviation, limits.PATIENCE), limits.MAX_PATIENCE)
+        return min(max(1.5 * self._latency + 4 * self._deviation, limits.MIN_TIMEOUT), limits.MAX_TIMEOUT)
 
     def on_answer(self, sent: float, now: float) -> None:
         """Records a receipt, with the estimator of RFC 6298."""

@@ -2,9 +2,9 @@
 
 DEADLINE = 30.0
 """For a call that is given none."""
-PATIENCE = 1.0
+MIN_TIMEOUT = 1.0
 """How long a call waits in silence before it also asks another validator. It is a submission's least."""
-MAX_PATIENCE = 3.0
+MAX_TIMEOUT = 3.0
 """The most for a submission, however high latency has lately been."""
 PROBE_GAP = 0.05
 """While nothing later has been answered, a client resends at most one submission in this time."""
@@ -17,7 +17,7 @@ REFUSALS = 3
 """Validators that must decline a call before that is reported."""
 MIN_PAUSE, MAX_PAUSE = 0.01, 0.5
 """Before asking the same validator again."""
-SHUN_DOWN, SHUN_SLOW, SHUN_LIAR = 1.0, 30.0, 300.0
+EJECT_DOWN, EJECT_SLOW, EJECT_BYZANTINE = 1.0, 30.0, 300.0
 """For how long other validators are preferred."""
 
 MAX_CONNECTIONS = 32

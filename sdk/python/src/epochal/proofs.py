@@ -1,10 +1,10 @@
-"""What a node answers: a claim, a proof of it under a statement, and a seal on that statement."""
+"""What a node answers: a claim, a proof of it under a ledger head, and a commit proof of that head."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Annotated
 
-from .certificates import Qc, Statement
+from .certificates import LedgerHead, Qc
 from .codec import Hash, fixed
 from .domains import hash_as
 from .entry import Entry
@@ -15,8 +15,8 @@ MAX_ACCOUNTS = 1 << 40
 _FIRST_CURRENCY = 128
 _STATE_DEPTH, _RECORDS_PER_LEAF, _RECORD_BYTES = 37, 16, 32
 
-Seal = Qc | Statement
-"""A commit certificate, or the statement of a checkpoint. `Trust.open` judges it."""
+CommitProof = Qc | LedgerHead
+"""A commit certificate, or the ledger head of a checkpoint. `LightClient.verify_commit` judges it."""
 
 
 @dataclass(frozen=True)
@@ -24,13 +24,13 @@ class RangeProof:
     before: tuple[Hash, ...]
     after: tuple[Hash, ...]
 
-    def verify(self, entries: Sequence[Entry], statement: Statement) -> None:
+    def verify(self, entries: Sequence[Entry], head: LedgerHead) -> None:
         """An entry's hash covers its position, so this also proves that there are no gaps."""
         first = entries[0].position - 1 if entries else -1
         end = first + len(entries)
-        if first < 0 or end > statement.position:
+        if first < 0 or end > head.position:
             raise Invalid("the entries are not within the certified log")
-        left, right = list(_cover(0, first)), list(_cover(end, statement.position))
+        left, right = list(_cover(0, first)), list(_cover(end, head.position))
         if (len(left), len(right)) != (len(self.before), len(self.after)):
             raise Invalid("the proof has the wrong number of hashes")
 
@@ -43,7 +43,7 @@ class RangeProof:
         root = stack.pop()[1]
         for _, peak in reversed(stack):
             root = hash_as("log node", peak + root)
-        if root != statement.log_root:
+        if root != head.log_root:
             raise Invalid("the proof does not lead to the certified log root")
 
 
@@ -61,28 +61,26 @@ class LeafProof:
     leaf: Annotated[bytes, fixed(_RECORDS_PER_LEAF * _RECORD_BYTES)]
     path: tuple[Hash, ...]
 
-    def account(self, number: int, statement: Statement) -> Account | None:
+    def account(self, number: int, head: LedgerHead) -> Account | None:
         """The account in that state; None if it is proved that there is none."""
         if not 0 <= number < MAX_ACCOUNTS:
             raise Invalid("the proof is not of an account")
-        return Account.from_record(self._record(MAX_ACCOUNTS + number, statement))
+        return Account.from_record(self._record(MAX_ACCOUNTS + number, head))
 
-    def currency(self, number: int, statement: Statement) -> CurrencyStatus | None:
+    def currency(self, number: int, head: LedgerHead) -> CurrencyStatus | None:
         """The currency with that supply account; None if it is proved that there is none."""
         if not 0 <= number - FIRST_SUPPLY_ACCOUNT < MAX_CURRENCIES:
             raise Invalid("the proof is not of a currency")
-        return CurrencyStatus.from_record(
-            self._record(_FIRST_CURRENCY + number - FIRST_SUPPLY_ACCOUNT, statement)
-        )
+        return CurrencyStatus.from_record(self._record(_FIRST_CURRENCY + number - FIRST_SUPPLY_ACCOUNT, head))
 
-    def _record(self, address: int, statement: Statement) -> bytes:
+    def _record(self, address: int, head: LedgerHead) -> bytes:
         if len(self.path) != _STATE_DEPTH:
             raise Invalid("the proof has the wrong number of hashes")
         index, nth = divmod(address, _RECORDS_PER_LEAF)
         node = hash_as("state leaf", self.leaf)
         for level, sibling in enumerate(self.path):
             node = hash_as("state node", sibling + node if index >> level & 1 else node + sibling)
-        if node != statement.state_root:
+        if node != head.state_root:
             raise Invalid("the proof does not lead to the certified state root")
         return self.leaf[nth * _RECORD_BYTES :][:_RECORD_BYTES]
 
@@ -93,17 +91,17 @@ class Receipt:
 
     entry: Entry
     proof: RangeProof
-    seal: Seal
+    commit_proof: CommitProof
 
 
 @dataclass(frozen=True)
 class LogPage:
     entries: tuple[Entry, ...]
     proof: RangeProof
-    seal: Seal
+    commit_proof: CommitProof
 
 
 @dataclass(frozen=True)
 class Balance:
     proof: LeafProof
-    seal: Seal
+    commit_proof: CommitProof

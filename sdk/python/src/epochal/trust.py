@@ -1,4 +1,4 @@
-"""Which committee to believe. Trust starts from a checkpoint given out of band, and only moves forward."""
+"""The light client, which starts from a checkpoint given out of band, and only moves forward."""
 
 import contextlib
 import os
@@ -8,44 +8,44 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .certificates import CertifiedCheckpoint, Checkpoint, Committee, Qc, Statement
+from .certificates import CertifiedCheckpoint, Checkpoint, Committee, LedgerHead, Qc
 from .codec import decode, encode, require
 from .domains import hash_as
 from .errors import EpochalError, Invalid
-from .proofs import Receipt, Seal
+from .proofs import CommitProof, Receipt
 
 _MAGIC = b"epochal trust 1\n"
-_REMEMBERED_SEALS = 512
+_REMEMBERED_QCS = 512
 _RENEW = "get the digest of a recent checkpoint from a source that you trust, and start from that"
 
 
-class Distrust(EpochalError):
-    """Why `Trust` would not accept something."""
+class TrustError(EpochalError):
+    """Why `LightClient` would not accept something."""
 
 
-class Behind(Distrust):
+class Behind(TrustError):
     def __init__(self, needs: int) -> None:
-        super().__init__(f"it rests on the checkpoint of epoch {needs}; hear the checkpoints up to that")
+        super().__init__(f"it rests on the checkpoint of epoch {needs}; fetch the checkpoints up to that")
         self.needs = needs
 
 
-class Retired(Distrust):
-    """It is sealed by a committee that has retired. Ask for it again under a later seal."""
+class Retired(TrustError):
+    """It is certified by a committee that has retired. Ask for it again under a later commit proof."""
 
 
-class Overruled(Distrust):
+class Overruled(TrustError):
     """It contradicts the pinned checkpoint."""
 
 
-class Diverges(Distrust):
-    """It follows a checkpoint other than ours. Hear its ancestors to find the fork."""
+class Diverges(TrustError):
+    """It follows a checkpoint other than ours. Fetch its ancestors to find the fork."""
 
 
-class Expired(Distrust):
+class Expired(TrustError):
     """The latest checkpoint is older than the trusting period. Every call fails until trust is renewed."""
 
 
-class Conflict(Distrust):
+class Conflict(TrustError):
     """One committee certified two checkpoints. Every call fails until trust is renewed."""
 
     def __init__(self, ours: CertifiedCheckpoint, rival: CertifiedCheckpoint) -> None:
@@ -60,7 +60,7 @@ class _Saved:
     heard: tuple[CertifiedCheckpoint, ...]
 
 
-class Trust:
+class LightClient:
     """Clients and threads may share one. `now` is in microseconds since 1970, and defaults to the clock."""
 
     def __init__(self, pinned: Checkpoint) -> None:
@@ -85,10 +85,10 @@ class Trust:
         if self._conflict:
             raise Conflict(*self._conflict)
         latest, now = self.latest, time.time_ns() // 1000 if now is None else now
-        if now > latest.statement.time + latest.trusting_seconds * 1_000_000:
+        if now > latest.ledger_head.time + latest.trusting_seconds * 1_000_000:
             raise Expired(f"the checkpoint of epoch {latest.epoch} is past its trusting period; {_RENEW}")
 
-    def hear(self, certified: CertifiedCheckpoint, now: int | None = None) -> bool:
+    def update(self, certified: CertifiedCheckpoint, now: int | None = None) -> bool:
         """Moves on to this checkpoint if it is the next, and returns whether it did."""
         with self._lock:
             self.check(now)
@@ -114,38 +114,38 @@ class Trust:
             self._heard.append(certified)
             return True
 
-    def open(self, seal: Seal, now: int | None = None) -> Statement:
-        """The statement that a seal makes final."""
+    def verify_commit(self, commit_proof: CommitProof, now: int | None = None) -> LedgerHead:
+        """The ledger head that a commit proof makes final."""
         with self._lock:
             self.check(now)
-            if isinstance(seal, Statement):
-                statement, needs = seal, seal.epoch
-            elif seal.ballot.commits is None:
+            if isinstance(commit_proof, LedgerHead):
+                head, needs = commit_proof, commit_proof.epoch
+            elif commit_proof.vote_data.commits is None:
                 raise Invalid("the certificate commits nothing")
             else:
-                statement = seal.ballot.commits.statement
-                needs = statement.epoch - 1
+                head = commit_proof.vote_data.commits.ledger_head
+                needs = head.epoch - 1
 
             if needs > self.latest.epoch:
                 raise Behind(needs)
-            if statement == self.latest.statement:
-                return statement
+            if head == self.latest.ledger_head:
+                return head
             if needs < self.latest.epoch:
-                raise Retired(f"the committee of epoch {statement.epoch} has retired; ask for a later seal")
-            if isinstance(seal, Statement):
-                raise Invalid("the checkpoint has another statement")
-            if seal not in self._verified:
-                self._committee.verify_qc(seal)
-                if len(self._verified) == _REMEMBERED_SEALS:
+                raise Retired(f"the committee of epoch {head.epoch} has retired; ask for a later proof")
+            if isinstance(commit_proof, LedgerHead):
+                raise Invalid("the checkpoint has another ledger head")
+            if commit_proof not in self._verified:
+                self._committee.verify_qc(commit_proof)
+                if len(self._verified) == _REMEMBERED_QCS:
                     self._verified.clear()
-                self._verified.add(seal)
-            return statement
+                self._verified.add(commit_proof)
+            return head
 
-    def verify(self, receipt: Receipt, now: int | None = None) -> Statement:
-        """Checks a receipt offline, and returns the statement that it is proved under."""
-        statement = self.open(receipt.seal, now)
-        receipt.proof.verify([receipt.entry], statement)
-        return statement
+    def verify(self, receipt: Receipt, now: int | None = None) -> LedgerHead:
+        """Checks a receipt offline, and returns the ledger head that it is proved under."""
+        head = self.verify_commit(receipt.commit_proof, now)
+        receipt.proof.verify([receipt.entry], head)
+        return head
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replaces the file in one step. It keeps a conflict too, and `epochal` can read it."""
@@ -157,17 +157,17 @@ class Trust:
             os.replace(file.name, path)
 
     @classmethod
-    def load(cls, path: str | os.PathLike[str]) -> "Trust":
-        """Verifies every signature again. Expiry and a conflict show when the trust is used."""
+    def load(cls, path: str | os.PathLike[str]) -> "LightClient":
+        """Verifies every signature again. Expiry and a conflict show when the light client is used."""
         data = Path(path).read_bytes()
         require(data.startswith(_MAGIC), f"{path} is not a trust file")
         saved = decode(_Saved, data.removeprefix(_MAGIC))
-        trust = cls(saved.pinned)
+        light_client = cls(saved.pinned)
         with contextlib.suppress(Conflict):
             for certified in saved.heard:
-                # Each was heard before the one before it expired.
-                trust.hear(certified, now=0)
-        return trust
+                # Each was accepted before the one before it expired.
+                light_client.update(certified, now=0)
+        return light_client
 
     def _held(self, epoch: int) -> Checkpoint | None:
         nth = epoch - self.pinned.epoch

@@ -173,11 +173,12 @@ public final class Client implements AutoCloseable {
     }
 
     /** Reads an account. The reading is never older than anything that this client had verified before. */
-    public Reading balance(long account) {
+    public VerifiedBalance balance(long account) {
         require(account >= 0 && account < LeafProof.MAX_ACCOUNTS, "an account's number is below 2^40");
         return read(
                 account,
-                (proof, head) -> new Reading(head.epoch(), head.position(), head.time(), proof.account(account, head)));
+                (proof, head) ->
+                        new VerifiedBalance(head.epoch(), head.position(), head.time(), proof.account(account, head)));
     }
 
     /** Returns every currency by its code, each with its proved supply. Decimals never change, and may be kept. */
@@ -236,7 +237,7 @@ public final class Client implements AutoCloseable {
      */
     public Statement statement(long account, Statement.Mark since) {
         hasSeen(since.position());
-        Reading reading = balance(account);
+        VerifiedBalance reading = balance(account);
         var call = GetStatementRequest.newBuilder().setAccount(account);
         List<Entry> entries = postings(call, since.position() + 1, reading.position());
         return Statement.prove(account, since, entries, reading);

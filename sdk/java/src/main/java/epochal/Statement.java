@@ -28,7 +28,7 @@ public record Statement(BigInteger opening, List<Line> lines, BigInteger closing
     public record Line(long position, Instant time, Movement movement, BigInteger change, BigInteger balance) {}
 
     /** The entries must be verified and ascending, and lie after the mark and not after the reading. */
-    static Statement prove(long number, Mark since, List<Entry> entries, Reading reading) {
+    static Statement prove(long number, Mark since, List<Entry> entries, VerifiedBalance reading) {
         Account account = reading.existing();
         var lines = new ArrayDeque<Line>();
         BigInteger balance = account.balance();

@@ -94,10 +94,10 @@ class ByzantineTest {
             return response.toBuilder().setProof(ByteString.copyFrom(proof)).build();
         });
         var first = new AtomicReference<BalanceResponse>();
-        try (var liar = liar(
+        try (var byzantine = lyingProxy(
                         BalanceResponse.class,
                         response -> first.updateAndGet(old -> old == null || old.hasProblem() ? response : old));
-                Client client = net.through(withHonest(liar)).connect()) {
+                Client client = net.through(withHonest(byzantine)).connect()) {
             client.hasSeen(honest.seen());
             BigInteger before = client.balance(5).balance();
             client.submit(signer.transfer(Transfer.of(0, 5, 1)));
@@ -121,10 +121,10 @@ class ByzantineTest {
         honest.submit(signer.transfer(Transfer.of(6, 0, 5)));
         assertEquals(2, honest.statement(6, Statement.Mark.START).lines().size());
         ByteString none = encode(new Responses.Postings(List.of()));
-        try (var liar = liar(
+        try (var byzantine = lyingProxy(
                         StatementResponse.class,
                         response -> response.toBuilder().setPostings(none).build());
-                Client captive = net.through(liar.url).connect()) {
+                Client captive = net.through(byzantine.url).connect()) {
             captive.hasSeen(honest.seen());
             assertThrows(VerificationException.class, () -> captive.statement(6, Statement.Mark.START));
         }
@@ -135,11 +135,11 @@ class ByzantineTest {
         Transfer wages = Transfer.of(0, 7, 100);
         Receipt lastMonth = honest.submit(signer.transfer(wages));
         long old = lastMonth.request().sequence();
-        try (var liar = liar(
+        try (var byzantine = lyingProxy(
                         SequenceResponse.class,
                         response ->
                                 response.toBuilder().setFloor(old).setNext(old).build());
-                Client captive = net.through(liar.url).connect()) {
+                Client captive = net.through(byzantine.url).connect()) {
             Request thisMonth = captive.signer(net.key, PAYER).transfer(wages);
             assertEquals(
                     lastMonth,
@@ -160,8 +160,8 @@ class ByzantineTest {
                             .setProblem(wrongKey));
             return forged.build();
         };
-        try (var liar = liar(ReceiptBatch.class, decline);
-                Client client = net.through(withHonest(liar)).connect()) {
+        try (var byzantine = lyingProxy(ReceiptBatch.class, decline);
+                Client client = net.through(withHonest(byzantine)).connect()) {
             Request request = signer.transfer(Transfer.of(0, 7, 1));
             // It may be overtaken by an honest validator before it has lied.
             while (lies.get() == 0) {
@@ -194,12 +194,13 @@ class ByzantineTest {
         }
     }
 
-    /** With only the liar to ask, the call has no answer. With honest validators behind it, it has the true one. */
+    /** With only the Byzantine one to ask, the call has no answer. With honest validators behind it, it has the true one. */
     private <A> void assertCaught(Function<Client, Object> call, Class<A> type, UnaryOperator<A> lie) throws Exception {
-        try (var liar = liar(type, lie);
-                Client captive =
-                        net.through(liar.url).timeout(Duration.ofSeconds(8)).connect();
-                Client free = net.through(withHonest(liar)).connect()) {
+        try (var byzantine = lyingProxy(type, lie);
+                Client captive = net.through(byzantine.url)
+                        .timeout(Duration.ofSeconds(8))
+                        .connect();
+                Client free = net.through(withHonest(byzantine)).connect()) {
             lies.set(0);
             assertThrows(OutcomeUnknownException.class, () -> call.apply(captive));
             assertNotEquals(0, lies.get());
@@ -208,7 +209,7 @@ class ByzantineTest {
         }
     }
 
-    private <A> Proxy liar(Class<A> type, UnaryOperator<A> lie) throws IOException {
+    private <A> Proxy lyingProxy(Class<A> type, UnaryOperator<A> lie) throws IOException {
         return new Proxy(net.endpoints[0], response -> {
             if (!type.isInstance(response) || response.toString().contains("problem {")) {
                 return response;
@@ -219,8 +220,8 @@ class ByzantineTest {
         });
     }
 
-    private String[] withHonest(Proxy liar) {
-        return Stream.concat(Stream.of(liar.url), Stream.of(net.endpoints)).toArray(String[]::new);
+    private String[] withHonest(Proxy byzantine) {
+        return Stream.concat(Stream.of(byzantine.url), Stream.of(net.endpoints)).toArray(String[]::new);
     }
 
     /** Serves these checkpoints of the test vectors, and nothing else. */

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 final class Declines {
     private final int validators;
     private final long seen;
-    private final Map<Integer, Setback> declined = new TreeMap<>();
+    private final Map<Integer, AttemptError> declined = new TreeMap<>();
     private final BitSet failed = new BitSet(0);
 
     /** {@code seen} is the highest position that the client had verified when the call began. */
@@ -23,22 +23,22 @@ final class Declines {
         return declined.containsKey(validator);
     }
 
-    /** Notes a setback, and returns the exception to report if enough validators have now declined. */
-    Optional<DeclinedException> note(int validator, Setback setback) {
-        if (setback.declines(seen)) {
-            declined.put(validator, setback);
+    /** Notes a failed attempt, and returns the exception to report if enough validators have now declined. */
+    Optional<DeclinedException> note(int validator, AttemptError error) {
+        if (error.declines(seen)) {
+            declined.put(validator, error);
         }
-        failed.set(validator, !includes(validator) && setback.code.isEmpty() && setback.ejection > 0);
+        failed.set(validator, !includes(validator) && error.code.isEmpty() && error.ejection > 0);
         if (!isEnough()) {
             return Optional.empty();
         }
-        Setback first = declined.values().iterator().next();
+        AttemptError first = declined.values().iterator().next();
         return Optional.of(new DeclinedException(first.code, first.getMessage()));
     }
 
     private boolean isEnough() {
         int count = declined.size();
-        if (declined.values().stream().anyMatch(Setback::isOfOneValidator)) {
+        if (declined.values().stream().anyMatch(AttemptError::isOfOneValidator)) {
             return count == validators;
         }
         boolean othersFailed = count + failed.cardinality() == validators;

@@ -50,7 +50,7 @@ final class Dispatcher {
         /** The validators that have failed it in this round. Others go first. */
         final BitSet tried = new BitSet(0);
 
-        int setbacks;
+        int failures;
         long notBefore;
         String reason = "it was never sent, because no validator had credit for it";
 
@@ -180,31 +180,31 @@ final class Dispatcher {
     }
 
     /** The validator has answered a submission with something else than a receipt that verified. */
-    void onSetback(int validator, long tag, Setback setback, long now) {
+    void onAttemptError(int validator, long tag, AttemptError error, long now) {
         Lane lane = lanes.get(validator);
-        lane.health.eject(now, setback.ejection);
+        lane.health.eject(now, error.ejection);
         boolean wasAwaited = lane.awaited.containsKey(tag);
         Submission submission = land(lane, tag).submission;
         if (!open.containsKey(tag)) {
             return;
         }
-        submission.reason = "endpoint " + validator + ": " + setback.getMessage();
+        submission.reason = "endpoint " + validator + ": " + error.getMessage();
         submission.tried.set(validator);
-        Optional<DeclinedException> declined = submission.declines.note(validator, setback);
+        Optional<DeclinedException> declined = submission.declines.note(validator, error);
         if (declined.isPresent()) {
             fail(submission, declined.get());
         } else if (wasAwaited) {
-            submission.notBefore = now + setback.backoff(++submission.setbacks, random);
+            submission.notBefore = now + error.backoff(++submission.failures, random);
             backingOff.add(submission);
         }
     }
 
     /** The validator's stream has broken, fallen silent or told a lie. */
-    void onFailure(int validator, Setback setback, long now) {
+    void onFailure(int validator, AttemptError error, long now) {
         Lane lane = lanes.get(validator);
-        lane.health.eject(now, setback.ejection);
-        lane.reopenAt = now + setback.backoff(++lane.failures, random);
-        List.copyOf(lane.unanswered.keySet()).forEach(tag -> onSetback(validator, tag, setback, now));
+        lane.health.eject(now, error.ejection);
+        lane.reopenAt = now + error.backoff(++lane.failures, random);
+        List.copyOf(lane.unanswered.keySet()).forEach(tag -> onAttemptError(validator, tag, error, now));
         close(lane);
     }
 
@@ -225,7 +225,7 @@ final class Dispatcher {
             lane.idleness = lane.awaited.isEmpty() && queue.isEmpty() ? lane.idleness + Limits.TICK : 0;
             // A timeout that keeps failing grows, so that a slow link is used in the end.
             if (lane.silence > Limits.MIN_TIMEOUT << Math.min(lane.failures, 3)) {
-                onFailure(lane.validator, Setback.unnamed("it is silent", Limits.EJECT_SLOW), now);
+                onFailure(lane.validator, AttemptError.unnamed("it is silent", Limits.EJECT_SLOW), now);
             } else if (lane.isOpen && lane.idleness > Limits.IDLE_STREAM) {
                 close(lane);
             } else {
@@ -281,7 +281,7 @@ final class Dispatcher {
             // No other validator could take it, so a new round begins.
             submission.tried.clear();
         }
-        if (submission.setbacks == 0) {
+        if (submission.failures == 0) {
             submission.reason = "it was sent, and may still be pending";
         }
         var flight = new Flight(submission, nextSerial++, now, lane.freed);

@@ -60,7 +60,7 @@ public final class Endpoint implements AutoCloseable {
     /** Ends the attempt if a response has a problem. The position is the response's. */
     public static void checkProblem(Problem problem, long position) {
         if (!problem.equals(Problem.getDefaultInstance())) {
-            throw Setback.of(problem, position);
+            throw AttemptError.of(problem, position);
         }
     }
 
@@ -106,7 +106,7 @@ public final class Endpoint implements AutoCloseable {
         var problem = Problem.newBuilder()
                 .setCode(Problem.Code.NOT_FOUND)
                 .setMessage("no checkpoint has the digest " + digest);
-        throw Setback.of(problem.build(), 0);
+        throw AttemptError.of(problem.build(), 0);
     }
 
     private LedgerBlockingStub unary(long timeout) {

@@ -153,14 +153,14 @@ public final class Reads {
 
         /** Returns what went wrong, unless it ends the call. */
         private String onError(int validator, RuntimeException error) {
-            Setback setback = Setback.of(error);
-            endpoints.get(validator).health.eject(Scheduling.now(), setback.ejection);
-            delays[validator] = setback.backoff(tries[validator], ThreadLocalRandom.current());
-            Optional<DeclinedException> declined = declines.note(validator, setback);
+            AttemptError failure = AttemptError.of(error);
+            endpoints.get(validator).health.eject(Scheduling.now(), failure.ejection);
+            delays[validator] = failure.backoff(tries[validator], ThreadLocalRandom.current());
+            Optional<DeclinedException> declined = declines.note(validator, failure);
             if (declined.isPresent()) {
                 throw declined.get();
             }
-            return setback.getMessage();
+            return failure.getMessage();
         }
     }
 }

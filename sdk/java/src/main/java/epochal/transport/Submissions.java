@@ -218,7 +218,7 @@ public final class Submissions implements AutoCloseable {
                 events.add(() -> dispatcher.onCredit(validator, credit));
                 batch.getGroupsList().forEach(group -> verify(group, events));
                 for (ReceiptResponse refusal : batch.getRefusalsList()) {
-                    events.add(setback(refusal.getTag(), Setback.of(refusal.getProblem(), refusal.getPosition())));
+                    events.add(failure(refusal.getTag(), AttemptError.of(refusal.getProblem(), refusal.getPosition())));
                 }
                 // Waiting for the loop keeps a flood of responses in the connection, and out of our memory.
                 report(() -> events.forEach(Runnable::run)).join();
@@ -235,12 +235,12 @@ public final class Submissions implements AutoCloseable {
             if (error instanceof VerificationException verdict && verdict.isFatal()) {
                 post(() -> dispatcher.failAll(verdict));
             }
-            report(() -> dispatcher.onFailure(validator, Setback.of(error), Scheduling.now()));
+            report(() -> dispatcher.onFailure(validator, AttemptError.of(error), Scheduling.now()));
         }
 
         @Override
         public void onCompleted() {
-            onError(Setback.unnamed("it ended the stream", Limits.EJECT_DOWN));
+            onError(AttemptError.unnamed("it ended the stream", Limits.EJECT_DOWN));
         }
 
         private void verify(ReceiptBatch.Group group, List<Runnable> events) {
@@ -254,7 +254,7 @@ public final class Submissions implements AutoCloseable {
                     throw e;
                 }
                 // The epoch closed while they were on their way. Sent again, they come under a later proof.
-                group.getTagsList().forEach(tag -> events.add(setback(tag, Setback.of(e))));
+                group.getTagsList().forEach(tag -> events.add(failure(tag, AttemptError.of(e))));
                 return;
             }
             Iterator<Long> tags = group.getTagsList().iterator();
@@ -275,9 +275,9 @@ public final class Submissions implements AutoCloseable {
             verifyThat(!tags.hasNext(), "a group has more tags than entries");
         }
 
-        private Runnable setback(long tag, Setback setback) {
+        private Runnable failure(long tag, AttemptError error) {
             answered(tag);
-            return () -> dispatcher.onSetback(validator, tag, setback, Scheduling.now());
+            return () -> dispatcher.onAttemptError(validator, tag, error, Scheduling.now());
         }
 
         private Request answered(long tag) {

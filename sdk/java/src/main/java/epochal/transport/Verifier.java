@@ -146,7 +146,7 @@ public final class Verifier {
                 page = ours < next && next < theirs ? endpoint.checkpoints(next).page() : List.of();
             }
         } catch (RuntimeException e) {
-            endpoint.health.eject(Scheduling.now(), Setback.of(e).ejection);
+            endpoint.health.eject(Scheduling.now(), AttemptError.of(e).ejection);
             throw e;
         }
     }

@@ -136,7 +136,7 @@ class DispatcherTest implements Dispatcher.Output {
         for (int validator = 0; validator < 4; validator++) {
             pass(200);
             assertEquals(Map.of(), failed);
-            dispatcher.onSetback(validator, 0, Setback.of(wrongKey, validator == 1 ? 6 : 7), now);
+            dispatcher.onAttemptError(validator, 0, AttemptError.of(wrongKey, validator == 1 ? 6 : 7), now);
         }
         assertEquals(
                 "WRONG_KEY",

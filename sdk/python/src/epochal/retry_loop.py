@@ -17,7 +17,7 @@ from .trust import Behind, Diverges, Overruled, Retired
 T = TypeVar("T")
 
 LIES = (Malformed, Invalid, Overruled, Diverges)
-SETBACKS = (Unreachable, TimeoutError, Problem, Behind, Retired, *LIES)
+ATTEMPT_ERRORS = (Unreachable, TimeoutError, Problem, Behind, Retired, *LIES)
 """What another validator, or the same one later, may do better than."""
 
 _NOT_YET_KNOWN = {"UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND"}
@@ -25,7 +25,7 @@ _OF_ONE_ENDPOINT = {"UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "
 _HOPELESS = {"MALFORMED", "BAD_SIGNATURE", *_OF_ONE_ENDPOINT}
 
 
-class Asking(Generic[T]):
+class RetryLoop(Generic[T]):
     """`seen` is the highest position that the client had verified when the call began.
 
     A submission has its client's `flow`. Any other call is answered by one validator alone, so its silence is
@@ -60,8 +60,8 @@ class Asking(Generic[T]):
                     for task in await self._await_any():
                         try:
                             return self._answered(task)
-                        except SETBACKS as setback:
-                            self._note(self._waiting.pop(task), setback)
+                        except ATTEMPT_ERRORS as error:
+                            self._note(self._waiting.pop(task), error)
         except TimeoutError:
             pass
         finally:
@@ -75,14 +75,14 @@ class Asking(Generic[T]):
 
     async def _await_any(self) -> set[asyncio.Task[T]]:
         """The attempts that have ended, or none if it is time to ask another validator as well."""
-        patience = self._flow.timeout if self._flow else limits.PATIENCE
+        timeout = self._flow.timeout if self._flow else limits.MIN_TIMEOUT
         while True:
-            done, _ = await asyncio.wait(self._waiting, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait(self._waiting, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             if done or not self._flow:
                 return done
             if self._free() and self._flow.claim_resend(max(self._sent.values()), time.monotonic()):
                 return done
-            patience = limits.PROBE_GAP
+            timeout = limits.PROBE_GAP
 
     def _free(self) -> list[Endpoint]:
         """The validators that may be asked next."""
@@ -93,12 +93,12 @@ class Asking(Generic[T]):
     def _ask_another(self) -> None:
         """Prefers whoever has been asked least, then one with a connection to spare, then the order given.
 
-        Being shunned counts as one try. If none has a connection to spare, the call joins the shortest queue.
+        Being ejected counts as one try. If none has a connection to spare, the call joins the shortest queue.
         """
 
         def objections(each: Endpoint) -> tuple[int, bool, int]:
             queue = max(0, each.attempts + 1 - limits.MAX_CONNECTIONS)
-            return self._tries[each] + each.is_shunned, each.is_shunned, queue
+            return self._tries[each] + each.is_ejected, each.is_ejected, queue
 
         if free := self._free():
             endpoint = min(free, key=objections)
@@ -120,22 +120,22 @@ class Asking(Generic[T]):
         for earlier, endpoint in self._waiting.items():
             if earlier is task:
                 break
-            endpoint.shun(limits.SHUN_SLOW)
+            endpoint.eject(limits.EJECT_SLOW)
         return answer
 
-    def _note(self, endpoint: Endpoint, setback: Exception) -> None:
-        self._reason = f"{endpoint.url}: {str(setback) or 'it is silent'}"
+    def _note(self, endpoint: Endpoint, error: Exception) -> None:
+        self._reason = f"{endpoint.url}: {str(error) or 'it is silent'}"
         pause = limits.MIN_PAUSE * 2 ** min(self._tries[endpoint] - 1, 8)
         self._failed.discard(endpoint)
-        if isinstance(setback, Problem):
-            pause = max(pause, setback.retry_after)
+        if isinstance(error, Problem):
+            pause = max(pause, error.retry_after)
             # A validator that is behind may not yet know of a sender, a key or an entry.
-            is_informed = setback.position >= self._seen
-            if setback.code in _HOPELESS or (setback.code in _NOT_YET_KNOWN and is_informed):
-                self._declined[endpoint] = setback
-        elif not isinstance(setback, Behind | Retired):
+            is_informed = error.position >= self._seen
+            if error.code in _HOPELESS or (error.code in _NOT_YET_KNOWN and is_informed):
+                self._declined[endpoint] = error
+        elif not isinstance(error, Behind | Retired):
             self._failed.add(endpoint)
-            endpoint.shun(limits.SHUN_LIAR if isinstance(setback, LIES) else limits.SHUN_DOWN)
+            endpoint.eject(limits.EJECT_BYZANTINE if isinstance(error, LIES) else limits.EJECT_DOWN)
         # The jitter keeps calls that were refused together from coming back together.
         self._pauses[endpoint] = min(pause, limits.MAX_PAUSE) * random.uniform(1, 1.5)
 

@@ -11,7 +11,7 @@ import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Why one attempt at one validator failed. It proves nothing, and another attempt may do better. */
-final class Setback extends RuntimeException {
+final class AttemptError extends RuntimeException {
     private static final Set<String> HOPELESS = Set.of("MALFORMED", "BAD_SIGNATURE");
     private static final Set<String> OF_ONE_VALIDATOR =
             Set.of("UNAUTHENTICATED", "CERTIFICATE_REJECTED", "WRONG_SCHEME", "NO_STATEMENTS");
@@ -28,7 +28,7 @@ final class Setback extends RuntimeException {
     private final long position;
     private final long retryAfter;
 
-    private Setback(String code, String message, long ejection, long position, long retryAfter) {
+    private AttemptError(String code, String message, long ejection, long position, long retryAfter) {
         super(message.substring(0, Math.min(message.length(), 500)), null, false, false);
         this.code = code;
         this.ejection = ejection;
@@ -37,17 +37,17 @@ final class Setback extends RuntimeException {
     }
 
     /** The validator named a problem, as of that position. */
-    static Setback of(Problem problem, long position) {
+    static AttemptError of(Problem problem, long position) {
         String code = problem.getCode().name();
         long ejection = UNAVAILABLE.contains(code) ? Limits.EJECT_DOWN : 0;
         long retryAfter = Integer.toUnsignedLong(problem.getRetryAfterMs());
-        return new Setback(code, code + ": " + problem.getMessage(), ejection, position, retryAfter);
+        return new AttemptError(code, code + ": " + problem.getMessage(), ejection, position, retryAfter);
     }
 
     /** The call failed, or its answer did not verify. */
-    static Setback of(Throwable error) {
-        if (error instanceof Setback setback) {
-            return setback;
+    static AttemptError of(Throwable error) {
+        if (error instanceof AttemptError failure) {
+            return failure;
         } else if (error instanceof VerificationException verdict) {
             return switch (verdict.reason()) {
                 case INVALID, OVERRULED, DIVERGES -> unnamed(error.getMessage(), Limits.EJECT_BYZANTINE);
@@ -70,12 +70,12 @@ final class Setback extends RuntimeException {
         return unnamed(error + (error.getCause() == null ? "" : ", " + error.getCause()), Limits.EJECT_DOWN);
     }
 
-    private static Setback rejected(String code, String message) {
-        return new Setback(code, message, Limits.EJECT_DOWN, 0, 0);
+    private static AttemptError rejected(String code, String message) {
+        return new AttemptError(code, message, Limits.EJECT_DOWN, 0, 0);
     }
 
-    static Setback unnamed(String message, long ejection) {
-        return new Setback("", message, ejection, 0, 0);
+    static AttemptError unnamed(String message, long ejection) {
+        return new AttemptError("", message, ejection, 0, 0);
     }
 
     /** Returns whether this validator will never take the call. One that is behind may not yet know a sender. */

@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param time the ledger's time there; every later entry has a later one
  * @param account empty if it is proved that there is no such account
  */
-public record Reading(long epoch, long position, Instant time, Optional<Account> account) {
+public record VerifiedBalance(long epoch, long position, Instant time, Optional<Account> account) {
     /** Returns what can be spent, in minor units, or throws {@link NoSuchElementException}. */
     public BigInteger balance() {
         return existing().balance();
