@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{CertifiedCheckpoint, Committee, Epoch, LedgerHead, PublicKey, SecretKey, Time, View};
+use epochal_protocol::{
+    CertifiedCheckpoint, CommitProof, Committee, Epoch, LedgerHead, PublicKey, Qc, SecretKey, Time, View,
+};
 
 use crate::Tuning;
 
@@ -44,6 +46,14 @@ impl Context {
     /// The ledger from which this epoch started.
     pub fn initial_head(&self) -> LedgerHead {
         self.checkpoint.checkpoint.ledger_head
+    }
+
+    /// The certificate in a commit proof, if it is of this epoch.
+    pub fn qc_in<'a>(&self, commit_proof: &'a CommitProof) -> Option<&'a Qc> {
+        match commit_proof {
+            CommitProof::Commit(qc) if qc.vote_data.epoch == self.epoch() => Some(qc),
+            _ => None,
+        }
     }
 
     /// The shortest time between two blocks.

@@ -36,6 +36,7 @@ mod context;
 mod mode;
 mod outbox;
 mod replica;
+mod status_sources;
 #[cfg(test)]
 mod testing;
 mod watermarks;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Payload, Position, Proposal, ProvedEntries,
-    Qc, Request, SignatureShare, Timeout, View, Vote,
+    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
+    ProvedEntries, Qc, Request, SignatureShare, Timeout, View, Vote,
 };
 
+use crate::limits;
 use crate::{Shard, StateSyncMessage};
 
 /// A message from one node to another. The order of the variants is part of the wire format.
@@ -133,6 +134,19 @@ pub struct PeerStatus {
 }
 
 impl Message {
+    /// Refuses a list of things to verify that is longer than an honest peer would send.
+    pub(crate) fn check_length(&self) -> Result<(), Invalid> {
+        match self {
+            Self::Checkpoints(page) if page.len() > limits::CHECKPOINT_PAGE => {
+                Err(Invalid::Shape("too many checkpoints"))
+            }
+            Self::Report { certificates, .. } if certificates.len() > 3 => {
+                Err(Invalid::Shape("a report holds at most three certificates"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether it should use the bulk link, so that it cannot delay consensus traffic.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_))

@@ -8,10 +8,17 @@
 //!       └─────────────────────────────────────── a damaged page ─────────────────────────────────────────────────┘
 //! ```
 
-use epochal_protocol::Position;
+use std::time::Duration;
 
+use epochal_consensus::Safety;
+use epochal_protocol::{CommitProof, Position};
+
+use crate::blocks;
 use crate::context::Context;
-use crate::execution::ExecutorHandle;
+use crate::epoch::EpochState;
+use crate::execution::{ExecutorHandle, Fatal};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
 use crate::sync::{Replay, StateSyncClient};
 
 /// What the node does to keep up with the log.
@@ -25,6 +32,14 @@ pub(crate) enum Mode {
     Live(Box<ExecutorHandle>),
 }
 
+/// How a replay ends.
+pub(crate) enum ReplayEnd {
+    /// The ledger stands at the head that this proof certifies.
+    Reached(CommitProof),
+    /// A state sync would be quicker, or the entries are not to be had.
+    Abandoned,
+}
+
 impl Mode {
     /// The mode for a ledger that is not in the middle of a replay.
     pub fn with(cx: &Context, executor: Box<ExecutorHandle>) -> Self {
@@ -34,6 +49,60 @@ impl Mode {
     /// Ends any replay, and looks again at whether the ledger is in this epoch.
     pub fn settle(&mut self, cx: &Context) {
         self.with_executor(|executor| Self::with(cx, executor));
+    }
+
+    /// A live node replays if it lacks a block that is too far below the last commit to fetch, or that has not come. It does
+    /// not if it holds them all: after a power loss of every node, they may be the only form in which the entries exist.
+    pub fn needs_replay(
+        &self,
+        cx: &Context,
+        safety: &Safety,
+        EpochState { tree, pending, fetcher, .. }: &EpochState,
+        peer_timeout: Duration,
+        out: &mut Outbox,
+    ) -> bool {
+        let executor = match self {
+            Self::StateSync(_) => return false,
+            // The next replay starts where the last one ends, which is not known until the executor has drained.
+            Self::Replaying(executor, replay) => return replay.is_none() && !executor.is_replaying(),
+            Self::Live(executor) => executor,
+        };
+        let Some(commit) = safety.commit_qc().and_then(|qc| qc.vote_data.commits) else { return false };
+        if commit.block.height <= tree.root().height {
+            return false;
+        }
+        let Some(gap) = pending.gap_below(commit.block, tree) else { return false };
+        gap <= blocks::replay_height(cx, safety)
+            || (fetcher.is_failing() && out.poll(executor.committed_at() + peer_timeout / 2))
+    }
+
+    /// Gives the executor the entries that a replay has fetched, and asks for more. Returns how the replay ends, if it does.
+    pub fn advance_replay(
+        &mut self,
+        cx: &Context,
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) -> Result<Option<ReplayEnd>, Fatal> {
+        let Self::Replaying(executor, Some(replay)) = self else { return Ok(None) };
+        if replay.prefers_state_sync(cx, executor.position(), executor.state_bytes()) {
+            return Ok(Some(ReplayEnd::Abandoned));
+        }
+        replay.shift();
+        while !out.has_pledges() && executor.wants_entries() {
+            let blocks = replay.take_blocks();
+            if blocks.is_empty() {
+                break;
+            }
+            blocks.into_iter().for_each(|entries| executor.replay(entries, out));
+        }
+        if executor.position() < replay.goal().position {
+            // A fetch has its own back-off. Byzantine leaders must not lengthen its waits by slow rounds or failed views.
+            let timeout = Duration::from_millis(cx.tuning.timeout_ms) + cx.round_trip;
+            replay.poll(cx, peers, timeout, out);
+            return Ok(None);
+        }
+        executor.adopt(replay.commit_proof(), cx.now, out)?;
+        Ok(Some(ReplayEnd::Reached(replay.commit_proof().clone())))
     }
 
     pub fn begin_replay(&mut self, replay: Replay) {

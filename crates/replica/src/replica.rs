@@ -9,9 +9,9 @@ use std::time::Duration;
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Evidence, Invalid, LightClient,
-    LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
-    SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, VERSION, Verified, View, Vote,
+    Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Invalid, LightClient, LogPage,
+    Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex, SecretKey,
+    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, Vote,
 };
 use rand::Rng;
 
@@ -21,21 +21,22 @@ use crate::epoch::{self, CheckpointFetcher, EpochState};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, ProposalQueue, Unchecked};
-use crate::mode::Mode;
+use crate::mode::{Mode, ReplayEnd};
 use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
 use crate::peers::{Participation, Peers, Prober, Suspicion};
 use crate::queries::{Balances, OpenCall, Reads, Routed};
+use crate::status_sources::StatusSources;
 use crate::sync::{
     Backfill, HistoryRequest, HistoryServer, Readiness, Repairs, Replay, Startup, StateSyncClient,
     StateSyncServer,
 };
 use crate::{
     Action, CallError, CallId, Command, Committed, ConnectionId, Event, JobResult, Message, Milestone, Peer,
-    PeerStatus, Recovered, RecoveredState, Report, Requester, Response, Role, SeatStatus, StateSyncAnswer,
-    StateSyncMessage, StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Tuning, limits,
+    PeerStatus, Recovered, RecoveredState, Report, Requester, Response, StateSyncAnswer, StateSyncMessage,
+    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Tuning, limits,
 };
 
 /// What a replica is given, as opposed to what it finds on its disks.
@@ -154,10 +155,8 @@ impl Replica {
             replica.begin_state_sync();
         }
         // The data can be a commit or two ahead of the signing record.
-        if let Some(CommitProof::Commit(qc)) = last_commit
-            && qc.vote_data.epoch == replica.cx.epoch()
-        {
-            replica.verify_qc(&qc)?;
+        if let Some(qc) = last_commit.as_ref().and_then(|commit_proof| replica.cx.qc_in(commit_proof)) {
+            replica.verify_qc(qc)?;
         }
         replica.reload(blocks);
         Ok(replica)
@@ -307,6 +306,7 @@ impl Replica {
     }
 
     fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+        message.check_length()?;
         let flow = || self.peers.flow(&from);
         match message {
             Message::Forward { requests, light } => {
@@ -322,9 +322,8 @@ impl Replica {
             }
             Message::Certificate(tc) => self.on_certificate(Some(from), tc)?,
             Message::Evidence(evidence) => {
-                let mut seats = self.cx.committee.indices();
-                let seat = seats.find(|&seat| self.cx.committee[seat].voting_key == evidence.key);
-                self.take_evidence(seat.ok_or(Invalid::Signers)?, evidence.equivocation)?;
+                let seat = epoch::accused_seat(&self.cx, &evidence)?;
+                self.epoch.governance.take_evidence(&self.cx, seat, evidence.equivocation, &mut self.out)?;
             }
             Message::Collect => self.election.on_request(&self.cx, from),
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
@@ -448,7 +447,9 @@ impl Replica {
                     // A node that lags learns that much later what has been placed.
                     let latency = self.timing.qc_latency() + self.lag.at(self.cx.now);
                     self.mempool.on_executed(self.cx.now, &execution.entries, latency);
-                    self.carry_over(at);
+                    if let Some(node) = self.epoch.tree.get(at) {
+                        self.epoch.carryover.on_executed(&node.block, self.is_closed());
+                    }
                 }
             }
             (Report::Replayed(execution, update), Some(executor)) => executor.on_replayed(execution, update),
@@ -701,13 +702,7 @@ impl Replica {
     }
 
     fn on_vote(&mut self, from: PublicKey, vote: Vote) -> Result<(), Invalid> {
-        self.participation.on_vote(
-            &self.cx.committee,
-            &from,
-            vote.vote_data.view,
-            self.safety.view(),
-            self.cx.now,
-        );
+        self.participation.on_vote(&self.cx, &from, vote.vote_data.view, self.safety.view());
         let is_ours = self.election.is_collector() || Collector::is_for_leader(&self.cx, &vote);
         let (Some(seat), true) = (self.cx.committee.seat_of(&from), is_ours) else { return Ok(()) };
         match self.epoch.collector.count(&self.cx, &self.safety, seat, vote, &mut self.epoch.forgers) {
@@ -867,13 +862,7 @@ impl Replica {
         stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
         let mut to = self.election.vote_recipients(&self.cx, &self.peers, &voted);
         let is_for_us = to.contains(&self.cx.me);
-        self.participation.on_vote(
-            &self.cx.committee,
-            &self.cx.me,
-            voted.view,
-            self.safety.view(),
-            self.cx.now,
-        );
+        self.participation.on_vote(&self.cx, &self.cx.me, voted.view, self.safety.view());
         if self.participation.take_announcement(self.cx.now) {
             to = self.peers.connected();
         }
@@ -935,10 +924,7 @@ impl Replica {
             self.timing.on_qc(&self.cx, &qc, source, &self.safety);
             // The QCs that a node meets while it starts up may be of any age.
             if self.is_ready() {
-                self.participation.on_qc(&self.cx.committee, &qc, self.cx.now);
-                if source != Source::Own {
-                    self.participation.on_qc_of_a_peer(&self.cx.committee, &qc, &self.cx.me, self.cx.now);
-                }
+                self.participation.on_qc(&self.cx, &qc, source == Source::Own);
             }
             if qc.vote_data.view >= self.safety.view() {
                 self.epoch.view_timer.on_progress(self.cx.now);
@@ -1087,20 +1073,10 @@ impl Replica {
 
     /// Follows up on what the ledger has just committed, from blocks or from a replay.
     fn on_committed(&mut self, committed: Committed) {
-        let has_entries = !committed.executions.is_empty();
         if let Some(CommitProof::Commit(qc)) = &committed.commit_proof {
-            let commit = qc.vote_data.commits.expect("a commit certificate commits");
-            self.epoch.tree.commit(commit.block, commit.ledger_head);
-            self.epoch.voter.on_committed(commit.block.height);
-            if has_entries || qc.vote_data.last {
-                self.epoch.view_timer.on_commit(qc.vote_data.view, self.cx.now);
-            }
-            if has_entries {
-                let entries = committed.executions.iter().map(|(_, execution)| execution.entries.len()).sum();
-                self.epoch.block_size.committed(entries, self.cx.now);
-            }
+            self.epoch.on_commit(qc, &committed.executions, self.cx.now);
         }
-        if has_entries {
+        if !committed.executions.is_empty() {
             self.out.reached(Milestone::Committed(self.mode.position()));
         }
         let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
@@ -1218,33 +1194,12 @@ impl Replica {
 
     /// Acts on an equivocation that we have seen ourselves, and tells the other validators of it.
     fn accuse(&mut self, seat: SeatIndex, equivocation: Equivocation) -> Result<(), Invalid> {
-        if let Some(evidence) = self.take_evidence(seat, equivocation)? {
+        if let Some(evidence) =
+            self.epoch.governance.take_evidence(&self.cx, seat, equivocation, &mut self.out)?
+        {
             self.out.send_all(self.peers.connected_seats(&self.cx), Message::Evidence(evidence));
         }
         Ok(())
-    }
-
-    fn take_evidence(
-        &mut self,
-        seat: SeatIndex,
-        equivocation: Equivocation,
-    ) -> Result<Option<Box<Evidence>>, Invalid> {
-        let epoch::Governance { accuser, own_requests, .. } = &mut self.epoch.governance;
-        let evidence = accuser.accuse(&self.cx, seat, equivocation, &mut self.out)?;
-        if let Some(evidence) = &evidence {
-            own_requests.sign(&self.cx, &Operation::Accuse(evidence.clone()), &mut self.out);
-        }
-        Ok(evidence)
-    }
-
-    /// Takes a block that has just been executed.
-    fn carry_over(&mut self, at: BlockRef) {
-        let Some(node) = self.epoch.tree.get(at) else { return };
-        if self.is_closed() {
-            self.epoch.carryover.keep(node.header(), &node.block.payload);
-        } else if node.header().justify.vote_data.view > View(0) {
-            self.epoch.carryover.clear();
-        }
     }
 
     fn close_epoch(&mut self) {
@@ -1284,13 +1239,9 @@ impl Replica {
         from: PublicKey,
         page: Vec<Arc<CertifiedCheckpoint>>,
     ) -> Result<(), Invalid> {
-        if page.len() > limits::CHECKPOINT_PAGE {
-            return Err(Invalid::Shape("too many checkpoints"));
-        }
         if self.backfill.on_checkpoints(&page, self.cx.now, &mut self.out)? {
             self.on_history_changed();
         }
-        let ask_from = |epoch| Message::FetchCheckpoints { from: epoch, limit: u8::MAX };
         for certified in page.iter().map(|certified| CertifiedCheckpoint::clone(certified)) {
             if self.epoch.handover.checkpoint() == Some(&certified.checkpoint) {
                 self.on_own_checkpoint(certified.verify(&self.cx.committee)?.into_inner());
@@ -1301,7 +1252,7 @@ impl Replica {
                 Ok(false) => {}
                 Err(TrustError::Invalid(invalid)) => return Err(invalid),
                 Err(TrustError::Diverges { from: epoch }) => {
-                    self.out.send(from, ask_from(epoch));
+                    CheckpointFetcher::ask_now(from, epoch, &mut self.out);
                     return Ok(());
                 }
                 Err(error) => {
@@ -1313,9 +1264,7 @@ impl Replica {
                 }
             }
         }
-        if page.len() == limits::CHECKPOINT_PAGE {
-            self.out.send(from, ask_from(page[page.len() - 1].checkpoint.epoch().next()));
-        }
+        CheckpointFetcher::ask_for_next_page(from, &page, &mut self.out);
         Ok(())
     }
 
@@ -1358,11 +1307,7 @@ impl Replica {
     /// Records the latest checkpoint, which erases the keys that it retires.
     fn record_epoch(&mut self) {
         self.out.pledge(self.safety.save());
-        let needed = self.cx.checkpoint.checkpoint.next_version;
-        if needed > VERSION {
-            let why = format!(
-                "the network has moved to protocol version {needed}, and this is version {VERSION}; upgrade it"
-            );
+        if let Err(why) = epoch::check_version(&self.cx) {
             self.halt(Action::Halt(why));
         }
     }
@@ -1389,9 +1334,6 @@ impl Replica {
         nonce: u64,
         certificates: Vec<ViewCertificate>,
     ) -> Result<(), Invalid> {
-        if certificates.len() > 3 {
-            return Err(Invalid::Shape("a report holds at most three certificates"));
-        }
         certificates.into_iter().try_for_each(|certificate| self.on_certificate(None, certificate))?;
         self.startup.on_report(&self.cx, &from, nonce);
         Ok(())
@@ -1402,54 +1344,20 @@ impl Replica {
         if let Some(executions) = executions.filter(|executions| !executions.is_empty()) {
             self.on_committed(Committed { executions, commit_proof: None });
         }
-        if self.needs_replay() {
+        if self.mode.needs_replay(&self.cx, &self.safety, &self.epoch, self.peer_timeout(), &mut self.out) {
             self.begin_replay();
         }
-        // A fetch has its own back-off. Byzantine leaders must not lengthen its waits by slow rounds or failed views.
-        let timeout = Duration::from_millis(self.cx.tuning.timeout_ms) + self.cx.round_trip;
-        let Mode::Replaying(executor, Some(replay)) = &mut self.mode else { return Ok(()) };
-        if replay.prefers_state_sync(&self.cx, executor.position(), executor.state_bytes()) {
-            self.begin_state_sync();
-            return Ok(());
-        }
-        replay.shift();
-        let (goal, commit_proof) = (replay.goal(), replay.commit_proof().clone());
-        while !self.out.has_pledges() && executor.wants_entries() {
-            let blocks = replay.take_blocks();
-            if blocks.is_empty() {
-                break;
+        match self.mode.advance_replay(&self.cx, &mut self.peers, &mut self.out)? {
+            None => {}
+            Some(ReplayEnd::Abandoned) => self.begin_state_sync(),
+            Some(ReplayEnd::Reached(commit_proof)) => {
+                self.on_committed(Committed { executions: Vec::new(), commit_proof: Some(commit_proof) });
+                self.mode.settle(&self.cx);
+                self.mempool.on_replayed();
+                self.out.reached(Milestone::ReplayEnded);
             }
-            blocks.into_iter().for_each(|entries| executor.replay(entries, &mut self.out));
         }
-        if executor.position() < goal.position {
-            replay.poll(&self.cx, &mut self.peers, timeout, &mut self.out);
-            return Ok(());
-        }
-        executor.adopt(&commit_proof, self.cx.now, &mut self.out)?;
-        self.on_committed(Committed { executions: Vec::new(), commit_proof: Some(commit_proof) });
-        self.mode.settle(&self.cx);
-        self.mempool.on_replayed();
-        self.out.reached(Milestone::ReplayEnded);
         Ok(())
-    }
-
-    /// A live node replays if it lacks a block that is too far below the last commit to fetch, or that has not come. It does
-    /// not if it holds them all: after a power loss of every node, they may be the only form in which the entries exist.
-    fn needs_replay(&mut self) -> bool {
-        let executor = match &self.mode {
-            Mode::StateSync(_) => return false,
-            // The next replay starts where the last one ends, which is not known until the executor has drained.
-            Mode::Replaying(executor, replay) => return replay.is_none() && !executor.is_replaying(),
-            Mode::Live(executor) => executor,
-        };
-        let EpochState { tree, pending, fetcher, .. } = &self.epoch;
-        let Some(commit) = self.safety.commit_qc().and_then(|qc| qc.vote_data.commits) else { return false };
-        if commit.block.height <= tree.root().height {
-            return false;
-        }
-        let Some(gap) = pending.gap_below(commit.block, tree) else { return false };
-        gap <= blocks::replay_height(&self.cx, &self.safety)
-            || (fetcher.is_failing() && self.out.poll(executor.committed_at() + self.peer_timeout() / 2))
     }
 
     fn begin_replay(&mut self) {
@@ -1519,15 +1427,10 @@ impl Replica {
         };
         // The sync can need a commit that only its first server had heard of. If the network is also waiting for our
         // vote, the other servers will hear of it from nobody but us.
-        match (&answer, self.safety.commit_qc()) {
-            (
-                StateSyncAnswer::Effects { commit_proof, .. } | StateSyncAnswer::Chunk { commit_proof, .. },
-                _,
-            ) => {
-                self.learn_from_proof(commit_proof)?;
-            }
-            (StateSyncAnswer::NotNow, Some(qc)) => self.out.send(from, Message::certificate(qc)),
-            _ => {}
+        if let Some(commit_proof) = answer.commit_proof() {
+            self.learn_from_proof(commit_proof)?;
+        } else if let (StateSyncAnswer::NotNow, Some(qc)) = (&answer, self.safety.commit_qc()) {
+            self.out.send(from, Message::certificate(qc));
         }
         let client = self.mode.state_sync_mut().expect("just seen");
         client.answered(self.cx.now, from, id, answer, &self.light_client);
@@ -1535,10 +1438,7 @@ impl Replica {
     }
 
     fn learn_from_proof(&mut self, commit_proof: &CommitProof) -> Result<(), Invalid> {
-        match commit_proof {
-            CommitProof::Commit(qc) if qc.vote_data.epoch == self.cx.epoch() => self.learn_from(qc),
-            _ => Ok(()),
-        }
+        self.cx.qc_in(commit_proof).map_or(Ok(()), |qc| self.learn_from(qc))
     }
 
     fn on_state_sync_stored(&mut self, result: StateSyncResult) {
@@ -1611,17 +1511,11 @@ impl Replica {
         actions.into_iter().for_each(|action| action.emit(&mut self.out));
     }
 
-    /// If our log is shorter than `under`, the answer says how long it is.
     fn on_fetch_entries(&mut self, peer: PublicKey, from: Position, through: Position, under: Position) {
-        let position = self.mode.position();
-        if Position(1) <= from && from <= through && through <= under && under <= position {
-            self.history_server.ask(
-                self.peers.flow(&peer),
-                peer,
-                HistoryRequest::Entries { from, through, under },
-            );
-        } else {
-            self.out.send(peer, Message::Entries { from, under: under.min(position), proved: None });
+        let request = HistoryRequest::Entries { from, through, under };
+        match request.refusal(self.mode.position()) {
+            Some(refusal) => self.out.send(peer, refusal),
+            None => self.history_server.ask(self.peers.flow(&peer), peer, request),
         }
     }
 
@@ -1862,53 +1756,19 @@ impl Replica {
 
     /// What this node knows of itself and the others, for operators.
     pub fn status(&self) -> Status {
-        let (cx, view) = (&self.cx, self.safety.view());
-        let (role, state_sync) = match &self.mode {
-            Mode::StateSync(client) => (
-                Role::StateSync,
-                Some(client.as_ref().map(|client| client.progress(cx.now)).unwrap_or_default()),
-            ),
-            Mode::Replaying(_, Some(_)) => (Role::Replaying, self.last_state_sync.clone()),
-            _ if self.can_vote() => (Role::Voting, self.last_state_sync.clone()),
-            _ if self.is_ready() => (Role::Observing, self.last_state_sync.clone()),
-            _ => (Role::Recovering, self.last_state_sync.clone()),
-        };
-        let committee = cx.committee.seats().iter().map(|seat| {
-            let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
-            SeatStatus::new(seat, connected, &self.participation, cx.now)
-        });
-        let ledger = self.mode.executor().map(ExecutorHandle::committed);
-        Status {
-            network: cx.committee.network(),
-            epoch: cx.epoch(),
-            checkpoint: cx.committee.checkpoint(),
-            version: cx.checkpoint.checkpoint.next_version,
-            allowed_version: ledger.map(|ledger| ledger.allowed_version()),
-            view,
-            leader: cx.committee[cx.committee.leader(view)].member,
-            height: self.epoch.tree.root().height,
-            position: self.mode.position(),
-            time: self.mode.executor().map(|executor| executor.head().time).unwrap_or_default(),
-            node_key: cx.me,
-            member: self.epoch.governance.own_requests.member(),
-            role,
-            ready: self.readiness() == Readiness::Readable && !self.is_stalled(),
-            trouble: self.epoch.checkpoints.trouble().map(String::from),
-            committee: committee.collect(),
-            quorum: cx.committee.quorum(),
-            rivals: self.participation.rivals().iter().copied().collect(),
-            round_trip_us: cx.round_trip.as_micros() as u64,
-            roll_call: self.epoch.governance.roll_call.open().cloned(),
-            members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
-            governance: ledger.map(|ledger| ledger.governance()),
-            copy: state_sync,
-            history_gap: self.backfill.gap(),
-            history: crate::HistoryStatus {
-                least_held: ledger.and_then(|ledger| ledger.least_held()),
-                archived: ledger.map(|ledger| ledger.archived()).unwrap_or_default(),
-                archives: self.backfill.archives(),
-            },
+        let sources = StatusSources {
+            cx: &self.cx,
+            mode: &self.mode,
+            safety: &self.safety,
+            epoch: &self.epoch,
+            peers: &self.peers,
+            participation: &self.participation,
+            backfill: &self.backfill,
+            last_state_sync: self.last_state_sync.as_ref(),
+            readiness: self.readiness(),
+            is_stalled: self.is_stalled(),
             held_requests: self.mempool.len(),
-        }
+        };
+        sources.status()
     }
 }

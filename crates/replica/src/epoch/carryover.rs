@@ -7,7 +7,7 @@
 //! Whether a payload is valid depends on its bytes alone, so this is only a cache. It gives the old committee no say in the
 //! next epoch, and whatever is missing from it takes the usual way.
 
-use epochal_protocol::{Hash, Header, Payload, Request};
+use epochal_protocol::{Block, Hash, Header, Payload, Request, View};
 
 use crate::limits;
 
@@ -21,9 +21,19 @@ pub(crate) struct Carryover {
 }
 
 impl Carryover {
+    /// Takes a block that has just been executed, and whether the epoch `is_closed` on its branch. If it is not, and the
+    /// block carries a QC of this epoch, then the close was abandoned or the next epoch is under way.
+    pub fn on_executed(&mut self, block: &Block, is_closed: bool) {
+        if is_closed {
+            self.keep(block.header(), &block.payload);
+        } else if block.header().justify.vote_data.view > View(0) {
+            *self = Self::default();
+        }
+    }
+
     /// Keeps the payload of a valid block that closes the epoch, or follows the one that does. The oldest requests have
     /// waited longest, so it is the later payloads that are left out when there is no room.
-    pub fn keep(&mut self, header: &Header, payload: &Payload) {
+    fn keep(&mut self, header: &Header, payload: &Payload) {
         let weight: usize = payload.requests().iter().map(Request::weight).sum();
         let has_room =
             self.payloads.len() < limits::CARRIED_PAYLOADS && self.weight + weight <= limits::CARRIED_BYTES;
@@ -48,11 +58,6 @@ impl Carryover {
     pub fn take_new(&mut self) -> impl Iterator<Item = &Payload> {
         let first = std::mem::replace(&mut self.taken, self.payloads.len());
         self.payloads[first..].iter().map(|(_, payload)| payload)
-    }
-
-    /// Forgets every payload, because the close was abandoned or the next epoch is under way.
-    pub fn clear(&mut self) {
-        *self = Self::default();
     }
 }
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use epochal_consensus::Safety;
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient, PublicKey, Time, TrustError,
+    CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient, PublicKey, Time, TrustError, VERSION,
 };
 
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Message, PeerStatus, Recall, Recovered, Requester, Task};
+use crate::{Message, PeerStatus, Recall, Recovered, Requester, Task, limits};
 
 /// The least time between two requests for checkpoints, whomever they go to.
 const REQUEST_PERIOD: Duration = Duration::from_millis(40);
@@ -64,7 +64,19 @@ impl CheckpointFetcher {
         let round = REQUEST_PERIOD * (peers.connected().len() as u32 + 4);
         if peers.take_checkpoint_request(cx, &peer, round) {
             self.next_request = cx.now + REQUEST_PERIOD;
-            out.send(peer, Message::FetchCheckpoints { from, limit: u8::MAX });
+            Self::ask_now(peer, from, out);
+        }
+    }
+
+    /// Asks out of turn, which is for following up a page that the peer has just sent.
+    pub fn ask_now(peer: PublicKey, from: Epoch, out: &mut Outbox) {
+        out.send(peer, Message::FetchCheckpoints { from, limit: u8::MAX });
+    }
+
+    /// A full page may not be the last.
+    pub fn ask_for_next_page(peer: PublicKey, page: &[Arc<CertifiedCheckpoint>], out: &mut Outbox) {
+        if page.len() == limits::CHECKPOINT_PAGE {
+            Self::ask_now(peer, page[page.len() - 1].checkpoint.epoch().next(), out);
         }
     }
 
@@ -90,6 +102,17 @@ pub(crate) fn latest_checkpoint<'a>(
         return Err(Invalid::Shape("the trusted checkpoint and the disks are of different networks"));
     }
     Ok(known.max_by_key(|known| known.checkpoint.epoch()).unwrap_or(given))
+}
+
+/// Fails, with advice for the operator, if this epoch runs a version of the protocol that is newer than ours.
+pub(crate) fn check_version(cx: &Context) -> Result<(), String> {
+    let needed = cx.checkpoint.checkpoint.next_version;
+    if needed > VERSION {
+        return Err(format!(
+            "the network has moved to protocol version {needed}, and this is version {VERSION}; upgrade it"
+        ));
+    }
+    Ok(())
 }
 
 /// A restart must not put beyond doubt a checkpoint that was only heard from peers. A replica starts out pinned at its

@@ -14,6 +14,11 @@ pub(crate) struct Accuser {
     accused: BTreeSet<SeatIndex>,
 }
 
+/// The seat whose voting key a peer's evidence names.
+pub(crate) fn accused_seat(cx: &Context, evidence: &Evidence) -> Result<SeatIndex, Invalid> {
+    cx.committee.indices().find(|&seat| cx.committee[seat].voting_key == evidence.key).ok_or(Invalid::Signers)
+}
+
 impl Accuser {
     pub fn has_accused(&self, seat: SeatIndex) -> bool {
         self.accused.contains(&seat)

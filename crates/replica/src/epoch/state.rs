@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use epochal_consensus::{BlockSizeLimit, BlockTree, Safety};
-use epochal_protocol::{CommitProof, SeatIndex};
+use epochal_ledger::Execution;
+use epochal_protocol::{
+    BlockId, CommitProof, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
+};
 
 use super::carryover::Carryover;
 use super::checkpoints::CheckpointFetcher;
@@ -15,6 +18,7 @@ use super::roll_call::RollCallState;
 use crate::blocks::{BlockBuilder, BlockFetcher, PendingBlocks};
 use crate::context::Context;
 use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewTimer, Voter};
+use crate::outbox::Outbox;
 
 /// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
 #[derive(Debug)]
@@ -46,13 +50,27 @@ pub(crate) struct Governance {
     pub own_requests: OwnRequests,
 }
 
+impl Governance {
+    /// Makes an accusation for the log, and returns its evidence, unless the seat has been accused already.
+    pub fn take_evidence(
+        &mut self,
+        cx: &Context,
+        seat: SeatIndex,
+        equivocation: Equivocation,
+        out: &mut Outbox,
+    ) -> Result<Option<Box<Evidence>>, Invalid> {
+        let evidence = self.accuser.accuse(cx, seat, equivocation, out)?;
+        if let Some(evidence) = &evidence {
+            self.own_requests.sign(cx, &Operation::Accuse(evidence.clone()), out);
+        }
+        Ok(evidence)
+    }
+}
+
 impl EpochState {
     /// The tree is rooted at the ledger's last commit if that is of this epoch, and otherwise at the checkpoint.
     pub fn new(cx: &Context, safety: &Safety, last_commit: Option<&CommitProof>) -> Self {
-        let commit = match last_commit {
-            Some(CommitProof::Commit(qc)) if qc.vote_data.epoch == cx.epoch() => qc.vote_data.commits,
-            _ => None,
-        };
+        let commit = last_commit.and_then(|commit_proof| cx.qc_in(commit_proof)?.vote_data.commits);
         let tree = match commit {
             Some(commit) => BlockTree::new(commit.block, commit.ledger_head),
             None => BlockTree::new(cx.checkpoint.checkpoint.root(), cx.initial_head()),
@@ -74,6 +92,20 @@ impl EpochState {
             carryover: Carryover::default(),
             checkpoints: CheckpointFetcher::default(),
             early: EarlyMessages::default(),
+        }
+    }
+
+    /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
+    pub fn on_commit(&mut self, qc: &Qc, executions: &[(Option<BlockId>, Execution)], now: Time) {
+        let commit = qc.vote_data.commits.expect("a commit certificate commits");
+        self.tree.commit(commit.block, commit.ledger_head);
+        self.voter.on_committed(commit.block.height);
+        if !executions.is_empty() || qc.vote_data.last {
+            self.view_timer.on_commit(qc.vote_data.view, now);
+        }
+        if !executions.is_empty() {
+            let entries = executions.iter().map(|(_, execution)| execution.entries.len()).sum();
+            self.block_size.committed(entries, now);
         }
     }
 

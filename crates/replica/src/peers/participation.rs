@@ -15,6 +15,8 @@ use std::time::Duration;
 use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Qc, Time, View};
 use serde::{Deserialize, Serialize};
 
+use crate::context::Context;
+
 /// How long a validator's votes may go unseen before it sends one to every peer.
 const ANNOUNCE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a vote counts. It covers the announcing period and five seconds of faulty leaders.
@@ -56,29 +58,30 @@ struct Sightings {
 
 impl Participation {
     /// Notes the signers of a verified QC that is higher than any seen before.
-    pub fn on_qc(&mut self, committee: &Committee, qc: &Qc, now: Time) {
+    ///
+    /// If a peer made it and it holds our vote, our announcement is put off. One that `is_own` proves nothing, since the
+    /// others may all have had another QC first.
+    pub fn on_qc(&mut self, cx: &Context, qc: &Qc, is_own: bool) {
+        let (committee, now) = (&cx.committee, cx.now);
         for seat in qc.quorum.signers().filter_map(|index| committee.get(index)) {
             let sightings = self.members.entry(seat.member).or_default();
             if (qc.vote_data.epoch, qc.vote_data.view) > sightings.connected_in {
                 sightings.vote = Some(now);
             }
         }
-    }
-
-    /// Puts off our announcement if a QC that a peer made holds our vote. One of our own making proves nothing, since the
-    /// others may all have had another QC first.
-    pub fn on_qc_of_a_peer(&mut self, committee: &Committee, qc: &Qc, me: &PublicKey, now: Time) {
-        if committee.seat_of(me).is_some_and(|own| qc.quorum.signers().any(|signer| signer == own)) {
+        if !is_own
+            && committee.seat_of(&cx.me).is_some_and(|own| qc.quorum.signers().any(|signer| signer == own))
+        {
             self.next_announcement = now + ANNOUNCE_PERIOD;
         }
     }
 
     /// Notes a vote of this epoch that `from` cast in `view`, while this node is in `current`.
-    pub fn on_vote(&mut self, committee: &Committee, from: &PublicKey, view: View, current: View, now: Time) {
+    pub fn on_vote(&mut self, cx: &Context, from: &PublicKey, view: View, current: View) {
         if view.0.abs_diff(current.0) <= VIEWS_APART
-            && let Some(sightings) = self.sightings(committee, from)
+            && let Some(sightings) = self.sightings(&cx.committee, from)
         {
-            sightings.vote = Some(now);
+            sightings.vote = Some(cx.now);
         }
     }
 
@@ -155,15 +158,14 @@ mod tests {
     /// A QC of this view, which seats 0 to 2 have signed.
     fn show_qc(participation: &mut Participation, fixture: &mut Fixture, view: u64) {
         let block = fixture.block(view, fixture.tree.root(), &fixture.root_qc());
-        let (qc, cx) = (fixture.qc(&block), &fixture.cx);
-        participation.on_qc(&cx.committee, &qc, cx.now);
-        participation.on_qc_of_a_peer(&cx.committee, &qc, &cx.me, cx.now);
+        let qc = fixture.qc(&block);
+        participation.on_qc(&fixture.cx, &qc, false);
     }
 
     #[test]
     fn a_vote_counts_for_a_while_and_a_timeout_only_as_waiting() {
         let (Fixture { cx, .. }, mut participation) = (Fixture::new(), Participation::default());
-        participation.on_vote(&cx.committee, &node(1), View(1), View(1), cx.now);
+        participation.on_vote(&cx, &node(1), View(1), View(1));
         participation.on_timeout(&cx.committee, &node(1), cx.now + millis(5));
         let after = |wait| participation.activity(PEER, cx.now + wait);
         assert_eq!(after(RECENT - millis(1)), Activity::Voting);
@@ -174,8 +176,8 @@ mod tests {
     #[test]
     fn a_vote_of_a_distant_view_or_from_a_stranger_does_not_count() {
         let (Fixture { cx, .. }, mut participation) = (Fixture::new(), Participation::default());
-        participation.on_vote(&cx.committee, &node(1), View(1), View(2 + VIEWS_APART), cx.now);
-        participation.on_vote(&cx.committee, &node(9), View(1), View(1), cx.now);
+        participation.on_vote(&cx, &node(1), View(1), View(2 + VIEWS_APART));
+        participation.on_vote(&cx, &node(9), View(1), View(1));
         assert!(participation.members.is_empty());
     }
 

@@ -11,7 +11,7 @@ use epochal_protocol::{Epoch, Position, PublicKey, Time};
 
 use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
-use crate::{Requester, Task, limits};
+use crate::{Message, Requester, Task, limits};
 
 /// What a member of mean weight may read in each round of the queue.
 const QUANTUM_BYTES: u32 = 64 << 10;
@@ -27,6 +27,16 @@ pub(crate) enum HistoryRequest {
     Entries { from: Position, through: Position, under: Position },
     /// Up to `limit` consecutive checkpoints.
     Checkpoints { from: Epoch, limit: usize },
+}
+
+impl HistoryRequest {
+    /// The answer to a request for entries that a log of this `length` cannot serve. If the log is shorter than `under`,
+    /// the answer says how long it is.
+    pub fn refusal(self, length: Position) -> Option<Message> {
+        let Self::Entries { from, through, under } = self else { return None };
+        let is_held = Position(1) <= from && from <= through && through <= under && under <= length;
+        (!is_held).then(|| Message::Entries { from, under: under.min(length), proved: None })
+    }
 }
 
 /// The requests that wait, and the reads under way.

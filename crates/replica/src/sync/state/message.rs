@@ -66,3 +66,13 @@ pub enum StateSyncAnswer {
     /// Answers [`Want::OlderEffects`].
     OlderEffects(EffectsRun),
 }
+
+impl StateSyncAnswer {
+    /// The commit proof that it carries, which has yet to be verified.
+    pub(crate) fn commit_proof(&self) -> Option<&CommitProof> {
+        match self {
+            Self::Chunk { commit_proof, .. } | Self::Effects { commit_proof, .. } => Some(commit_proof),
+            Self::NotNow | Self::Gone | Self::OlderEffects(_) => None,
+        }
+    }
+}

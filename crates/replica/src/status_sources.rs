@@ -1,0 +1,88 @@
+//! Gathers a [`Status`] from the parts of a replica. It only reads them.
+
+use epochal_consensus::Safety;
+
+use crate::context::Context;
+use crate::epoch::EpochState;
+use crate::execution::ExecutorHandle;
+use crate::mode::Mode;
+use crate::peers::{Participation, Peers};
+use crate::sync::{Backfill, Readiness};
+use crate::{HistoryStatus, Role, SeatStatus, StateSyncProgress, Status};
+
+/// What the replica lends in order to have its status made.
+pub(crate) struct StatusSources<'a> {
+    pub cx: &'a Context,
+    pub mode: &'a Mode,
+    pub safety: &'a Safety,
+    pub epoch: &'a EpochState,
+    pub peers: &'a Peers,
+    pub participation: &'a Participation,
+    pub backfill: &'a Backfill,
+    pub last_state_sync: Option<&'a StateSyncProgress>,
+    pub readiness: Readiness,
+    pub is_stalled: bool,
+    pub held_requests: usize,
+}
+
+impl StatusSources<'_> {
+    pub fn status(&self) -> Status {
+        let (cx, view) = (self.cx, self.safety.view());
+        let committee = cx.committee.seats().iter().map(|seat| {
+            let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
+            SeatStatus::new(seat, connected, self.participation, cx.now)
+        });
+        let ledger = self.mode.executor().map(ExecutorHandle::committed);
+        Status {
+            network: cx.committee.network(),
+            epoch: cx.epoch(),
+            checkpoint: cx.committee.checkpoint(),
+            version: cx.checkpoint.checkpoint.next_version,
+            allowed_version: ledger.map(|ledger| ledger.allowed_version()),
+            view,
+            leader: cx.committee[cx.committee.leader(view)].member,
+            height: self.epoch.tree.root().height,
+            position: self.mode.position(),
+            time: self.mode.executor().map(|executor| executor.head().time).unwrap_or_default(),
+            node_key: cx.me,
+            member: self.epoch.governance.own_requests.member(),
+            role: self.role(),
+            ready: self.readiness == Readiness::Readable && !self.is_stalled,
+            trouble: self.epoch.checkpoints.trouble().map(String::from),
+            committee: committee.collect(),
+            quorum: cx.committee.quorum(),
+            rivals: self.participation.rivals().iter().copied().collect(),
+            round_trip_us: cx.round_trip.as_micros() as u64,
+            roll_call: self.epoch.governance.roll_call.open().cloned(),
+            members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
+            governance: ledger.map(|ledger| ledger.governance()),
+            copy: self.state_sync(),
+            history_gap: self.backfill.gap(),
+            history: HistoryStatus {
+                least_held: ledger.and_then(|ledger| ledger.least_held()),
+                archived: ledger.map(|ledger| ledger.archived()).unwrap_or_default(),
+                archives: self.backfill.archives(),
+            },
+            held_requests: self.held_requests,
+        }
+    }
+
+    fn role(&self) -> Role {
+        match self.mode {
+            Mode::StateSync(_) => Role::StateSync,
+            Mode::Replaying(_, Some(_)) => Role::Replaying,
+            _ if self.readiness < Readiness::Writable => Role::Recovering,
+            _ if self.safety.seat().is_some() => Role::Voting,
+            _ => Role::Observing,
+        }
+    }
+
+    /// The state sync that is under way, or else the last one.
+    fn state_sync(&self) -> Option<StateSyncProgress> {
+        match self.mode {
+            Mode::StateSync(Some(client)) => Some(client.progress(self.cx.now)),
+            Mode::StateSync(None) => Some(StateSyncProgress::default()),
+            _ => self.last_state_sync.cloned(),
+        }
+    }
+}
