@@ -66,7 +66,9 @@ impl Homes {
         template.tuning = serde_json::from_value(tuning).context("--tune")?;
 
         let root = match &machine.data {
-            Some(data) => data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].coordinator_port)),
+            Some(data) => {
+                data.join(format!("homes-{}-{}", plan.start, plan.layout.hosts[host].coordinator_port))
+            }
             None => machine.out.join("homes"),
         };
         Ok(Self { plan, proxy, root, binary, upgraded_binary, template })

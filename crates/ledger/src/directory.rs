@@ -22,12 +22,12 @@ use crate::{Sequences, Snapshot};
 /// The most pages that are being fetched at once.
 const MAX_MISSES: usize = 64;
 
-/// The registry and the senders' records, as committed and after each tentative block.
+/// The registry and the senders' records, as committed and after each speculative block.
 pub struct Directory {
     committed: Snapshot,
     pages: PageCache,
     /// Oldest first.
-    tentative: VecDeque<DirectoryUpdate>,
+    speculative: VecDeque<DirectoryUpdate>,
 }
 
 /// What one block changed outside the accounts.
@@ -48,10 +48,10 @@ struct PageCache {
     misses: Vec<PageIndex>,
 }
 
-/// The records as they stand after some of the tentative blocks.
+/// The records as they stand after some of the speculative blocks.
 struct View<'a> {
     pages: &'a mut PageCache,
-    tentative: Option<&'a VecDeque<DirectoryUpdate>>,
+    speculative: Option<&'a VecDeque<DirectoryUpdate>>,
 }
 
 fn place(address: u64) -> usize {
@@ -105,7 +105,7 @@ impl PageCache {
 impl Records for View<'_> {
     /// An error means only that the page is not cached, and ends the question that was being answered.
     fn record(&mut self, address: u64) -> Result<Record, Damage> {
-        let mut newest_first = self.tentative.into_iter().flatten().rev();
+        let mut newest_first = self.speculative.into_iter().flatten().rev();
         if let Some(record) = newest_first.find_map(|update| update.record(address)) {
             return Ok(record);
         }
@@ -124,22 +124,22 @@ impl Directory {
     pub(crate) fn new(committed: Snapshot, capacity: usize) -> Self {
         let (pages, arrivals, awaited, misses) = Default::default();
         let pages = PageCache { pages, arrivals, capacity, awaited, misses };
-        Self { committed, pages, tentative: VecDeque::new() }
+        Self { committed, pages, speculative: VecDeque::new() }
     }
 
     /// The ledger has executed another block.
     pub fn push(&mut self, update: DirectoryUpdate) {
-        self.tentative.push_back(update);
+        self.speculative.push_back(update);
     }
 
-    /// Drops the newest tentative block.
+    /// Drops the newest speculative block.
     pub fn roll_back(&mut self) {
-        self.tentative.pop_back().expect("there is a block to roll back");
+        self.speculative.pop_back().expect("there is a block to roll back");
     }
 
-    /// Makes the oldest tentative block final.
+    /// Makes the oldest speculative block final.
     pub fn commit(&mut self) {
-        let update = self.tentative.pop_front().expect("there is a block to commit");
+        let update = self.speculative.pop_front().expect("there is a block to commit");
         self.committed = update.snapshot;
         for (address, record) in update.records {
             self.pages.write(address, record);
@@ -148,7 +148,7 @@ impl Directory {
 
     /// Does what [`Ledger::adopt`](crate::Ledger::adopt) does.
     pub fn adopt(&mut self, ledger_head: LedgerHead) -> bool {
-        self.tentative.is_empty() && self.committed.adopt(ledger_head)
+        self.speculative.is_empty() && self.committed.adopt(ledger_head)
     }
 
     /// The pages that have been missed since the last call. Each must be [supplied](Self::supply).
@@ -174,25 +174,25 @@ impl Directory {
     /// Whether the pages are cached that decide if the request would get an entry.
     pub fn can_judge(&mut self, request: &Request) -> bool {
         let Snapshot { tip, registry } = &self.committed;
-        let mut view = View { pages: &mut self.pages, tentative: None };
+        let mut view = View { pages: &mut self.pages, speculative: None };
         eligibility::judge(registry, &mut view, request, tip.ledger_head.time).is_ok()
     }
 
     /// Why the request would get no entry in the open epoch, if it is known that it would not.
     pub fn why_skipped(&mut self, request: &Request) -> Option<Skip> {
-        judge(&self.committed, &mut View { pages: &mut self.pages, tentative: None }, request)
+        judge(&self.committed, &mut View { pages: &mut self.pages, speculative: None }, request)
     }
 
-    /// Like [`Self::why_skipped`], but after the tentative blocks.
+    /// Like [`Self::why_skipped`], but after the speculative blocks.
     pub fn why_skipped_tentatively(&mut self, request: &Request) -> Option<Skip> {
-        let snapshot = self.tentative.back().map_or(&self.committed, |update| &update.snapshot);
-        judge(snapshot, &mut View { pages: &mut self.pages, tentative: Some(&self.tentative) }, request)
+        let snapshot = self.speculative.back().map_or(&self.committed, |update| &update.snapshot);
+        judge(snapshot, &mut View { pages: &mut self.pages, speculative: Some(&self.speculative) }, request)
     }
 
     /// Whether the request's sequence already has an entry, or `None` if a page must be fetched first.
     pub fn is_used(&mut self, id: RequestId) -> Option<bool> {
         let Some(slot) = self.committed.registry.window_of(id.sender) else { return Some(false) };
-        let mut view = View { pages: &mut self.pages, tentative: None };
+        let mut view = View { pages: &mut self.pages, speculative: None };
         ReplayWindow::read(&view.record(slot).ok()?).is_used(id.sequence, &mut view).ok()
     }
 
@@ -200,7 +200,7 @@ impl Directory {
     /// sender has none.
     pub fn sequences(&mut self, sender: Sender) -> Option<Option<Sequences>> {
         let Some(slot) = self.committed.registry.window_of(sender) else { return Some(None) };
-        let record = View { pages: &mut self.pages, tentative: None }.record(slot).ok()?;
+        let record = View { pages: &mut self.pages, speculative: None }.record(slot).ok()?;
         Some(Some(ReplayWindow::read(&record).sequences()))
     }
 }
@@ -226,7 +226,7 @@ mod tests {
     }
 
     fn read(pages: &mut PageCache, address: u64) -> Option<Record> {
-        View { pages, tentative: None }.record(address).ok()
+        View { pages, speculative: None }.record(address).ok()
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Decides whether a request gets an entry.
 //!
-//! Execution asks this of the tentative state, and the mempool asks it of the committed state. An ineligible
+//! Execution asks this of the speculative state, and the mempool asks it of the committed state. An ineligible
 //! request is skipped without a trace in the log, so a forged or replayed request cannot use up a sender's
 //! sequence.
 

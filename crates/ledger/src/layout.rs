@@ -26,14 +26,14 @@ pub trait Records {
     }
 }
 
-/// The tentative tip.
+/// The speculative tip.
 impl Records for State {
     fn record(&mut self, address: u64) -> Result<Record, Damage> {
         self.get(address)
     }
 }
 
-/// The state without its tentative writes.
+/// The state without its speculative writes.
 pub struct Committed<'a>(pub &'a mut State);
 
 impl Records for Committed<'_> {

@@ -1,8 +1,8 @@
-//! The ledger: a committed tip, and a stack of tentative executions on top of it.
+//! The ledger: a committed tip, and a stack of speculative executions on top of it.
 //!
 //! A validator executes a block before it votes, so that the vote covers the result. Such an execution is
-//! speculative, or *tentative*, until consensus commits the block or abandons it. Commits take executions
-//! from the bottom of the stack, and roll-backs from the top.
+//! speculative until consensus commits the block or abandons it. Commits take executions from the bottom of the stack,
+//! and roll-backs from the top.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,8 +35,8 @@ const MIN_DIRECTORY_PAGES: usize = 1024;
 pub struct Ledger {
     state: State,
     committed: Snapshot,
-    /// Oldest first, one for each tentative layer of the state.
-    tentative: VecDeque<Snapshot>,
+    /// Oldest first, one for each speculative layer of the state.
+    speculative: VecDeque<Snapshot>,
 }
 
 impl Ledger {
@@ -57,10 +57,10 @@ impl Ledger {
             )));
         }
         let registry = Arc::new(Registry::load(&mut Committed(&mut state))?);
-        Ok(Self { state, committed: Snapshot { tip, registry }, tentative: VecDeque::new() })
+        Ok(Self { state, committed: Snapshot { tip, registry }, speculative: VecDeque::new() })
     }
 
-    /// Executes a block of `epoch` tentatively, on top of the earlier tentative blocks. The caller must have
+    /// Executes a block of `epoch` speculatively, on top of the earlier speculative blocks. The caller must have
     /// verified the requests' signatures.
     ///
     /// Once that epoch has closed, every request is skipped and the ledger head stays the same, so the blocks
@@ -97,7 +97,7 @@ impl Ledger {
         time: Time,
         block: impl FnOnce(&mut Run) -> Result<(), Damage>,
     ) -> Result<Execution, Damage> {
-        let Snapshot { tip, registry: before } = self.tentative.back().unwrap_or(&self.committed);
+        let Snapshot { tip, registry: before } = self.speculative.back().unwrap_or(&self.committed);
         assert!(epoch <= before.header.epoch, "a block of epoch {epoch} came before the close of the last");
 
         let context = ExecutionContext { state: &mut self.state, registry: before.clone(), time };
@@ -114,19 +114,19 @@ impl Ledger {
         }
         let execution = run.finish(start);
         let tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };
-        self.tentative.push_back(Snapshot { tip, registry });
+        self.speculative.push_back(Snapshot { tip, registry });
         Ok(execution)
     }
 
-    /// Drops the newest tentative execution.
+    /// Drops the newest speculative execution.
     pub fn roll_back(&mut self) {
-        self.tentative.pop_back().expect("there is an execution to roll back");
+        self.speculative.pop_back().expect("there is an execution to roll back");
         self.state.roll_back();
     }
 
-    /// Makes the oldest tentative execution final.
+    /// Makes the oldest speculative execution final.
     pub fn commit(&mut self) -> Result<(), Damage> {
-        self.committed = self.tentative.pop_front().expect("there is an execution to commit");
+        self.committed = self.speculative.pop_front().expect("there is an execution to commit");
         self.state.commit(self.committed.tip.ledger_head.position);
         Ok(())
     }
@@ -135,9 +135,9 @@ impl Ledger {
     ///
     /// Empty blocks advance these two fields without making an entry, so a node that replays entries cannot
     /// derive them. Returns false, and changes nothing, if the head differs from the tip in any other field,
-    /// if its epoch has not opened, or if an execution is tentative.
+    /// if its epoch has not opened, or if an execution is speculative.
     pub fn adopt(&mut self, ledger_head: LedgerHead) -> bool {
-        self.tentative.is_empty() && self.committed.adopt(ledger_head)
+        self.speculative.is_empty() && self.committed.adopt(ledger_head)
     }
 
     /// A directory that stands at the committed tip, with as many pages cached as it has room for.
@@ -150,9 +150,9 @@ impl Ledger {
         Ok(directory)
     }
 
-    /// What a directory needs in order to follow the newest tentative execution.
+    /// What a directory needs in order to follow the newest speculative execution.
     pub fn directory_update(&mut self) -> Result<DirectoryUpdate, Damage> {
-        let snapshot = self.tentative.back().expect("there is an execution").clone();
+        let snapshot = self.speculative.back().expect("there is an execution").clone();
         let written = self.state.written_below_accounts().into_iter();
         let records = written.map(|address| Ok((address, self.state.get(address)?)));
         Ok(DirectoryUpdate { snapshot, records: records.collect::<Result<_, Damage>>()? })
@@ -164,7 +164,7 @@ impl Ledger {
         if self.state.is_resident() {
             return Ok(Vec::new());
         }
-        let Snapshot { tip, registry } = self.tentative.back().unwrap_or(&self.committed);
+        let Snapshot { tip, registry } = self.speculative.back().unwrap_or(&self.committed);
         let mut accounts = Vec::with_capacity(2 * requests.len());
         for request in requests {
             let operation = request.operation();

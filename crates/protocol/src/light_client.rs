@@ -29,7 +29,7 @@ pub enum TrustError {
     },
     /// The proof is by a committee that has since retired. Ask for a newer proof.
     #[error(
-        "it is sealed by the committee of epoch {proven}, which has retired; ask for it again under a later seal"
+        "it is certified by the committee of epoch {proven}, which has retired; ask for it again under a later proof"
     )]
     Retired {
         /// The epoch of the proof.

@@ -21,7 +21,7 @@ use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, reco
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
-/// Backs up or restores a data folder into an empty one, and returns the statement at which the copy stands.
+/// Backs up or restores a data folder into an empty one, and returns the ledger head at which the copy stands.
 /// `progress` is called with each count of bytes copied. A copy that was cut short cannot be restored.
 pub fn copy_data(
     from: &dyn Disk,

@@ -99,7 +99,7 @@ type Opener<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn DiskFile>>;
 struct Audit<'a> {
     open: Opener<'a>,
     trusted: &'a Checkpoint,
-    /// The statements of all the verified checkpoints.
+    /// The ledger heads of all the verified checkpoints.
     ledger_heads: BTreeMap<Position, LedgerHead>,
     /// The checkpoints from the trusted one on. Only their committees' signatures count.
     later: BTreeMap<Epoch, Checkpoint>,

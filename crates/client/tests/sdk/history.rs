@@ -1,4 +1,4 @@
-//! A log with real proofs and seals, kept by a committee of one.
+//! A log with real Merkle proofs and commit proofs, kept by a committee of one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

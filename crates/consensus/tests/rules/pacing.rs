@@ -125,7 +125,7 @@ fn a_validator_that_is_slow_itself_waits_as_long_for_the_leader() {
 }
 
 #[test]
-fn a_liars_ballot_starves_and_its_second_is_reported() {
+fn a_vote_on_other_data_does_not_count_and_its_signers_second_is_reported() {
     let mut stage = Stage::new();
     let (block, mut votes) = (stage.first_block(1), Votes::default());
     let (honest, false_vote_data) =

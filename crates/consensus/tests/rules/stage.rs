@@ -102,7 +102,7 @@ impl Stage {
         self.execute(header)
     }
 
-    /// Links a block, and gives it a statement whose position is its height.
+    /// Links a block, and gives it a ledger head whose position is its height.
     pub fn execute(&mut self, header: Header) -> BlockRef {
         let at = self.insert(header);
         self.block_tree.executed(

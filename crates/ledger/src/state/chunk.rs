@@ -244,7 +244,7 @@ mod tests {
     use super::super::{MemoryPages, RECORDS_PER_PAGE, page_hash};
     use super::*;
 
-    /// Pages 1 and 2 are on file. Page 2 has a committed change in the cache, and a tentative one.
+    /// Pages 1 and 2 are on file. Page 2 has a committed change in the cache, and a speculative one.
     fn served() -> (State, Arc<MemoryPages>) {
         let file = Arc::new(MemoryPages::new());
         (1..3).for_each(|page| file.insert(PageIndex(page), &[1; PAGE_BYTES]));

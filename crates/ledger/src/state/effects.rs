@@ -1,7 +1,7 @@
 //! What a block did to the state: the new value of each 8-byte word that changed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use epochal_protocol::state_tree::Record;
 use epochal_protocol::{Domain, Hash, Position};
 
@@ -69,12 +69,6 @@ impl Effects {
     /// The size of the encoding.
     pub fn bytes(&self) -> usize {
         self.0.len()
-    }
-
-    /// Copies the effects into the spare capacity of `slab`, so that many can share one allocation.
-    pub fn copy_into(&self, slab: &mut BytesMut) -> Self {
-        slab.extend_from_slice(&self.0);
-        Self(slab.split().freeze())
     }
 
     /// Encodes words as [`Self::words`] gives them. They must strictly ascend.

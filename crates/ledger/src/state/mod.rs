@@ -1,7 +1,7 @@
 //! The ledger's records, in pages under one Merkle tree. `docs/state.md` gives the whole picture.
 //!
 //! Blocks are executed before they commit, and nearly all of them do commit. So writes are made in place, and
-//! each tentative block keeps an undo log of the values that it replaced. A roll-back applies that log, and a
+//! each speculative block keeps an undo log of the values that it replaced. A roll-back applies that log, and a
 //! read of the committed state looks through it.
 
 mod cache;
@@ -66,7 +66,7 @@ const MIN_DELTA_ONLY_BYTES: usize = 4 << 20;
 /// Ascending pages, each with its hash.
 pub type PageHashes = Arc<[(PageIndex, Hash)]>;
 
-/// An authenticated array of 32-byte records, with a page cache, tentative writes and deferred write-back.
+/// An authenticated array of 32-byte records, with a page cache, speculative writes and deferred write-back.
 ///
 /// Every page that is read from the source is checked against the tree, so a corrupt disk yields [`Damage`]
 /// and never a wrong record.
@@ -78,7 +78,7 @@ pub struct State {
     offered: FxHashMap<PageIndex, (Frame, Node)>,
     /// What the block being executed has replaced, in the order of its writes.
     open: Vec<Replaced>,
-    /// What each tentative block replaced, by ascending address. The oldest block is first.
+    /// What each speculative block replaced, by ascending address. The oldest block is first.
     layers: VecDeque<Vec<Replaced>>,
     position: Position,
     write_back: WriteBack,
@@ -86,7 +86,7 @@ pub struct State {
     flushing: Option<Vec<(PageIndex, Slot)>>,
 }
 
-/// A record's value before a tentative write. Each holds a pin on its page.
+/// A record's value before a speculative write. Each holds a pin on its page.
 struct Replaced {
     address: u64,
     slot: Slot,
@@ -115,7 +115,7 @@ impl State {
         }
     }
 
-    /// Reads a record, including the effect of tentative writes.
+    /// Reads a record, including the effect of speculative writes.
     pub fn get(&mut self, address: u64) -> Result<Record, Damage> {
         let slot = self.slot_of(address)?;
         Ok(*self.cache[slot].frame.record(address))
@@ -146,7 +146,7 @@ impl State {
         missing.chunks(READ_BATCH).try_for_each(|pages| self.load(pages))
     }
 
-    /// Groups the writes since the last call into one tentative block, and returns its effects and the new
+    /// Groups the writes since the last call into one speculative block, and returns its effects and the new
     /// root.
     pub fn end_block(&mut self) -> (Effects, Hash) {
         let mut layer = std::mem::take(&mut self.open);
@@ -174,7 +174,7 @@ impl State {
         (effects, Hash(self.tree.latest(PAGE_DEPTH, 0)))
     }
 
-    /// The hashes of the pages that the newest tentative block wrote.
+    /// The hashes of the pages that the newest speculative block wrote.
     pub(crate) fn written_page_hashes(&self) -> PageHashes {
         self.tree.updated_pages().map(|page| (PageIndex(page), Hash(self.tree.latest(0, page)))).collect()
     }
@@ -186,19 +186,19 @@ impl State {
         self.shrink();
     }
 
-    /// Undoes the newest tentative block, and any writes since.
+    /// Undoes the newest speculative block, and any writes since.
     pub fn roll_back(&mut self) {
         self.abandon_block();
-        let layer = self.layers.pop_back().expect("a block is tentative");
+        let layer = self.layers.pop_back().expect("a block is speculative");
         self.restore(&layer);
         let cached = |r: &Replaced| Some((self.cache.follow(page_of(r), r.slot)?, leaf_in_page(r.address)));
         self.rehash_leaves(layer.iter().filter_map(cached).collect());
         self.tree.roll_back();
     }
 
-    /// Makes the oldest tentative block final. Its last entry is at `at`.
+    /// Makes the oldest speculative block final. Its last entry is at `at`.
     pub fn commit(&mut self, at: Position) {
-        let layer = self.layers.pop_front().expect("a block is tentative");
+        let layer = self.layers.pop_front().expect("a block is speculative");
         self.write_back.count(layer.len());
         for Replaced { address, slot, .. } in layer {
             let page = PageIndex::of(address);
@@ -215,14 +215,14 @@ impl State {
         self.position = at;
     }
 
-    /// Reads a record as it was before every tentative write.
+    /// Reads a record as it was before every speculative write.
     pub fn committed(&mut self, address: u64) -> Result<Record, Damage> {
         let mut record = self.get(address)?;
         self.rewind(address, &mut record);
         Ok(record)
     }
 
-    /// Reads a page as it was before every tentative write.
+    /// Reads a page as it was before every speculative write.
     pub fn committed_copy(&mut self, page: PageIndex) -> Result<Box<Page>, Damage> {
         let slot = self.slot_of(page.0 * RECORDS_PER_PAGE)?;
         Ok(Box::new(self.committed_page(page, slot)))
@@ -233,9 +233,9 @@ impl State {
         self.tree.occupied(PageIndex(0)).take_while(|&page| page < PageIndex::FIRST_ACCOUNT)
     }
 
-    /// The addresses below the accounts that the newest tentative block wrote.
+    /// The addresses below the accounts that the newest speculative block wrote.
     pub(crate) fn written_below_accounts(&self) -> Vec<u64> {
-        let layer = self.layers.back().expect("a block is tentative");
+        let layer = self.layers.back().expect("a block is speculative");
         within(layer, 0..FIRST_ACCOUNT).iter().map(|replaced| replaced.address).collect()
     }
 
@@ -255,7 +255,7 @@ impl State {
         let mut prover = Prover::new();
         let prove = |&address: &u64| {
             let (slot, first) = (self.slot_of(address)?, address - address % RECORDS_PER_PAGE);
-            let replaced = self.tentative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
+            let replaced = self.speculative_in(first..first + RECORDS_PER_PAGE).map(|r| (r.address, r.old));
             Ok(prover.prove(address, &self.cache[slot].frame, replaced, &self.tree))
         };
         addresses.iter().map(prove).collect()
@@ -401,7 +401,7 @@ impl State {
     fn committed_changes(&self, page: PageIndex) -> Option<Changes> {
         let mut changes = self.cache.changes(page)?.clone();
         let first = page.0 * RECORDS_PER_PAGE;
-        self.tentative_in(first..first + RECORDS_PER_PAGE).for_each(|r| changes.set(r.address, r.old));
+        self.speculative_in(first..first + RECORDS_PER_PAGE).for_each(|r| changes.set(r.address, r.old));
         Some(changes)
     }
 
@@ -411,16 +411,16 @@ impl State {
         bytes
     }
 
-    /// Takes the tentative writes out of a copy of the records that begin at address `first`.
+    /// Takes the speculative writes out of a copy of the records that begin at address `first`.
     fn rewind(&self, first: u64, bytes: &mut [u8]) {
         let records: &mut [Record] = bytes.as_chunks_mut().0;
-        for replaced in self.tentative_in(first..first + records.len() as u64) {
+        for replaced in self.speculative_in(first..first + records.len() as u64) {
             records[(replaced.address - first) as usize] = replaced.old;
         }
     }
 
-    /// The values that tentative writes have replaced in a range of addresses, newest first.
-    fn tentative_in(&self, range: Range<u64>) -> impl Iterator<Item = &Replaced> {
+    /// The values that speculative writes have replaced in a range of addresses, newest first.
+    fn speculative_in(&self, range: Range<u64>) -> impl Iterator<Item = &Replaced> {
         let Range { start, end } = range;
         let open = self.open.iter().filter(move |replaced| range.contains(&replaced.address));
         self.layers.iter().flat_map(move |layer| within(layer, start..end)).chain(open).rev()

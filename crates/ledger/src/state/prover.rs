@@ -13,7 +13,7 @@ use super::tree::Tree;
 pub(super) struct Prover {
     /// The page of the last proof. The rest is about that page.
     at: Option<PageIndex>,
-    /// What tentative writes have replaced in it, the newest first.
+    /// What speculative writes have replaced in it, the newest first.
     replaced: Vec<(u64, Record)>,
     /// Its committed nodes, by level from the leaves up.
     inside: [Vec<Node>; LEVELS_IN_PAGE],
@@ -26,7 +26,7 @@ impl Prover {
         Self { at: None, replaced: Vec::new(), inside: Default::default(), above: [Hash::ZERO; _] }
     }
 
-    /// `frame` is the record's page, and `replaced` what tentative writes have replaced there.
+    /// `frame` is the record's page, and `replaced` what speculative writes have replaced there.
     pub fn prove(
         &mut self,
         address: u64,

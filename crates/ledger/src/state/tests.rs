@@ -246,7 +246,7 @@ fn a_disk_that_falls_behind_congests_the_state_until_it_catches_up() {
     let (mut state, file) = empty_state(200);
     (0..30_000).for_each(|page| state.put(page * RECORDS_PER_PAGE, record(1)).unwrap());
     state.end_block();
-    assert!(!state.is_congested(), "no flush could relieve tentative pages");
+    assert!(!state.is_congested(), "no flush could relieve speculative pages");
     state.commit(Position(1));
     assert!(state.is_congested());
     while let Some(flush) = state.flush(Time(0)) {

@@ -18,7 +18,7 @@ const BUILD_BATCH: usize = 1 << 14;
 /// Level 0 holds the pages' hashes, and level [`PAGE_DEPTH`] the root.
 pub(super) struct Tree {
     levels: Vec<Level>,
-    /// For each tentative update, oldest first.
+    /// For each speculative update, oldest first.
     undo: VecDeque<Undo>,
     /// How many pages are not zero, as of the newest update.
     pages: u64,
@@ -97,7 +97,7 @@ impl Tree {
         place.map_or(level.empty, |&place| level.runs[place as usize].0[(index % RUN) as usize])
     }
 
-    /// The node as it was before every tentative update.
+    /// The node as it was before every speculative update.
     pub fn committed(&self, level: usize, index: u64) -> Node {
         let replaced = self.undo.iter().find_map(|undo| {
             let nodes = &undo.0[level];
@@ -111,7 +111,7 @@ impl Tree {
         (level..PAGE_DEPTH).map(move |above| Hash(self.committed(above, (index >> (above - level)) ^ 1)))
     }
 
-    /// Tentatively gives these ascending pages new hashes. It works a level at a time, so that both the
+    /// Speculatively gives these ascending pages new hashes. It works a level at a time, so that both the
     /// cache misses and the hashes of one level overlap.
     pub fn update(&mut self, mut indexes: Vec<u64>, mut nodes: Vec<Node>) {
         let (zero, mut undo) = (self.levels[0].empty, Vec::with_capacity(self.levels.len()));
@@ -127,14 +127,14 @@ impl Tree {
         self.undo.push_back(Undo(undo));
     }
 
-    /// The pages of the newest tentative update, ascending.
+    /// The pages of the newest speculative update, ascending.
     pub fn updated_pages(&self) -> impl Iterator<Item = u64> {
-        self.undo.back().expect("an update is tentative").0[0].iter().map(|&(page, _)| page)
+        self.undo.back().expect("an update is speculative").0[0].iter().map(|&(page, _)| page)
     }
 
-    /// Undoes the newest tentative update.
+    /// Undoes the newest speculative update.
     pub fn roll_back(&mut self) {
-        let Undo(undo) = self.undo.pop_back().expect("an update is tentative");
+        let Undo(undo) = self.undo.pop_back().expect("an update is speculative");
         let zero = self.levels[0].empty;
         for &(page, hash) in &undo[0] {
             self.pages = self.pages + u64::from(hash != zero) - u64::from(self.latest(0, page) != zero);
@@ -147,9 +147,9 @@ impl Tree {
         }
     }
 
-    /// Makes the oldest tentative update final.
+    /// Makes the oldest speculative update final.
     pub fn commit(&mut self) {
-        self.undo.pop_front().expect("an update is tentative");
+        self.undo.pop_front().expect("an update is speculative");
     }
 }
 

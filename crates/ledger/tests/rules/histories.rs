@@ -246,7 +246,7 @@ proptest! {
     }
 
     #[test]
-    fn tentative_blocks_are_unseen_and_leave_no_trace_when_rolled_back(seed: u64) {
+    fn speculative_blocks_are_unseen_and_leave_no_trace_when_rolled_back(seed: u64) {
         let (mut net, rng) = (Net::new(&STAKES), &mut SeededRng::seed_from_u64(seed));
         let mut wavering = Net::new(&STAKES).ledger;
         for _ in 0..100 {

@@ -23,7 +23,7 @@ fn a_resend_is_used_in_the_same_block_in_a_later_epoch_and_after_its_key_is_gone
 }
 
 #[test]
-fn a_sequence_is_used_tentatively_from_its_execution_until_that_is_undone() {
+fn a_sequence_is_used_speculatively_from_its_execution_until_that_is_undone() {
     let (Net { mut ledger, now, .. }, request) = (Net::new(&[10; 4]), void(client(0), 0));
     let mut directory = ledger.directory().unwrap();
     ledger.execute(Epoch(1), now.next(), std::slice::from_ref(&request)).unwrap();

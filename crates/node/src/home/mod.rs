@@ -44,7 +44,7 @@ impl Home {
         &self.path
     }
 
-    /// The log and the state. It holds no secrets, and can be copied again from peers.
+    /// The log and the state. It holds no secrets, and can be synced again from peers.
     pub fn data(&self) -> PathBuf {
         self.path.join("data")
     }

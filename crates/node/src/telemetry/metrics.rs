@@ -117,7 +117,7 @@ impl Metrics {
 
     /// Counts a reply. `wait` is the latency of a submission, and `None` for other calls.
     pub fn replied(&self, now: Time, reply: &Reply, wait: Option<Duration>) {
-        // No milestone tells of the epoch that the replica started in, or of the position of a state that it copied.
+        // No milestone tells of the epoch that the replica started in, or of the position of a state that it synced.
         self.epoch.fetch_max(reply.epoch.0, Relaxed);
         self.position.fetch_max(reply.position.0, Relaxed);
         match (&reply.answer, wait) {

@@ -432,7 +432,7 @@ impl World {
                 self.call(from, number, Call::Checkpoints { from: next });
             }
             Err(TrustError::Retired { .. }) => {
-                self.coverage.note("client refused a retired seal");
+                self.coverage.note("client refused a retired proof");
                 self.try_again(number, ms(20));
             }
             Err(trust_error) => {

@@ -100,9 +100,9 @@ fn a_bare_quorum_makes_no_relays_of_the_silent() -> Verdict {
     settle(&mut world, Some(0)).map(drop)
 }
 
-/// The copy begins at a commit that only m0 knows of. Then m0 dies, and the others need the copier's vote.
+/// The state sync begins at a commit that only m0 knows of. Then m0 dies, and the others need the syncing node's vote.
 #[test]
-fn a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict {
+fn a_syncing_node_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict {
     let mut world = running(Plan { load: None, ..Plan::calm(&[10; 4]) })?;
     world.crash(3, Crash::Kill);
     world.wipe(3);
@@ -131,7 +131,7 @@ fn a_copier_tells_its_servers_of_the_commit_that_it_needs_from_them() -> Verdict
 }
 
 #[test]
-fn a_copier_verifies_no_more_seals_from_a_server_that_sent_a_false_one() -> Verdict {
+fn a_syncing_node_verifies_no_more_proofs_from_a_server_that_sent_a_false_one() -> Verdict {
     let mut world = four_equals()?;
     world.wipe(3);
     let latest = Rc::new(RefCell::new(None));
@@ -152,7 +152,7 @@ fn a_copier_verifies_no_more_seals_from_a_server_that_sent_a_false_one() -> Verd
     let mut lie = truth.clone();
     lie.vote_data.last ^= true;
 
-    // Only a seal that the copier verifies can move its view.
+    // Only a commit proof that the syncing node verifies can move its view.
     let mut is_moved_by = |from, qc: &Qc| {
         let (commit_proof, frontier) = (CommitProof::Commit(Arc::new(qc.clone())), Default::default());
         let answer = StateSyncAnswer::Effects { effects: None, commit_proof, frontier };

@@ -38,11 +38,11 @@ impl ArchivedLog {
         let Some((name, leaves)) = self.segments.last() else { return Ok(None) };
         let head = self.segment(*name).map(|file| scan_segment(&file, |_, _, _| Ok(()))).transpose()?;
         let own = head.and_then(|scan| scan.head?.commit_proof);
-        if let Some(sealed) = own.as_ref().and_then(CommitProof::ledger_head) {
+        if let Some(certified) = own.as_ref().and_then(CommitProof::ledger_head) {
             // A segment can reach the archive a moment before the checkpoint that its commit proof builds on.
-            let parent = sealed.epoch.0.saturating_sub(matches!(own, Some(CommitProof::Commit(_))).into());
+            let parent = certified.epoch.0.saturating_sub(matches!(own, Some(CommitProof::Commit(_))).into());
             let has_parent = parent == 0 || self.sizes.contains_key(&checkpoints::file_name(Epoch(parent)));
-            if has_parent && sealed.position.0 == leaves.end {
+            if has_parent && certified.position.0 == leaves.end {
                 return Ok(own);
             }
         }

@@ -1,7 +1,7 @@
 //! Reads entries and receipts, and proves them in the log at any length.
 //!
 //! A proof takes its upper nodes from the indexes, and recomputes the lowest levels from the entries. What is
-//! missing, damaged or out of reach gives `None`, so that the asker can go elsewhere; only a failure of the local
+//! missing, damaged or out of reach gives `None`, so that the requester can go elsewhere; only a failure of the local
 //! disk is an error.
 
 use std::cell::OnceCell;
@@ -59,7 +59,7 @@ struct Opened {
 }
 
 enum Unreadable {
-    /// In a gap, or damaged. The asker can go elsewhere.
+    /// In a gap, or damaged. The requester can go elsewhere.
     Missing,
     Failed(StoreError),
 }

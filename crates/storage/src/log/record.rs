@@ -29,7 +29,7 @@ pub enum LogRecord {
     /// A checkpoint that has no file of its own yet.
     Checkpoint(Arc<CertifiedCheckpoint>),
     /// Ends a log segment's preamble, which repeats the blocks and checkpoints that were still wanted.
-    /// The head is ahead of the last segment's if the state was copied, and absent until there is a state.
+    /// The head is ahead of the last segment's if the state was synced from peers, and absent until there is a state.
     Begin(Option<Box<Head>>),
     /// The new head, and the executions that led to it.
     Commit(Box<Head>, Vec<Step>),
@@ -57,7 +57,7 @@ impl LogRecord {
 /// Where the log stands. Every commit repeats all of it, so none depends on an earlier one being readable.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Head {
-    /// The ledger's statement, and the frontier of its log tree.
+    /// The ledger head, and the frontier of its log tree.
     pub tip: Tip,
     /// The commit proof of that ledger head, or `None` in the middle of a replay.
     pub commit_proof: Option<CommitProof>,
@@ -68,14 +68,14 @@ pub struct Head {
 impl Head {
     /// The head at `tip`. Its floor never falls below that of the `earlier` head.
     pub fn new(tip: Tip, commit_proof: Option<CommitProof>, earlier: Option<&Self>) -> Self {
-        let sealed = match &commit_proof {
+        let committed = match &commit_proof {
             Some(CommitProof::Commit(qc)) => {
                 qc.vote_data.commits.map(|commit| (qc.vote_data.epoch, commit.block.height))
             }
             Some(CommitProof::Checkpoint(ledger_head)) => Some((ledger_head.epoch, Height(u64::MAX))),
             None => None,
         };
-        Self { tip, commit_proof, floor: sealed.max(earlier.map(|head| head.floor)).unwrap_or_default() }
+        Self { tip, commit_proof, floor: committed.max(earlier.map(|head| head.floor)).unwrap_or_default() }
     }
 
     /// The length of the log.

@@ -111,11 +111,11 @@ impl Log {
             let block = self.blocks.iter().find(|(held, ..)| Some(*held) == id);
             steps.extend(Step::new(execution, block.map(|(_, offset, block)| (*offset, block))));
         }
-        if let Some(&sealed) = commit_proof.as_ref().and_then(CommitProof::ledger_head) {
-            if sealed != (LedgerHead { epoch: sealed.epoch, time: sealed.time, ..tip.ledger_head }) {
+        if let Some(&certified) = commit_proof.as_ref().and_then(CommitProof::ledger_head) {
+            if certified != (LedgerHead { epoch: certified.epoch, time: certified.time, ..tip.ledger_head }) {
                 return Err(StoreError::Misuse("commit under the commit proof of another ledger"));
             }
-            tip.ledger_head = sealed;
+            tip.ledger_head = certified;
         }
         let head = Head::new(tip, commit_proof, Some(earlier));
         self.blocks.retain(|(_, _, block)| head.awaits(block.header()));

@@ -1,4 +1,4 @@
-//! A made-up run of blocks, and the entries and statements that a ledger in memory makes of them.
+//! A made-up run of blocks, and the entries and ledger heads that a ledger in memory makes of them.
 
 use std::sync::{Arc, LazyLock};
 

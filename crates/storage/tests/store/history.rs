@@ -207,7 +207,7 @@ fn the_log_can_go_on_from_a_copy_that_is_behind_it() {
     let disk = rebased(18, 11);
     let mut node = Node::open(&disk).unwrap();
     assert_eq!((node.committed, &node.gap), (11, &None));
-    // Its blocks up to height 18 were sealed, so they are not kept again.
+    // Its blocks up to height 18 were committed, so they are not kept again.
     node.run_to(BLOCKS).unwrap();
     assert!(node.serves_all(BLOCKS));
     disk.lose_power();

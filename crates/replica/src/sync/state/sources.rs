@@ -30,7 +30,7 @@ pub struct Sources {
     near_cursor: PublicKey,
     from_afar: Duration,
     /// The last peer whose answer was good. It is asked out of turn after a timeout, and only then, so that
-    /// neither a run of silent peers nor one slow liar can hold the sync up.
+    /// neither a run of silent peers nor one slow Byzantine peer can hold the sync up.
     helpful: Option<PublicKey>,
     after_timeout: bool,
     requests: BTreeMap<u64, Request>,

@@ -9,7 +9,7 @@ use super::state::{OpenCall, Purpose};
 use crate::{Verdict, World};
 
 /// How many verified commit proofs are remembered.
-const KNOWN_SEALS: usize = 64;
+const KNOWN_COMMIT_PROOFS: usize = 64;
 
 impl World {
     /// Ends a call, unless it has ended: a reply can cross the news that its connection broke.
@@ -110,7 +110,7 @@ impl World {
         if is_final {
             self.history.proven(commit_proof)?;
             traffic.verified.push_front(commit_proof.clone());
-            traffic.verified.truncate(KNOWN_SEALS);
+            traffic.verified.truncate(KNOWN_COMMIT_PROOFS);
         }
         Ok(is_final)
     }

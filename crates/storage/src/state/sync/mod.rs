@@ -51,7 +51,7 @@ pub struct StateSync {
     buffer: ChunkBuffer,
 }
 
-/// The effects between two sealed positions.
+/// The effects between two certified positions.
 struct Span {
     until: Position,
     /// The journal's offsets of its runs, newest first.
@@ -85,7 +85,7 @@ impl StateSync {
                 let progress = sync.progress.clone();
                 (sync, progress)
             }
-            // There is room for only one trail, and a repair would replace one that is still needed.
+            // Only one sync's closing effects can be saved, and a repair would replace some that are still needed.
             (None, SyncStart::Repair(chunk), Some(marks)) if disk.open(sync_effects::FILE)?.is_none() => {
                 let mut sync = Self::new(Journal::create(disk)?);
                 (sync.repairs, sync.first) = (Some(marks), Some(log_end.position));

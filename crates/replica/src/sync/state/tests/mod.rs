@@ -199,7 +199,7 @@ fn a_crowd_of_silent_peers_costs_about_a_second_each() {
 }
 
 #[test]
-fn a_forged_certificate_on_the_checkpoints_own_statement_is_not_kept() {
+fn a_forged_certificate_on_the_checkpoints_own_ledger_head_is_not_kept() {
     let mut rig = Rig::new(StateSyncTuning::default(), MemoryPages::new());
     let forged = Qc {
         vote_data: vote_data(Epoch(1), rig.light_client.latest().ledger_head),

@@ -57,7 +57,7 @@ pub struct Rig {
     pub blocks_per_commit: usize,
     pub copied: Option<(Tip, CommitProof)>,
     tuning: StateSyncTuning,
-    /// Runs ahead of the servers, to say what is sealed.
+    /// Runs ahead of the servers, to say what is certified.
     state: State,
     tip: Tip,
     rng: SeededRng,
@@ -193,7 +193,7 @@ impl Rig {
         self.run_until(|rig| rig.now >= end);
     }
 
-    /// Ends with a file that has the sealed root, or panics.
+    /// Ends with a file that has the certified root, or panics.
     pub fn finish(&mut self) {
         self.run_until(|rig| rig.copied.is_some());
     }
