@@ -45,7 +45,8 @@ a transfer's. The files and types that they name may have moved.
 | 091 | [Proposing before the last QC, which was not kept](091-proposing-before-the-last-qc.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | Its last two rows had another cause, in [103](103-staying-on-the-blocks.md) |
 | 103 | [A slow node stays on its blocks](103-staying-on-the-blocks.md) | |
-| 107 | [An attack on short terms, relays and slow nodes](107-an-attack-on-short-terms.md) | |
+| 107 | [An attack on short terms, relays and slow nodes](107-an-attack-on-short-terms.md) | One of its fixes was not enough, as [110](110-what-assumed-a-long-term.md) shows |
+| 110 | [What still assumed a long term](110-what-assumed-a-long-term.md) | |
 
 ## Handover, keys and membership
 

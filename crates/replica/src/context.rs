@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub checkpoint: Arc<CertifiedCheckpoint>,
     pub committee: Arc<Committee>,
     /// The round trip within which a quorum lies, as last measured.
+    pub distance: Duration,
+    /// The same, up to the longest that timeouts allow for.
     pub round_trip: Duration,
 }
 

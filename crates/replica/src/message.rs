@@ -50,7 +50,7 @@ pub enum Message {
         commit_proof: Qc,
     },
 
-    /// Asks for a pong, which echoes the number.
+    /// Asks for a pong, which echoes the number. That is random, so that no pong can be sent ahead of its ping.
     Ping(u64, PeerStatus),
     /// Answers a ping or, without a number, announces the sender's status unasked.
     Pong(Option<u64>, PeerStatus),

@@ -11,7 +11,7 @@ use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Invalid, LightClient, LogPage,
     Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex, SecretKey,
-    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, Vote,
+    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote,
 };
 use rand::Rng;
 
@@ -26,7 +26,7 @@ use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
-use crate::peers::{Participation, Peers, Prober, Suspicion};
+use crate::peers::{MAX_ROUND_TRIP, Participation, Peers, Prober, Suspicion};
 use crate::queries::{Balances, OpenCall, Reads, Routed};
 use crate::status_sources::StatusSources;
 use crate::sync::{
@@ -105,6 +105,7 @@ impl Replica {
             tuning,
             checkpoint: latest.clone(),
             committee,
+            distance: Duration::ZERO,
             round_trip: Duration::ZERO,
         };
 
@@ -529,10 +530,7 @@ impl Replica {
         }
         let lag = self.lag.at(self.cx.now);
         for request in self.mempool.poll_overdue(self.cx.now, lag, self.mode.is_live(), &mut self.out) {
-            let Some(skip) = self.why_skipped(&request) else {
-                self.mempool.requeue(request.id());
-                continue;
-            };
+            let Some(skip) = self.why_skipped(&request) else { continue };
             // These calls have had their turn, so what is left to do for them is the node's own work.
             for call_id in self.mempool.remove(request.id()) {
                 self.explain(call_id, ConnectionId::default(), request.id(), skip);
@@ -542,7 +540,7 @@ impl Replica {
     }
 
     fn forward(&mut self) {
-        let leader = self.next_leader();
+        let leader = self.forwarder.steady(self.next_leader(), self.cx.now);
         if self.forwarder.follow(leader) {
             self.mempool.requeue_forwarded();
         } else if !self.out.poll(self.forwarder.next_forward()) {
@@ -550,14 +548,22 @@ impl Replica {
         }
         // Votes queue behind what we forward, so a leader that makes small blocks gets as much less.
         let scale = |full| self.epoch.block_size.of(full);
-        let successor = self.successor().filter(|successor| *successor != leader.key);
         for message in self.mempool.take_forwards(self.cx.now, self.cx.seats(), scale) {
-            if let Some(successor) = successor {
-                self.deliver(successor, message.clone());
-            }
-            self.deliver(leader.key, message);
+            self.send_forward(leader, message);
             self.forwarder.on_forwarded(&self.cx, self.timing.pace(&self.cx));
         }
+    }
+
+    /// If the leader may have handed over by the time that the requests arrive, whoever will lead by then gets a copy.
+    fn send_forward(&mut self, leader: Leader, message: Message) {
+        if self.is_term_ending() {
+            let passed = self.epoch.view_timer.terms_in_transit(&self.cx, &self.timing);
+            let later = self.cx.leader(View(self.safety.view().next().0.saturating_add(passed)));
+            if later != leader.key {
+                self.deliver(later, message.clone());
+            }
+        }
+        self.deliver(leader.key, message);
     }
 
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
@@ -570,7 +576,8 @@ impl Replica {
         if self.proposal_queue.is_unused() {
             return;
         }
-        let is_next = || self.next_leader().key == self.cx.me || self.successor() == Some(self.cx.me);
+        let succeeds = || self.is_term_ending() && self.cx.leads(self.safety.view().next());
+        let is_next = || self.next_leader().key == self.cx.me || succeeds();
         if !self.epoch.proposer.is_leading() && !is_next() {
             self.proposal_queue.expire(&mut self.out);
             return;
@@ -1178,7 +1185,7 @@ impl Replica {
             if let Some(message) =
                 self.epoch.governance.own_requests.poll(&self.cx, leader, &self.peers, &mut self.out)
             {
-                self.deliver(leader.key, message);
+                self.send_forward(leader, message);
             }
         }
     }
@@ -1614,7 +1621,8 @@ impl Replica {
             self.choose_peers();
         }
         self.ping(watched);
-        self.cx.round_trip = self.peers.quorum_round_trip(&self.cx);
+        self.cx.distance = self.peers.quorum_round_trip(&self.cx);
+        self.cx.round_trip = self.cx.distance.min(MAX_ROUND_TRIP);
     }
 
     fn ping(&mut self, to: Vec<PublicKey>) {
@@ -1624,10 +1632,9 @@ impl Replica {
         }
     }
 
-    /// A ping's number is the time at which it was sent.
     fn on_pong(&mut self, from: PublicKey, number: Option<u64>, status: PeerStatus) {
-        if let Some(sent) = number
-            && let Some(queueing) = self.peers.on_round_trip(&from, self.cx.now - Time(sent))
+        if let Some(nonce) = number
+            && let Some(queueing) = self.peers.on_pong(&from, nonce, self.cx.now)
         {
             match self.mode.state_sync_mut() {
                 Some(client) => client.delayed(queueing),
@@ -1715,10 +1722,9 @@ impl Replica {
         })
     }
 
-    /// The next view's leader, if the present term is so near its end that it should be sent a copy of each request.
-    fn successor(&self) -> Option<PublicKey> {
-        let is_ending = self.epoch.view_timer.is_ending(&self.cx, &self.timing) && !self.is_closed();
-        is_ending.then(|| self.cx.leader(self.safety.view().next()))
+    /// Whether the present term is so near its end that a later leader should be sent a copy of each request.
+    fn is_term_ending(&self) -> bool {
+        self.epoch.view_timer.is_ending(&self.cx, &self.timing) && !self.is_closed()
     }
 
     /// Nobody waits for a leader that has been proved to equivocate. The order of leaders stays as it is.

@@ -79,6 +79,7 @@ impl Fixture {
             tuning: Tuning::default(),
             checkpoint: Arc::new(checkpoint),
             committee,
+            distance: Duration::ZERO,
             round_trip: Duration::ZERO,
         };
         let mut peers = Peers::new(Vec::new());

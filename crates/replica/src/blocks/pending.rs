@@ -272,7 +272,8 @@ impl PendingBlocks {
     }
 
     /// Has complete blocks checked, and moves the valid ones whose parents are there into the tree and onto the disk.
-    /// A block of the next view waits for that view, or its leader could draw the head away from the present one.
+    /// A block of the next view waits for that view even to be checked, or its leader could take the workers, and
+    /// draw the head, away from the present one.
     ///
     /// A certified block at or below the [`replay_height`] is taken on its quorum's word, as its entries would be in a
     /// replay. So a node that cannot check signatures as fast as they come stays within that many blocks of the head, and
@@ -283,7 +284,7 @@ impl PendingBlocks {
         let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking)).count();
         let mut checks = Vec::new();
         self.blocks.retain(|&at, pending| {
-            let is_of_use = pending.header().view >= view || pending.is_certified || pending.is_stored;
+            let is_of_use = pending.header().view == view || pending.is_certified || pending.is_stored;
             if pending.lacks_body() || !is_of_use {
                 return true;
             }

@@ -142,18 +142,13 @@ impl Mempool {
         self.pool.remove(id)
     }
 
-    /// Has a request sent again.
-    pub fn requeue(&mut self, id: RequestId) {
-        self.pool.requeue(id);
-    }
-
     /// Has everything sent again that went to a leader which will make no more blocks.
     pub fn requeue_forwarded(&mut self) {
         self.pool.requeue_sent();
     }
 
-    /// Now and then, finds the requests that should be in a block by now. Those can be judged only if the ledger
-    /// `is_live`, and one that has a `lag` sees them that much later.
+    /// Now and then, finds the requests that should be in a block by now, and has those that seem lost sent again. They can
+    /// be judged only if the ledger `is_live`, and one that has a `lag` sees them that much later.
     pub fn poll_overdue(
         &mut self,
         now: Time,
@@ -163,7 +158,7 @@ impl Mempool {
     ) -> Vec<Request> {
         if out.poll_every(REVIEW_PERIOD, &mut self.next_review) && is_live {
             let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
-            return self.pool.overdue(seen_until, std::mem::take(&mut self.reviews_all));
+            return self.pool.review(seen_until, std::mem::take(&mut self.reviews_all));
         }
         Vec::new()
     }

@@ -11,6 +11,8 @@ const LEADERS_SKIPPED: u64 = 8;
 /// In a larger committee it is the number of messages that holds a leader up, so requests wait to share a packet with
 /// the next vote.
 const FEW_SEATS: usize = 32;
+/// The least time between two returns to a leader that had been passed over.
+const RETURN_PERIOD: Duration = Duration::from_millis(500);
 
 /// A view, and the node that leads it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,9 +49,27 @@ impl Leader {
 pub(crate) struct Forwarder {
     leader: Option<Leader>,
     next_forward: Time,
+    next_return: Time,
 }
 
 impl Forwarder {
+    /// The leader to [follow](Self::follow), which is the `best` unless that would be a second return in a short time.
+    ///
+    /// Each change has the whole window sent again, and a Byzantine leader decides whether it is suspected. It could
+    /// otherwise fill our link to the next leader, ahead of our votes, with one small message for each window.
+    pub fn steady(&mut self, best: Leader, now: Time) -> Leader {
+        match self.leader {
+            Some(followed) if (best.epoch, best.view) < (followed.epoch, followed.view) => {
+                if now < self.next_return {
+                    return followed;
+                }
+                self.next_return = now + RETURN_PERIOD;
+                best
+            }
+            _ => best,
+        }
+    }
+
     /// Returns whether this is another leader than the one who has what was forwarded.
     pub fn follow(&mut self, leader: Leader) -> bool {
         self.leader.replace(leader) != Some(leader)
@@ -97,6 +117,18 @@ mod tests {
         let mut forwarder = Forwarder::default();
         let is_new = [1, 1, 2].map(|view| forwarder.follow(Leader { view: View(view), ..leader }));
         assert_eq!(is_new, [true, false, true]);
+    }
+
+    #[test]
+    fn a_leader_that_was_passed_over_is_returned_to_once_in_a_period() {
+        let (Fixture { cx, .. }, mut forwarder) = (Fixture::new(), Forwarder::default());
+        let mut follow = |view, now| {
+            let leader = forwarder.steady(Leader::next(&cx, View(view), None, |_| true), now);
+            forwarder.follow(leader);
+            leader.view.0
+        };
+        assert_eq!([1, 2, 1, 2, 1, 3].map(|view| follow(view, cx.now)), [1, 2, 1, 2, 2, 3]);
+        assert_eq!(follow(1, cx.now + RETURN_PERIOD), 1);
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub(crate) struct Proposer {
 
 #[derive(Debug)]
 struct Term {
+    began: Time,
     ends: Time,
     /// The justify until one of our own blocks is certified. A QC of an earlier view that comes late is off our
     /// branch, and may even stand higher than the block that would carry it.
@@ -105,10 +106,11 @@ impl Supply {
     /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
     /// timed out, which makes the next leader's batches smaller. Any peer can make the first batch a trivial one, so it also
-    /// stays for the slow checks that it began before its term `ends`.
+    /// stays for the slow checks that it began before its term ends, or at its start if the last leader left it no time.
     ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
-    fn lets_term_end(self, ends: Time) -> bool {
+    fn lets_term_end(self, term: &Term) -> bool {
+        let ends = term.ends.max(term.began + 2 * SLOW_CHECK);
         let awaits_slow_check = self.checking_since.is_some_and(|since| since + SLOW_CHECK < ends);
         !(self.awaits_first_check || awaits_slow_check || self.is_closed)
     }
@@ -169,6 +171,7 @@ impl Proposer {
             && uncommitted.all(|node| node.header().payload_len == 0);
         self.term = Some(Term {
             is_idle,
+            began: cx.now,
             ends,
             base: Qc::clone(safety.high_qc()),
             tip: base,
@@ -230,7 +233,7 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc && supply.lets_term_end(term.ends) {
+        Some(if has_own_qc && supply.lets_term_end(term) {
             term.ends.min(previous + wait)
         } else {
             previous + wait
@@ -254,7 +257,7 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
-        let last = cx.now >= term.ends && content.left.lets_term_end(term.ends) && has_own_qc;
+        let last = cx.now >= term.ends && content.left.lets_term_end(term) && has_own_qc;
         let has_requests = !content.body.payload.requests().is_empty();
         term.is_idle &= !has_requests;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.

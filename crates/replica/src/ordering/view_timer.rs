@@ -134,6 +134,14 @@ impl ViewTimer {
         cx.round_trip >= ONE_SITE && cx.now + cx.round_trip >= self.term_ends(cx, timing)
     }
 
+    /// How many whole terms may pass, after the present one, before a request that is forwarded now has arrived. This errs
+    /// on the long side, since a leader keeps what comes early and has no use for what comes late.
+    pub fn terms_in_transit(&self, cx: &Context, timing: &Timing) -> u64 {
+        let beyond = (3 * cx.distance / 2).saturating_sub(self.term_ends(cx, timing) - cx.now);
+        let term = self.timeouts(cx, timing).term.max(Duration::from_millis(cx.tuning.term_ms));
+        beyond.div_duration_f64(term) as u64
+    }
+
     pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {
         assert!(view > self.view(), "views only rise");
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round());

@@ -8,7 +8,7 @@ mod weights;
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
-pub(crate) use table::{ONE_SITE, Peers, Service, Suspicion};
+pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
 #[cfg(test)]
 pub(crate) use weights::member;
 pub(crate) use weights::{Flow, FlowKey, MEAN_WEIGHT};

@@ -1,6 +1,6 @@
 //! The table of peers, and the failure detector that reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::outbox::Outbox;
 use crate::{Action, Message, Peer, PeerStatus};
 
 pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
+/// The unanswered pings that are remembered for each peer. A pong for an older one measures nothing.
+const OPEN_PINGS: usize = 16;
 /// How long a peer is ignored after it has made us verify something false.
 const BAN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer that it is behind.
@@ -25,7 +27,7 @@ const RELAY_MEMORY: Duration = Duration::from_secs(10);
 /// With a round trip shorter than this, all are taken to be at one site.
 pub(crate) const ONE_SITE: Duration = Duration::from_millis(10);
 /// A peer that measures farther than this is more likely slow than distant.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// An answer to a fetch is prompt if it takes no longer than this, beside the round trip.
 const PROMPT: Duration = Duration::from_millis(100);
 /// The quickest of this many peers is asked.
@@ -52,6 +54,8 @@ struct PeerState {
     /// When the oldest ping went out that nothing has followed.
     silent_since: Option<Time>,
     last_heard: Option<Time>,
+    /// The numbers of the pings that it has yet to answer, and when they went out. Oldest first.
+    open_pings: VecDeque<(u64, Time)>,
     /// The shortest seen, which is distance without queues.
     round_trip: Option<Duration>,
     /// How long we have waited for it in each [`Service`], from its last prompt answer on. A peer that is silent or slow
@@ -171,10 +175,24 @@ impl Peers {
 
     /// Pings these peers, which count as silent from now until they send anything.
     pub fn ping(&mut self, to: Vec<PublicKey>, status: PeerStatus, now: Time, out: &mut Outbox) {
+        let nonce = out.nonces.random();
         for peer in &to {
-            self.update(peer, |known| known.silent_since = known.silent_since.or(Some(now)));
+            self.update(peer, |known| {
+                known.silent_since = known.silent_since.or(Some(now));
+                if known.open_pings.len() == OPEN_PINGS {
+                    known.open_pings.pop_front();
+                }
+                known.open_pings.push_back((nonce, now));
+            });
         }
-        out.send_all(to, Message::Ping(now.0, status));
+        out.send_all(to, Message::Ping(nonce, status));
+    }
+
+    /// Measures a [round trip](Self::on_round_trip), if the pong is the first to answer a ping that went to this peer.
+    pub fn on_pong(&mut self, peer: &PublicKey, nonce: u64, now: Time) -> Option<Duration> {
+        let open = &mut self.known.get_mut(peer)?.open_pings;
+        let (_, sent) = open.remove(open.iter().position(|&(awaited, _)| awaited == nonce)?)?;
+        self.on_round_trip(peer, now - sent)
     }
 
     /// Takes a measured round trip, and returns how much of it was queueing, if there is an earlier one to tell by.
@@ -304,7 +322,7 @@ impl Peers {
                 seat.stake,
             ))
         });
-        two_thirds_quantile(measured.collect()).min(MAX_ROUND_TRIP)
+        two_thirds_quantile(measured.collect())
     }
 
     /// The failure detector: whether the peer will fail to lead in `epoch`, given how long a peer may be silent.
@@ -523,6 +541,26 @@ mod tests {
         assert_eq!(peers.on_round_trip(&node(1), millis(20)), Some(Duration::ZERO));
         assert_eq!(peers.on_round_trip(&node(1), millis(50)), Some(millis(30)));
         assert_eq!(peers.distance(&node(1)), millis(20));
+    }
+
+    #[test]
+    fn a_pong_counts_once_and_only_from_a_peer_that_was_sent_its_number() {
+        let mut fixture = Fixture::new();
+        let nonces = [(); 2].map(|()| {
+            ping(&mut fixture, 1);
+            let [(_, Message::Ping(nonce, _))] = fixture.sent()[..] else { panic!("no ping") };
+            nonce
+        });
+        fixture.advance(millis(30));
+        let Fixture { mut peers, cx, .. } = fixture;
+        peers.on_pong(&node(1), cx.now.0, cx.now);
+        peers.on_pong(&node(2), nonces[0], cx.now);
+        assert!(!peers.is_measured(&node(1)) && !peers.is_measured(&node(2)));
+
+        peers.on_pong(&node(1), nonces[0], cx.now);
+        assert_eq!(peers.distance(&node(1)), millis(30));
+        let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, cx.now + millis(5)));
+        assert_eq!(queueing, [None, Some(millis(5))]);
     }
 
     #[test]

@@ -111,6 +111,16 @@ impl World {
         self.approve(Motion::EarlyClose { call: self.churn.closes_called })
     }
 
+    /// Has the first bank revoke the client on whose behalf [`Self::pay`] signs.
+    pub fn revoke_payer(&mut self) -> RequestId {
+        let operator = self.participants.banks[0].operator.clone();
+        self.submit(
+            Sender::Operator(MemberId(0)),
+            &operator,
+            &Operation::RevokeClient { client: ClientId(0) },
+        )
+    }
+
     fn approve(&mut self, motion: Motion) -> RequestId {
         self.submit(
             Sender::Governor(GovernorId(0)),

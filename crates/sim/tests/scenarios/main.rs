@@ -28,5 +28,6 @@ mod regressions;
 mod script;
 mod search;
 mod seeds;
+mod short_terms;
 mod slow_checks;
 mod withholding;

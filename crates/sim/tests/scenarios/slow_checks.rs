@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochal_protocol::{ClientId, Operation, Payload, Request, RequestId, SecretKey, Sender, Sequence};
+use epochal_protocol::{
+    ClientId, NetworkId, Operation, Payload, Request, RequestId, SecretKey, Sender, Sequence,
+};
 use epochal_replica::{Confirm, Message, Tuning};
 use epochal_sim::{Crash, MachineId, Plan, Verdict, World, ms, seconds};
 
@@ -88,6 +90,41 @@ fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verd
             (position, moved) = (world.history.position(), world.elapsed());
         }
         assert!(world.elapsed() - moved < seconds(5), "nothing commits after {position:?}");
+    }
+    Ok(())
+}
+
+/// Before each term a Byzantine peer sends its leader enough forgeries to fill every job. The first of those jobs takes most
+/// of the term, and the last ends before anyone would time out, so no honest request has its turn until the term is over.
+#[test]
+fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an_honest_request() -> Verdict {
+    const HOLDER: MachineId = 0;
+    const BYZANTINE: MachineId = 12;
+    const JOB: usize = 1024;
+    let stakes = [vec![1], vec![100; 12]].concat();
+    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+    let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+    let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+    let forgery = forgery.expect("a client may void a sequence");
+    let requests = Payload::new(std::iter::repeat_n(&forgery, 2 * JOB + JOB / 4));
+    let delay = ms(245) / (JOB * forgery.bytes().len()) as u32;
+    world.machines().for_each(|id| world.delay_checking(id, delay));
+    world.lose_messages(Box::new(|_, to, message| {
+        to == BYZANTINE && matches!(message, Message::Forward { .. })
+    }));
+
+    let attack = |world: &mut World| {
+        let (present, next) = (leader(world, HOLDER), world.next_leaders(HOLDER).next().expect("endless"));
+        world.run_for(ms(200))?;
+        world.slip(BYZANTINE, next, Message::Forward { requests: requests.clone(), light: 0 });
+        wait(world, "the view ends", |world| leader(world, HOLDER) != present)
+    };
+    attack(&mut world)?;
+    world.run_for(ms(5))?;
+    let (began, payment) = (world.elapsed(), world.pay(Some(HOLDER)));
+    while world.saved(payment).is_none() {
+        assert!(world.elapsed() - began < seconds(5), "the transfer is passed over");
+        attack(&mut world)?;
     }
     Ok(())
 }

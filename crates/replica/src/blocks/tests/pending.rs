@@ -193,6 +193,7 @@ fn only_certified_blocks_far_below_the_last_commit_go_unchecked_and_the_rest_are
     scene.deliver(&stray);
     scene.fixture.safety.observe_qc(&scene.fixture.commit_qc(chain.last().unwrap()));
     chain.iter().rev().for_each(|block| scene.deliver(block));
+    scene.fixture.fail_view();
 
     let jobs = scene.assemble().into_iter().filter_map(|action| match action {
         Action::Work(job) => Some(job.run().finding),

@@ -47,6 +47,8 @@ struct Held {
     connection: ConnectionId,
     waiters: Vec<CallId>,
     stage: Stage,
+    /// When it first went to any leader. Terms are shorter than [`OVERDUE`], so a change of leader must not restart this.
+    first_sent: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -96,15 +98,19 @@ impl Pool {
         }
     }
 
-    /// Holds a request. If another with its id is held, the call waits on that: only one can get an entry.
+    /// Holds a request. If another with its id is held, the call waits on that: only one can get an entry. But if the
+    /// keys differ, the ledger has changed the sender's key since the other came, so this one takes its place and its calls.
     pub fn insert(&mut self, request: Verified<Request>, call_id: CallId, connection: ConnectionId) {
         let id = request.id();
-        if self.held.contains_key(&id) {
-            return self.join(id, call_id, connection);
-        }
+        let mut waiters = match self.held.get(&id) {
+            Some(held) if held.request.key() == request.key() => return self.join(id, call_id, connection),
+            Some(_) => self.remove(id),
+            None => Vec::new(),
+        };
+        waiters.push(call_id);
         self.queued += units(&request);
         *self.shares.entry(connection).or_default() += units(&request);
-        self.held.insert(id, Held { request, connection, waiters: vec![call_id], stage: Stage::Queued });
+        self.held.insert(id, Held { request, connection, waiters, stage: Stage::Queued, first_sent: None });
         self.enqueue(id, connection);
     }
 
@@ -188,21 +194,26 @@ impl Pool {
     fn send(&mut self, id: RequestId, now: Time) -> Option<Request> {
         let held = self.held.get_mut(&id).filter(|held| held.stage == Stage::Queued)?;
         held.stage = Stage::Sent(now);
+        held.first_sent.get_or_insert(now);
         self.queued -= units(&held.request);
         self.sent += units(&held.request);
         Some(Request::clone(&held.request))
     }
 
-    /// The requests that should be in a block by now. With `all`, that is every one that is in none.
-    pub fn overdue(&self, now: Time, all: bool) -> Vec<Request> {
-        let is_overdue = |held: &&Held| match held.stage {
-            Stage::Queued => all,
-            Stage::Sent(at) => all || now - at >= OVERDUE,
-            Stage::Placed => false,
-        };
+    /// Returns the requests that should be in a block by now, and queues again those that the present leader has had for
+    /// that long. With `all`, both apply to every request that is in no block.
+    pub fn review(&mut self, now: Time, all: bool) -> Vec<Request> {
+        let is_old = |sent: Time| now - sent >= OVERDUE;
+        let is_overdue =
+            |held: &&Held| held.stage != Stage::Placed && (all || held.first_sent.is_some_and(is_old));
         let mut overdue =
             Vec::from_iter(self.held.values().filter(is_overdue).map(|held| Request::clone(&held.request)));
         overdue.sort_unstable_by_key(Request::id);
+        for id in overdue.iter().map(Request::id) {
+            if matches!(self.held[&id].stage, Stage::Sent(at) if all || is_old(at)) {
+                self.requeue(id);
+            }
+        }
         overdue
     }
 

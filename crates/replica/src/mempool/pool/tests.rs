@@ -110,3 +110,30 @@ fn a_request_that_a_flood_brought_first_does_not_wait_behind_it() {
     assert!(ids(&rig.send(16)).contains(&last));
     assert_eq!(rig.send(usize::MAX).len(), 200 - 16);
 }
+
+#[test]
+fn a_request_is_overdue_however_often_the_leader_changes_but_is_not_sent_twice_to_a_new_one() {
+    let mut rig = Rig::default();
+    rig.offer(1, 0, connection(0, 0));
+    rig.send(1);
+    rig.pool.requeue_sent();
+    rig.pool.send_next(1, NOW + OVERDUE).unwrap();
+    assert_eq!((rig.pool.review(NOW + OVERDUE, false).len(), rig.pool.queued), (1, 0));
+    assert_eq!((rig.pool.review(NOW + 2 * OVERDUE, false).len(), rig.pool.queued), (1, 1));
+}
+
+/// Its caller would otherwise be told that its key is wrong, when the older request was found to be skipped.
+#[test]
+fn a_request_that_is_signed_again_with_a_new_key_replaces_the_one_that_is_held() {
+    let mut rig = Rig::default();
+    let id = rig.offer(1, 0, connection(0, 0))[0];
+    rig.send(1);
+    let renewed =
+        Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[2; 32]), id, &Operation::Void).unwrap();
+    let verified =
+        Request::verify_each(vec![renewed.clone()], NetworkId::ZERO, &mut SeededRng::seed_from_u64(0));
+    rig.pool.insert(verified.into_iter().flatten().next().unwrap(), CallId(9), connection(0, 0));
+    assert_eq!(rig.pool.send_next(1, NOW), Some(renewed));
+    assert_eq!(rig.pool.remove(id), [CallId(1), CallId(9)]);
+    assert!(rig.pool.unplaced() == 0 && rig.pool.shares.is_empty());
+}

@@ -80,7 +80,7 @@ pub(crate) struct CheckedBatch {
     pub(super) requests: Vec<Request>,
     /// Their total weight.
     pub(super) bytes: usize,
-    /// When its job was handed to the workers.
+    /// The time from which its job counted as running.
     pub(super) begun: Time,
     names: VerifiedNames,
 }

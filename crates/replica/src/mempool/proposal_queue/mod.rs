@@ -45,7 +45,7 @@ pub(crate) struct ProposalQueue {
     /// When the oldest unchecked request came.
     since: Option<Time>,
     jobs: usize,
-    /// When each of those jobs began, oldest first, if that was after the queue was last cleared.
+    /// When each of those jobs [began](Self::checking_since), if that was after the queue was last cleared.
     running: Vec<Time>,
     next_check: Time,
     /// Whether a job has come back since the queue was cleared.
@@ -82,7 +82,7 @@ impl ProposalQueue {
             }
         }
         if !batch.requests().iter().all(Request::is_costly) {
-            self.unchecked.push(flow, batch.into_requests(), light);
+            self.unchecked.push(flow, batch.into_requests(), light, now);
         }
     }
 
@@ -124,9 +124,10 @@ impl ProposalQueue {
         !self.has_checked && (self.unchecked.len() > 0 || !self.running.is_empty())
     }
 
-    /// When the oldest check that is still running for this term began.
+    /// When the oldest unfinished check of this term began. A member's first check counts from when its requests came, or
+    /// a peer that forwarded early could keep every job busy until the term was over.
     pub fn checking_since(&self) -> Option<Time> {
-        self.running.first().copied()
+        self.running.iter().copied().chain(self.unchecked.unserved_since()).min()
     }
 
     pub fn has_ready(&self) -> bool {
@@ -222,9 +223,10 @@ impl ProposalQueue {
 
     fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
-        self.running.push(now);
-        let names = self.names(rng).clone();
-        BatchCheck { slices: self.unchecked.take(room), names, begun: now }
+        let (slices, waited_since) = self.unchecked.take(room);
+        let begun = waited_since.unwrap_or(now);
+        self.running.push(begun);
+        BatchCheck { slices, names: self.names(rng).clone(), begun }
     }
 
     /// Has one block's worth of answers and accusations checked, leaving out those that the ledger has no use for.
