@@ -152,6 +152,7 @@ a transfer's. The files and types that they name may have moved.
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
+| 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 
 ## Where the replaced designs are
 

@@ -21,7 +21,7 @@ SUITES = {
     "node": ("node", "node"),
     "sdk": ("client", "sdk"),
     "command": ("cli", "processes"),
-    **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "disaster", "replica", "node")},
+    **{f"{crate}-units": (crate, "lib") for crate in ("protocol", "ledger", "disaster", "replica", "node", "client")},
 }
 TOY_BUILD = ["--profile", "simulation", "--features", "epochal-protocol/toy-signatures"]
 

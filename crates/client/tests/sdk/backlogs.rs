@@ -1,7 +1,9 @@
 //! Every call of a deep backlog gets its receipt, whatever befalls the client's home validator.
 
-use epochal_client::Client;
-use epochal_client::policy::limits::{MAX_CREDIT, SPREAD_FROM};
+use std::time::Duration;
+
+use epochal_client::policy::limits::{MAX_CALLS, MAX_CREDIT, SPREAD_FROM};
+use epochal_client::{Client, Code, Error, Stage};
 use futures_util::future::join_all;
 
 use crate::validator::Conduct;
@@ -51,6 +53,32 @@ async fn a_deep_backlog_clears_when_its_home_grants_without_end_and_censors_it()
 #[tokio::test]
 async fn a_deep_backlog_clears_when_its_home_censors_it_and_yet_passes_on_its_receipts() {
     clear_backlog(Conduct::Shadows, |_| ()).await;
+}
+
+#[tokio::test]
+async fn calls_beyond_the_bound_on_the_queue_wait_for_a_place_and_say_why_if_none_comes() {
+    let scene = Scene::new(1);
+    scene.validators[0].behave(Conduct::Holds(4));
+    scene.chain.lock().stalled = true;
+    let client = scene.client(0);
+    let submit = |_| {
+        let (client, request) = (client.clone(), scene.request());
+        tokio::spawn(async move { client.submit(&request, 4 * DEADLINE).await })
+    };
+    let queued: Vec<_> = (0..MAX_CALLS).map(submit).collect();
+    until(|| client.submission_gauges().open as u64 == MAX_CALLS && scene.submissions()[0] > 0).await;
+    let waiting: Vec<_> = (0..100).map(submit).collect();
+
+    let end = client.submit(&scene.request(), Duration::from_secs(2)).await;
+    assert!(
+        matches!(end, Err(Error::Unknown { code: Some(Code::Busy), stage: Stage::NotSent, .. })),
+        "{end:?}"
+    );
+    assert_eq!(client.submission_gauges().open as u64, MAX_CALLS);
+
+    queued.iter().for_each(|call| call.abort());
+    scene.chain.lock().stalled = false;
+    assert!(join_all(waiting).await.into_iter().all(|call| call.unwrap().is_ok()));
 }
 
 #[tokio::test]

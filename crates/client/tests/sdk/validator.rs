@@ -17,7 +17,6 @@ use tonic::transport::server::{Server, TcpIncoming};
 use tonic::{Request as Call, Response, Status, Streaming};
 
 use crate::history::History;
-use crate::until;
 
 /// What a set of validators agrees on.
 pub struct Chain {
@@ -207,8 +206,11 @@ impl Service {
         });
         let _ = committed.await;
         match conduct {
+            // It waits without a deadline, since breaking the stream would free a client that had failed to leave.
             Conduct::Shadows => {
-                until(|| self.with(|chain| chain.positions.contains_key(&request.id()))).await
+                while !self.with(|chain| chain.positions.contains_key(&request.id())) {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
             }
             Conduct::Mute => std::future::pending().await,
             _ => {}

@@ -110,9 +110,35 @@ async fn a_flood_at_a_stuck_node_is_left_unread_and_not_refused_and_loses_nothin
 }
 
 #[tokio::test]
+async fn the_calls_of_a_batch_that_the_credit_ran_out_in_are_read_later() {
+    // Together they take more than a connection is ever granted.
+    const CALLS: u64 = 2500;
+    let solo = Solo::ready();
+    let call =
+        |tag| SubmitRequest { request: solo.batch(tag, 1, 200).bytes().clone(), ..transfer(&solo, tag) };
+    let calls = Vec::from_iter((0..CALLS).map(call));
+    let batches = Vec::from_iter(calls.chunks(11).map(|calls| SubmitBatch { calls: calls.to_vec() }));
+    let mut api = LedgerClient::connect(format!("http://{}", solo.config.api_listen)).await.unwrap();
+
+    let frozen = solo.freeze();
+    let mut responses = api.submit_batches(stream::iter(batches)).await.unwrap().into_inner();
+    // The node runs out of credit meanwhile.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(frozen);
+    let mut tags = Vec::new();
+    while let Some(response) = responses.message().await.unwrap() {
+        tags.extend(response.groups.into_iter().flat_map(|group| group.tags));
+    }
+    tags.sort_unstable();
+    assert!(tags.iter().copied().eq(0..CALLS), "{} receipts", tags.len());
+}
+
+#[tokio::test]
 async fn a_stream_hears_that_a_call_is_pending_though_its_other_calls_are_answered() {
     let solo = Solo::ready();
-    let calls = Vec::from_iter([CENSORED].into_iter().chain(0..30).map(|tag| transfer(&solo, tag)));
+    // The second censored call is still too young to count when the last is answered.
+    let tags = [CENSORED].into_iter().chain(0..29).chain([CENSORED, 29]);
+    let calls = Vec::from_iter(tags.map(|tag| transfer(&solo, tag)));
     let batches = stream::iter(calls).then(async |call| {
         tokio::time::sleep(Duration::from_millis(100)).await;
         SubmitBatch { calls: vec![call] }
@@ -138,6 +164,22 @@ async fn refusals_cost_their_sender_time() {
         refusals += next(&mut responses).await.refusals.len();
     }
     assert!(began.elapsed() > Duration::from_secs(1), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_stream_without_credit_hears_that_its_calls_are_not_admitted() {
+    let solo = Solo::ready();
+    let mut responses = send(&solo, vec![SubmitRequest::default(); 30_000]).await;
+    let stopped = async {
+        loop {
+            let credit = next(&mut responses).await.credit.unwrap();
+            if credit.units == 0 {
+                return credit.delay;
+            }
+        }
+    };
+    let delay = timeout(Duration::from_secs(30), stopped).await.expect("refusals use up the credit");
+    assert!(delay.as_ref().is_some_and(|delay| delay.code() == Code::Busy && !delay.pending), "{delay:?}");
 }
 
 #[tokio::test]

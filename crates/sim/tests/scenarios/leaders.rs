@@ -88,7 +88,9 @@ fn when_all_turn_slow_at_once_nobody_is_timed_out_and_terms_stay_whole() -> Verd
     world.machines().for_each(|id| world.delay_link(id, ms(30)));
     world.run_for(seconds(20))?;
     assert_eq!(world.coverage.count("TimedOut"), timeouts);
-    assert!(view(&world).0 - before.0 <= 20_000 / world.plan.tuning.term_ms);
+    // A whole term is five rounds, and a round is two messages, each delayed at both ends.
+    let views = view(&world).0 - before.0;
+    assert!(views <= 20_000 / (5 * 4 * 30), "{views}");
     Ok(())
 }
 

@@ -72,10 +72,14 @@ fn slow_voter_reads_as_voting(term_ms: u64) -> Verdict {
 
 #[test]
 fn a_validator_that_only_times_out_does_not_read_as_voting() -> Verdict {
+    // If it hears votes, then as the next leader it can make a QC with its own in it.
+    [false, true].into_iter().try_for_each(timeouts_do_not_read_as_votes)
+}
+
+fn timeouts_do_not_read_as_votes(hears_votes: bool) -> Verdict {
     let mut world = four_with_default_timers()?;
-    // It gets no votes either, or as the next leader it would make a QC with its own in it, and so truly be voting.
-    world.lose_messages(Box::new(|from, to, message| match message {
-        Message::Vote(_) => from == ODD_ONE || to == ODD_ONE,
+    world.lose_messages(Box::new(move |from, to, message| match message {
+        Message::Vote(_) => from == ODD_ONE || (to == ODD_ONE && !hears_votes),
         Message::Block(_) | Message::Shard(_) => from == ODD_ONE,
         _ => false,
     }));

@@ -138,10 +138,22 @@ fn a_start_reads_only_the_pages_that_changed_lately_unless_a_saved_hash_is_wrong
 
 #[test]
 fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
+    lose_power_throughout_two_rounds(1, 8);
+}
+
+/// A start with a large cache ends the deferral, so such starts must be rarer here, or no round would get far.
+#[test]
+fn nor_do_they_when_a_round_waits_for_the_usual_number_of_words() {
+    lose_power_throughout_two_rounds(Options::default().words_per_page, 24);
+}
+
+fn lose_power_throughout_two_rounds(words_per_page: u32, lives_per_large_cache: u64) {
     let (disk, _) = founded();
     let mut reached = 0;
-    for life in 0..24 {
-        let mut node = Busy::open(&disk, if life % 8 == 7 { 64 << 20 } else { SMALL_CACHE }).unwrap();
+    for life in 0..3 * lives_per_large_cache {
+        let cache_bytes = if (life + 1) % lives_per_large_cache == 0 { 64 << 20 } else { SMALL_CACHE };
+        let options = Options { cache_bytes, words_per_page, ..Options::default() };
+        let mut node = Busy::open_with(&disk, options).unwrap();
         assert!(node.position() >= reached);
         node.assert_whole();
         disk.fail_after(life * 7919 % 2500);
@@ -150,7 +162,8 @@ fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
         }
         disk.lose_power();
     }
-    assert!(2 * reached > 2 * ACCOUNTS / RECORDS_PER_PAGE, "{reached} transfers are not two rounds");
+    let words_per_round = u64::from(words_per_page) * ACCOUNTS / RECORDS_PER_PAGE;
+    assert!(2 * reached > 2 * words_per_round, "{reached} transfers are not two rounds");
 }
 
 #[test]

@@ -151,6 +151,16 @@ fn a_frozen_validator_is_left_within_a_second_and_what_it_had_goes_before_the_qu
 }
 
 #[test]
+fn the_calls_of_a_broken_stream_go_again_before_those_that_were_queued_behind_them() {
+    let mut rig = Rig::new(1, 0);
+    rig.push(1000);
+    rig.policy.on_failure(rig.now, &rig.nodes[0], None);
+    rig.sent.clear();
+    rig.wait(2 * TICK, [0], 1000);
+    assert!(rig.sent_to(0).into_iter().eq(0..1000), "{:?}", rig.sent.first());
+}
+
+#[test]
 fn a_client_that_was_itself_paused_blames_nobody() {
     let mut rig = Rig::new(2, 0);
     rig.push(100);

@@ -88,6 +88,34 @@ fn late_calls_are_not_resent_into_an_overload_but_a_censor_is_still_left() {
     }
 }
 
+/// Fair queues answer some calls at once even in an overload, which keeps the usual timeout short.
+#[test]
+fn late_calls_are_not_resent_into_an_overload_though_the_usual_timeout_is_short() {
+    let mut rigs = overloaded_neighbours();
+    for _ in 1..MAX_TIMEOUT.as_millis() / TICK.as_millis() {
+        for (home, rig) in rigs.iter_mut().enumerate() {
+            rig.wait(TICK, 0..4, INITIAL_CREDIT);
+            if home > 0 {
+                rig.answer(home, *rig.sent_to(home).last().unwrap());
+            }
+        }
+    }
+    assert_eq!(rigs[0].policy.gauges(rigs[0].now, |_| ()).timeout, MIN_TIMEOUT);
+    assert_eq!(rigs.each_ref().map(|rig| rig.lanes_opened), [1; 4]);
+}
+
+/// The other validators are as slow as the first, so its probes get no answer.
+#[test]
+fn late_calls_at_a_validator_that_serves_other_clients_go_into_an_overload_only_as_rare_probes() {
+    let mut rigs = overloaded_neighbours();
+    for _ in 1..(QUEUE_TIMEOUTS * MAX_TIMEOUT).as_millis() / TICK.as_millis() {
+        rigs[0].nodes[0].health().on_served(rigs[0].now);
+        serve_all_but_the_first(&mut rigs, TICK);
+    }
+    let elsewhere: usize = rigs[0].counts()[1..].iter().sum();
+    assert!(elsewhere < QUEUE_TIMEOUTS as usize, "{:?}", rigs[0].counts());
+}
+
 #[test]
 fn calls_in_a_queue_that_moves_stay_there_for_as_long_as_any_may() {
     let mut rigs = overloaded_neighbours();
