@@ -11,6 +11,7 @@ mod history;
 mod node;
 mod power_loss;
 mod public;
+mod random_lives;
 mod read_cost;
 mod redo;
 mod verify;

@@ -29,7 +29,7 @@ pub fn founded() -> (FaultyDisk, Checkpoint) {
     founded_with(ACCOUNTS)
 }
 
-fn founded_with(accounts: u64) -> (FaultyDisk, Checkpoint) {
+pub fn founded_with(accounts: u64) -> (FaultyDisk, Checkpoint) {
     let (disk, mut genesis) = (FaultyDisk::new(1), genesis());
     genesis.accounts[0].count = accounts;
     let checkpoint = Store::init(Arc::new(disk.clone()), &genesis, std::iter::empty()).unwrap();
@@ -37,7 +37,7 @@ fn founded_with(accounts: u64) -> (FaultyDisk, Checkpoint) {
 }
 
 /// Most are transfers between far-flung accounts. The rest open accounts, beyond the end of the file.
-fn request(n: u64, among: u64) -> Request {
+pub fn request(n: u64, among: u64) -> Request {
     let (client, scatter) = (n % u64::from(CLIENTS), |n: u64| n * 2_654_435_761 % among);
     let from = AccountId(scatter(2 * n) / u64::from(CLIENTS + 1) * u64::from(CLIENTS) + client);
     let transfer =
