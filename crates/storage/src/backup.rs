@@ -2,13 +2,14 @@
 //!
 //! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
 //! they could lack. Every page of it is hashed and held against the logged state root, and it is then recovered in the
-//! usual way. Every segment of it is read back too.
+//! usual way. Its segments, checkpoints and manifests are read back too.
 
 use std::sync::Arc;
 
 use epochal_protocol::{LedgerHead, NetworkId};
 
 use crate::data_dir::{DataDir, SegmentFile};
+use crate::disk::frame;
 use crate::error::Result;
 use crate::file_names::{INDEX, MANIFEST, SegmentName, UNFINISHED};
 use crate::log::scan::scan_segment;
@@ -50,7 +51,11 @@ pub fn copy_data(
     let mut state = StateFile::open(&*to, &names)?;
     let dir = DataDir::new(to.clone(), Options::default(), &names);
     check_sealed_segments(&dir, &names)?;
+    check_checkpoints_and_manifests(&dir, &names)?;
     let log = recovery::read_log(&dir, &names)?;
+    if let Some(segment) = log.damaged {
+        return Err(StoreError::Damaged(segment.to_string()));
+    }
     // Recovery believes the saved hashes, and so would pass a damaged page. This comes before it, because it is
     // recovery that marks the copy as whole.
     let head = log.head.as_ref().ok_or(StoreError::NoState)?;
@@ -64,11 +69,17 @@ pub fn copy_data(
     Ok(ledger.tip().ledger_head)
 }
 
-/// Fails unless each segment that has an index holds all the entries that it should. Recovery reads only the others.
+/// Fails unless each segment that has an index holds all the entries that it should, or has been pruned. Recovery reads
+/// only the others.
 fn check_sealed_segments(dir: &DataDir, names: &[String]) -> Result<()> {
     for index in names {
         let Some((name, leaves)) = SegmentName::parse_beside(index, INDEX) else { continue };
-        let Some(file) = dir.disk().open(&name.to_string())? else { continue };
+        let Some(file) = dir.disk().open(&name.to_string())? else {
+            if names.binary_search(&name.beside(&leaves, MANIFEST)).is_ok() {
+                continue;
+            }
+            return Err(StoreError::Damaged(name.to_string()));
+        };
         let mut next = Some(leaves.start);
         let found = scan_segment(&SegmentFile { name, file: file.clone() }, |_, _, new_nodes| {
             next = (next == Some(new_nodes.before().leaves())).then(|| new_nodes.after().leaves());
@@ -78,6 +89,17 @@ fn check_sealed_segments(dir: &DataDir, names: &[String]) -> Result<()> {
             return Err(StoreError::Damaged(name.to_string()));
         }
         file.advise(Advice::Done);
+    }
+    Ok(())
+}
+
+/// A node does not start without its checkpoints, and cannot read a pruned segment without its manifest.
+fn check_checkpoints_and_manifests(dir: &DataDir, names: &[String]) -> Result<()> {
+    for name in names.iter().filter(|name| checkpoints::epoch_of(name).is_some() || name.ends_with(MANIFEST))
+    {
+        if !frame::is_whole(&*dir.open(name)?)? {
+            return Err(StoreError::Damaged(name.clone()));
+        }
     }
     Ok(())
 }

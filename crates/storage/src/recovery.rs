@@ -28,6 +28,8 @@ pub struct LogEnd {
     pub blocks: Vec<Block>,
     /// The log segments on the local disk, oldest first.
     pub segments: Vec<LogSegment>,
+    /// The newest segment, if it has lost records that had been synced. The head may then be older than it was.
+    pub damaged: Option<SegmentName>,
 }
 
 /// Fills the catalog from `names`, a listing of the folder, and finds the end of the log.
@@ -70,6 +72,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 let scan = maintenance::adopt(dir, &dir.open_segment(name)?)?;
                 scan.checkpoints.iter().for_each(|checkpoint| _ = dir.checkpoints().add(checkpoint));
                 until = scan.head.as_ref().map_or(until, Head::position);
+                if may_hold_head && scan.damaged {
+                    end.damaged = Some(name);
+                }
                 if may_hold_head && scan.begun {
                     (end.head, end.blocks, found_head) = (scan.head, scan.blocks, true);
                 }

@@ -71,11 +71,15 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
     let trusted = trusted.into().find(&open, &names)?;
     let mut audit = Audit::new(&open, &trusted);
     audit.history(&names)?;
-    let manifests = names.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST));
-    audit.verdict.pruned =
-        manifests.filter(|(name, _)| names.binary_search(&name.to_string()).is_err()).count();
-    match state_file::read_redo_from(data)? {
-        Some(redo_from) => audit.state(data, redo_from)?,
+    for name in &names {
+        let Some((segment, _)) = SegmentName::parse_beside(name, MANIFEST) else { continue };
+        audit.verdict.pruned += usize::from(names.binary_search(&segment.to_string()).is_err());
+        if !frame::is_whole(&*open(name)?)? {
+            audit.verdict.problems.push(format!("{name} is damaged"));
+        }
+    }
+    match state_file::read_redo_from(data)?.zip(audit.head.take()) {
+        Some((redo_from, head)) => audit.state(data, redo_from, &head)?,
         None => audit.verdict.problems.push(StoreError::NoState.to_string()),
     }
     Ok(audit.verdict)
@@ -275,8 +279,7 @@ impl<'a> Audit<'a> {
     }
 
     /// Hashes every page as recovery would leave it.
-    fn state(&mut self, data: &dyn Disk, redo_from: Position) -> Result<()> {
-        let Some(head) = &self.head else { return Ok(()) };
+    fn state(&mut self, data: &dyn Disk, redo_from: Position, head: &Head) -> Result<()> {
         let (pages, span) = (Pages::open(self.open)?, redo_from..head.position());
         if redone_root(data, &pages, &self.logs, span, MAX_EFFECTS_BYTES)?
             != Some(head.tip.ledger_head.state_root)

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use epochal_protocol::{Epoch, Position};
-use epochal_storage::{Disk, FaultyDisk, StoreError, copy_data, verify_archive, verify_data};
+use epochal_protocol::{Epoch, LedgerHead, Position};
+use epochal_storage::{Disk, FaultyDisk, Options, StoreError, copy_data, verify_archive, verify_data};
 
-use crate::archive::{archived, pruning};
+use crate::archive::{archived, indexes, pruning};
 use crate::chain::{BLOCKS, CHAIN};
-use crate::node::{Node, finished, founded};
+use crate::node::{Node, finished, founded, options};
 
 /// Holds the whole chain, under genuine certificates, and only the genesis checkpoint.
 fn certified() -> FaultyDisk {
@@ -143,4 +143,68 @@ fn a_backup_fails_on_damage_to_any_old_segment_and_succeeds_once_the_index_is_de
         sealed += 1;
     }
     assert!(sealed > 3);
+}
+
+fn copy(disk: &FaultyDisk) -> Result<LedgerHead, StoreError> {
+    copy_data(disk, Arc::new(FaultyDisk::new(0)), |_| ())
+}
+
+fn assert_copy_names(disk: &FaultyDisk, file: &str) {
+    let outcome = copy(disk);
+    assert!(matches!(&outcome, Err(StoreError::Damaged(name)) if name == file), "{file}: {outcome:?}");
+}
+
+/// The newest segment has no index, and holds the entries of which an archive has no copy yet.
+#[test]
+fn a_backup_fails_on_damage_to_the_newest_segment_and_succeeds_once_the_node_has_restarted() {
+    let disk = founded(0);
+    let one_segment = Options { segment_bytes: 1 << 20, ..options() };
+    Node::open_with(&disk, one_segment).unwrap().run_to(BLOCKS).unwrap();
+    let size = |name: &String| disk.open(name).unwrap().unwrap().size().unwrap();
+    let segment = disk.list().unwrap().into_iter().rfind(|name| name.starts_with("log-") && size(name) > 0);
+    let segment = segment.unwrap();
+    assert!(disk.corrupt(&segment, 1500));
+    assert_copy_names(&disk, &segment);
+
+    assert!(Node::open(&disk).unwrap().gap.is_some());
+    copy(&disk).unwrap();
+}
+
+#[test]
+fn a_backup_fails_if_an_old_segment_is_missing_and_was_not_pruned() {
+    let disk = certified();
+    let index = indexes(&disk).remove(0);
+    let segment = index.split('.').next().unwrap();
+    disk.remove(segment).unwrap();
+    assert_copy_names(&disk, segment);
+
+    disk.remove(&index).unwrap();
+    copy(&disk).unwrap();
+}
+
+/// A node does not start without its checkpoints, and cannot read a pruned segment without its manifest.
+#[test]
+fn a_damaged_checkpoint_or_manifest_fails_both_a_backup_and_verification() {
+    let start = certified();
+    archived(&start, pruning(&FaultyDisk::new(0))).unwrap();
+    assert_eq!(verify_data(&start, &CHAIN.checkpoint).unwrap().problems, [""; 0]);
+    let manifest = start.list().unwrap().into_iter().find(|name| name.ends_with(".manifest")).unwrap();
+    for name in [&manifest, "checkpoint-0000000000"] {
+        let disk = start.copy(0);
+        assert!(disk.corrupt(name, 100));
+        assert_eq!(verify_data(&disk, &CHAIN.checkpoint).unwrap().problems, [format!("{name} is damaged")]);
+        assert_copy_names(&disk, name);
+
+        disk.remove(name).unwrap();
+        copy(&disk).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_that_has_lost_its_whole_log_does_not_pass_verification() {
+    let disk = certified();
+    let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    logs.for_each(|name| disk.remove(&name).unwrap());
+    assert!(matches!(copy(&disk), Err(StoreError::NoState)));
+    assert_eq!(verify_data(&disk, &CHAIN.checkpoint).unwrap().problems, [StoreError::NoState.to_string()]);
 }
