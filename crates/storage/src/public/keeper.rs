@@ -181,12 +181,37 @@ impl Keeper {
             return Ok(has_advanced);
         }
         let first = seen.unanswered.take().unwrap_or_else(|| self.draw(dir)) % leaves;
-        let wanted = Wanted { first, under, limit: 1, max_bytes: 0 };
-        let sample = reading::read(&mut reader, &*public.archive, layout, wanted);
+        let sample =
+            self.sample(dir, &mut reader, layout, public, Wanted { first, under, limit: 1, max_bytes: 0 });
         seen.unanswered = matches!(sample, Err(Fault::Unreachable(_))).then_some(first);
         sample?;
         seen.passed = seen.passed.saturating_add(1);
         Ok(has_advanced || seen.passed < SAMPLES)
+    }
+
+    /// Reads and proves an entry. If the proof is false and drew on several volumes, they are compared in full to find
+    /// which is lost. A sound one that took the blame would pass its check in the next round, and so hide the loss.
+    fn sample(
+        &mut self,
+        dir: &DataDir,
+        reader: &mut Reader,
+        layout: Layout,
+        public: &PublicArchive,
+        wanted: Wanted,
+    ) -> Result<(), Fault> {
+        let mut later = Vec::new();
+        let outcome = reading::read(reader, &*public.archive, layout, wanted, &mut later);
+        if let Err(Fault::Lost(blamed)) = outcome
+            && !later.is_empty()
+        {
+            let read_only = PublicArchive { is_published_to: false, ..public.clone() };
+            for volume in [blamed].into_iter().chain(later) {
+                if !self.ensure(dir, reader, layout, &read_only, volume)? {
+                    return Err(Fault::Lost(volume));
+                }
+            }
+        }
+        outcome.map(drop)
     }
 
     /// Looks for the last few of the `unsearched` volumes, and uploads those that the archive lacks.

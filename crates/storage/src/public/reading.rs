@@ -59,7 +59,7 @@ pub fn proved_entries(
     let (layout, archives) = (Layout { level: dir.options().volume_level }, &dir.options().public_archives);
     let wanted = Wanted { first: from.0 - 1, under: under.0, limit, max_bytes };
     for nth in dir.archive_order().ranked(archives.len()) {
-        match read(reader, &*archives[nth].archive, layout, wanted) {
+        match read(reader, &*archives[nth].archive, layout, wanted, &mut Vec::new()) {
             Ok(proved) => return Ok(Some(proved)),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::NoRoot) => break,
@@ -70,11 +70,15 @@ pub fn proved_entries(
 }
 
 /// Reads at least one entry from one archive, and verifies the proof against this node's own root.
+///
+/// It adds to `later` the other volumes whose headers the proof uses. If the proof is false, the volume of the entries is
+/// given as lost, though the fault may lie in one of those.
 pub fn read(
     reader: &mut Reader,
     archive: &dyn Archive,
     layout: Layout,
     Wanted { first, under, limit, max_bytes }: Wanted,
+    later: &mut Vec<u64>,
 ) -> Result<ProvedEntries, Fault> {
     let peaks = cover(0..under).map(|peak| local_node(reader, peak, under)?.ok_or(Fault::NoRoot));
     let root = Frontier::new(under, peaks.collect::<Result<_, _>>()?).ok_or(Fault::NoRoot)?.root();
@@ -100,6 +104,7 @@ pub fn read(
         match local_node(reader, subtree, under)? {
             Some(hash) => Ok(hash),
             None => {
+                later.push(completed_by);
                 contents_of(reader, archive, layout, completed_by)?.node(subtree).ok_or(Fault::Lost(volume))
             }
         }

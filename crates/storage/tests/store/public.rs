@@ -256,6 +256,26 @@ fn a_lost_volume_is_remembered_through_a_power_loss_until_it_is_back() {
     assert_eq!(node.gap, None);
 }
 
+/// A node that has forgotten old segments proves a sample with the headers of later volumes. If it blamed the sampled
+/// volume, it would find that one sound a second later, and forget the loss.
+#[test]
+fn a_false_header_is_blamed_on_its_own_volume_and_not_on_the_samples_that_it_spoils() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, options, end) = forgetful(&archives);
+    // This is in the root of the last group, from which the proof of every earlier entry takes a node.
+    assert!(archives[0].corrupt("volume-4-000000000007", 4 + 3 * 32 + 4 + 3 * 40));
+    for salt in 0..8 {
+        let disk = disk.copy(0);
+        let mut node = Node::open_with(&disk, Options { salt, ..options.clone() }).unwrap();
+        node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+        let loss = (0..400).find_map(|_| {
+            tend_each(&node.store);
+            disk.list().unwrap().into_iter().find(|name| name.starts_with("lost-volume-"))
+        });
+        assert_eq!(loss.as_deref().and_then(|name| name.rsplit('-').next()), Some("7"), "with salt {salt}");
+    }
+}
+
 /// An archive that announces each call, and answers none until the sender of `release` is dropped.
 #[derive(Debug)]
 struct Stuck {
