@@ -63,11 +63,17 @@ impl<T> Queue<T> {
 
     /// Waits for one item. Returns `None` once the queue is closed and empty.
     pub fn take(&self) -> Option<T> {
+        self.take_preferring(|_| true)
+    }
+
+    /// Like [`Self::take`], but takes the first item that is preferred, if any is.
+    pub fn take_preferring(&self, is_preferred: impl Fn(&T) -> bool) -> Option<T> {
         let mut inner = self.inner.lock();
         inner.takers += 1;
         self.changed.wait_while(&mut inner, |inner| inner.items.is_empty() && !inner.closed);
         inner.takers -= 1;
-        inner.items.pop_front()
+        let place = inner.items.iter().position(is_preferred).unwrap_or(0);
+        inner.items.remove(place)
     }
 
     /// How many threads are waiting to [take](Self::take) an item, beyond those that the queued items will wake.
@@ -98,5 +104,15 @@ mod tests {
         queue.extend([1, 2]);
         [10, 20].into_iter().for_each(|urgent| queue.push_past(urgent, |&queued| queued < 10));
         assert_eq!(queue.take_all(None), [10, 20, 1, 2]);
+    }
+
+    #[test]
+    fn a_taker_reaches_what_it_prefers_however_many_items_pass_it_and_otherwise_takes_the_first() {
+        let queue = Queue::default();
+        queue.extend([1, 2]);
+        (10..100).for_each(|urgent| queue.push_past(urgent, |&queued| queued < 10));
+        let preferring = || queue.take_preferring(|&queued| queued < 10);
+        let taken = [queue.take(), preferring(), queue.take(), preferring(), preferring()];
+        assert_eq!(taken, [10, 1, 11, 2, 12].map(Some));
     }
 }

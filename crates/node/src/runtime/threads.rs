@@ -74,10 +74,12 @@ impl Threads {
             pool.install(|| run_executor(&inputs, &fetches, inbox));
             Ok(())
         })?;
-        for _ in 0..workers.clamp(MIN_PAGE_READERS, MAX_PAGE_READERS) {
+        for reader in 0..workers.clamp(MIN_PAGE_READERS, MAX_PAGE_READERS) {
             let (inputs, fetches) = (threads.executor.clone(), threads.fetches.clone());
+            // Half of the readers fill a cold cache first. Otherwise a backlog of blocks would keep it cold.
+            let is_preferred = move |fetch: &Fetch| reader % 2 == 0 || fetch.is_warming();
             threads.spawn("pages".into(), move |_| {
-                while let Some(fetch) = fetches.take() {
+                while let Some(fetch) = fetches.take_preferring(is_preferred) {
                     inputs.push(ExecutorInput::Fetched(fetch.run()));
                 }
                 Ok(())

@@ -121,12 +121,20 @@ pub enum ExecutorOutput {
     Fetch(Fetch),
 }
 
-/// Pages to read and hash ahead of a block or a query.
+/// Pages to read and hash ahead of a block or a query, or to fill the cache.
 #[derive(Debug)]
 pub struct Fetch {
     pub(super) ticket: u64,
-    pub(super) is_for_block: bool,
+    pub(super) purpose: Purpose,
     pub(super) pages: PageFetch,
+}
+
+/// What a [`Fetch`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Block,
+    Query,
+    Warming,
 }
 
 /// The result of a [`Fetch`].
@@ -139,7 +147,12 @@ pub struct Fetched {
 impl Fetch {
     /// Whether a block waits for it, so that it should go ahead of those for clients' reads.
     pub fn is_urgent(&self) -> bool {
-        self.is_for_block
+        self.purpose == Purpose::Block
+    }
+
+    /// Whether it fills a cold cache. Those need a share of the readers, since they are what ends the misses of blocks.
+    pub fn is_warming(&self) -> bool {
+        self.purpose == Purpose::Warming
     }
 
     /// Reads the pages.

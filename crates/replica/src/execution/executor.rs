@@ -12,7 +12,7 @@ use epochal_ledger::{
 use epochal_protocol::state_tree::address_of;
 use epochal_protocol::{AccountId, Balance, CommitProof, Entry, Epoch, Payload, Request, Time};
 
-use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report};
+use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Purpose, Query, Report};
 use crate::sync::state::ChunkRequest;
 use crate::{CallError, CallId, Delivery, Response};
 
@@ -83,11 +83,11 @@ impl Outputs {
         Waiting { work, ticket: self.tickets, pages: 0, outstanding: 0, fetched: Vec::new() }
     }
 
-    fn fetch<T>(&mut self, waiting: &mut Waiting<T>, fetches: Vec<PageFetch>, is_for_block: bool) {
+    fn fetch<T>(&mut self, waiting: &mut Waiting<T>, fetches: Vec<PageFetch>, purpose: Purpose) {
         for pages in fetches {
             waiting.pages += pages.pages();
             waiting.outstanding += 1;
-            self.outputs.push(ExecutorOutput::Fetch(Fetch { ticket: waiting.ticket, is_for_block, pages }));
+            self.outputs.push(ExecutorOutput::Fetch(Fetch { ticket: waiting.ticket, purpose, pages }));
         }
     }
 }
@@ -181,7 +181,7 @@ impl Executor {
             (Command::Query(query), Some(open)) => {
                 let fetches = open.fetches_for(&query);
                 let mut waiting = self.out.enqueue(query);
-                self.out.fetch(&mut waiting, fetches, false);
+                self.out.fetch(&mut waiting, fetches, Purpose::Query);
                 self.queries.push_back(waiting);
             }
             (Command::Draft(request, index, held), open) => {
@@ -290,7 +290,7 @@ impl OpenLedger {
             && let Some(block) = self.blocks.get_mut(self.planned)
         {
             let fetches = self.ledger.plan_fetches(block.work.requests())?;
-            out.fetch(block, fetches, true);
+            out.fetch(block, fetches, Purpose::Block);
             pages += block.pages;
             self.planned += 1;
         }
@@ -405,7 +405,7 @@ impl OpenLedger {
             && let Some((fetch, next)) = state.plan_warming(from)
         {
             warming.work = Some(next);
-            out.fetch(warming, vec![fetch], false);
+            out.fetch(warming, vec![fetch], Purpose::Warming);
         }
         if warming.is_ready() && warming.fetched.is_empty() {
             self.warming = None;

@@ -63,6 +63,7 @@ impl Rig {
         let mut rig = Self { executor: Executor::default(), source, fetches: Vec::new(), time: genesis.time };
         rig.command(Command::Open(Box::new(ledger), Some(CommitProof::Checkpoint(Arc::new(ledger_head)))));
         while let Some(warming) = rig.fetches.pop() {
+            assert!(warming.is_warming() && !warming.is_urgent());
             rig.give(ExecutorInput::Fetched(warming.run()));
         }
         rig
@@ -120,6 +121,7 @@ fn a_read_of_a_cold_account_delays_no_block() {
     assert!(rig.read(COLD[0]).is_empty());
     assert!(rig.execute(0, COLD[1], COLD[2]).is_empty());
     assert_eq!(Vec::from_iter(rig.fetches.iter().map(Fetch::is_urgent)), [false, true]);
+    assert!(!rig.fetches.iter().any(Fetch::is_warming));
     assert!(matches!(rig.finish_fetch(1)[..], [Report::Executed(0, ..)]));
     assert!(matches!(&rig.finish_fetch(0)[..], [Report::Balances(answers)] if answers[0].1.is_ok()));
 }
