@@ -153,6 +153,7 @@ a transfer's. The files and types that they name may have moved.
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
+| 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 
 ## Where the replaced designs are
 
