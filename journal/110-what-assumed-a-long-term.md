@@ -11,7 +11,7 @@ Each row is a scenario in `short_terms.rs` or `slow_checks.rs` that failed befor
 | A request that the ledger would skip was held for ever | A key that is revoked with requests in flight | No answer in 10 s | Refused |
 | A distant node's requests always came too late | A round trip of over a term | Some not placed in 3 s, one not in 30 | All placed within 3 s |
 | So did its `close` | The same, and a third that votes but does not say `close` | No handover in 60 s | Within 10 s |
-| Forgeries kept every honest request from its check | Any peer, and slow machines | Nothing placed in 5 s | 1 s |
+| Forgeries kept every honest request from its check | Any peer, and slow machines | Nothing placed in 5 s | 1 s, or 1.8 s once terms are used up |
 | A leader had a backlog sent again at will | One seat | 200 times in a term | At most 4 |
 | The next leader occupied the workers | One seat | 1 s for a transfer under an honest leader | Under 0.1 s |
 | A peer seemed near | Any peer | A quorum 80 ms away read as 4 ms | At least 80 |

@@ -96,8 +96,7 @@ fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verd
 
 /// Before each term a Byzantine peer sends its leader enough forgeries to fill every job. The first of those jobs takes most
 /// of the term, and the last ends before anyone would time out, so no honest request has its turn until the term is over.
-#[test]
-fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an_honest_request() -> Verdict {
+fn pay_behind_forgeries(terms_attacked_before: usize) -> Verdict {
     const HOLDER: MachineId = 0;
     const BYZANTINE: MachineId = 12;
     const JOB: usize = 1024;
@@ -119,7 +118,7 @@ fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an
         world.slip(BYZANTINE, next, Message::Forward { requests: requests.clone(), light: 0 });
         wait(world, "the view ends", |world| leader(world, HOLDER) != present)
     };
-    attack(&mut world)?;
+    (0..=terms_attacked_before).try_for_each(|_| attack(&mut world))?;
     world.run_for(ms(5))?;
     let (began, payment) = (world.elapsed(), world.pay(Some(HOLDER)));
     while world.saved(payment).is_none() {
@@ -127,4 +126,15 @@ fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an
         attack(&mut world)?;
     }
     Ok(())
+}
+
+#[test]
+fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an_honest_request() -> Verdict {
+    pay_behind_forgeries(0)
+}
+
+/// Each leader has by then outstayed its term, and has left the next with none.
+#[test]
+fn nor_do_they_once_they_have_used_up_the_terms() -> Verdict {
+    pay_behind_forgeries(2)
 }
