@@ -35,6 +35,9 @@ pub struct Load {
     /// Accounts, at least one for each client. Every simulated node holds them in memory
     #[arg(long, default_value_t = 100_000)]
     accounts: u64,
+    /// Each node's cache of state pages. The default lets a block hold about 1,750 transfers, so raise it for high rates
+    #[arg(long, default_value_t = 64)]
+    cache_mib: usize,
     /// Charges for execution as if the state were 2 GB, not 32 MB
     #[arg(long)]
     large_state: bool,
@@ -125,7 +128,7 @@ impl Load {
             observers: self.observers,
             epoch_seconds: self.epoch_length,
             tuning: self.tune.clone().unwrap_or_default(),
-            store: Options::default(),
+            store: Options { cache_bytes: self.cache_mib << 20, ..Options::default() },
             link_faults: LinkFaults::delay_only(Duration::from_micros(self.local_round_trip_us / 2)),
             load: None,
             audit: 0,
