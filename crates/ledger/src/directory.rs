@@ -184,7 +184,7 @@ impl Directory {
     }
 
     /// Like [`Self::why_skipped`], but after the speculative blocks.
-    pub fn why_skipped_tentatively(&mut self, request: &Request) -> Option<Skip> {
+    pub fn why_skipped_speculatively(&mut self, request: &Request) -> Option<Skip> {
         let snapshot = self.speculative.back().map_or(&self.committed, |update| &update.snapshot);
         judge(snapshot, &mut View { pages: &mut self.pages, speculative: Some(&self.speculative) }, request)
     }

@@ -280,7 +280,7 @@ proptest! {
             directory.push(followed.directory_update().unwrap());
             for request in &random_block(&mut net, rng) {
                 loop {
-                    let verdicts = (directory.why_skipped(request), directory.why_skipped_tentatively(request));
+                    let verdicts = (directory.why_skipped(request), directory.why_skipped_speculatively(request));
                     let misses = directory.take_misses();
                     if misses.is_empty() {
                         let expected = (followed.eligibility(request), net.ledger.eligibility(request));

@@ -29,9 +29,9 @@ fn a_sequence_is_used_speculatively_from_its_execution_until_that_is_undone() {
     ledger.execute(Epoch(1), now.next(), std::slice::from_ref(&request)).unwrap();
     directory.push(ledger.directory_update().unwrap());
     assert_eq!(directory.is_used(request.id()), Some(false));
-    assert_eq!(directory.why_skipped_tentatively(&request), Some(Skip::Used));
+    assert_eq!(directory.why_skipped_speculatively(&request), Some(Skip::Used));
     directory.roll_back();
-    assert_eq!(directory.why_skipped_tentatively(&request), None);
+    assert_eq!(directory.why_skipped_speculatively(&request), None);
 }
 
 #[test]

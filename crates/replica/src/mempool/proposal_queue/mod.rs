@@ -264,7 +264,7 @@ impl ProposalQueue {
         let directory = executor.directory();
         self.take_ready(room, |request| {
             let skip = if on_branch {
-                directory.why_skipped_tentatively(request)
+                directory.why_skipped_speculatively(request)
             } else {
                 directory.why_skipped(request)
             };
