@@ -15,6 +15,9 @@ use crate::peers::{ONE_SITE, Suspicion};
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
 /// A change of leader stops proposals for about one round, so a term lasts at least this many, up to a limit.
 const ROUNDS_IN_A_TERM: u32 = 5;
+/// That pause costs capacity, which matters more than a censor's delay once blocks are filling up. So beyond payloads of
+/// this many bytes, a term grows in proportion to them.
+const LIGHT_PAYLOAD: f64 = (128 << 10) as f64;
 const MAX_GROWN_TERM: Duration = Duration::from_millis(1400);
 /// All that slow rounds and failed views may add to one leader's turn, so that one Byzantine leader cannot cost a client
 /// five seconds. Only the [`TurnCeiling`] allows more.
@@ -84,7 +87,9 @@ impl ViewTimer {
     /// lengthen its turn, since it decides how long its own take.
     pub fn timeouts(&self, cx: &Context, timing: &Timing) -> Timeouts {
         let [timeout, configured] = [cx.tuning.timeout_ms, cx.tuning.term_ms].map(Duration::from_millis);
-        let term = configured.max((ROUNDS_IN_A_TERM * timing.usual_round()).min(MAX_GROWN_TERM));
+        let shortest = configured.max(ROUNDS_IN_A_TERM * timing.usual_round());
+        let grown = shortest.mul_f64((timing.usual_payload() as f64 / LIGHT_PAYLOAD).max(1.0));
+        let term = configured.max(grown.min(MAX_GROWN_TERM));
         // No round is shorter than a round trip, which is known sooner.
         let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
         Timeouts {

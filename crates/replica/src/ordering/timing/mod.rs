@@ -81,6 +81,11 @@ impl Timing {
         self.usual_round.get()
     }
 
+    /// The bytes of a block's payload under those leaders.
+    pub fn usual_payload(&self) -> u64 {
+        self.usual_round.payload()
+    }
+
     pub fn local_delay(&self, now: Time) -> Duration {
         self.delay.at(now)
     }

@@ -1,4 +1,5 @@
-//! How long a round has usually taken under recent leaders, reckoned so that all validators get the same figure.
+//! How long a round has usually taken under recent leaders, and how large their blocks were, reckoned so that all validators
+//! get the same figures.
 //!
 //! A leader and its voters must agree on the length of its term, and their own clocks do not let them: a voter near the
 //! leader sees a block half a round trip sooner than one far away, and its QC no sooner. So this reads only the times in
@@ -26,11 +27,21 @@ pub(super) struct UsualRound {
     /// The rounds of the present view, and their time in all.
     rounds: u32,
     time: Duration,
+    /// The blocks of the present view, and their payloads' bytes in all.
+    blocks: u64,
+    bytes: u64,
     /// Whether a header of the present view has carried a QC of that view.
     has_progressed: bool,
-    /// The mean round of each recent term, the newest first.
-    terms: VecDeque<Duration>,
+    /// The mean round and the mean payload of each recent term, the newest first.
+    terms: VecDeque<(Duration, u64)>,
     median: Duration,
+    median_payload: u64,
+}
+
+fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut sorted = Vec::from_iter(values);
+    sorted.sort();
+    sorted[sorted.len() / 2]
 }
 
 impl UsualRound {
@@ -39,6 +50,8 @@ impl UsualRound {
         if header.view != view {
             return;
         }
+        self.blocks += 1;
+        self.bytes += u64::from(header.payload_len);
         let justified = header.justify.vote_data.block;
         if let Some(&(_, proposed)) = self.awaited.iter().find(|(block, _)| *block == justified) {
             self.rounds = self.rounds.saturating_add(1);
@@ -58,18 +71,23 @@ impl UsualRound {
     pub fn end_view(&mut self) {
         self.awaited.clear();
         let mean = std::mem::take(&mut self.time) / std::mem::take(&mut self.rounds).max(1);
+        let mean_payload = std::mem::take(&mut self.bytes) / std::mem::take(&mut self.blocks).max(1);
         if !std::mem::take(&mut self.has_progressed) {
             return;
         }
-        self.terms.push_front(mean);
+        self.terms.push_front((mean, mean_payload));
         self.terms.truncate(TERMS);
-        let mut sorted = Vec::from(self.terms.clone());
-        sorted.sort();
-        self.median = sorted[sorted.len() / 2];
+        self.median = median(self.terms.iter().map(|&(round, _)| round));
+        self.median_payload = median(self.terms.iter().map(|&(_, payload)| payload));
     }
 
     pub fn get(&self) -> Duration {
         self.median
+    }
+
+    /// The usual size of a payload, in bytes.
+    pub fn payload(&self) -> u64 {
+        self.median_payload
     }
 }
 
@@ -110,6 +128,18 @@ mod tests {
             usual.get()
         });
         assert_eq!(figures, [millis(50), millis(150)]);
+    }
+
+    #[test]
+    fn four_terms_of_large_blocks_leave_the_usual_payload_alone_and_a_fifth_does_not() {
+        let mut usual = UsualRound::default();
+        terms(&mut usual, 9, 30);
+        let payloads = [(); 5].map(|()| {
+            show_term(&mut usual, [30; 2], 500_000);
+            usual.end_view();
+            usual.payload()
+        });
+        assert_eq!(payloads, [1, 1, 1, 1, 500_000]);
     }
 
     #[test]
