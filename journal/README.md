@@ -41,12 +41,13 @@ a transfer's. The files and types that they name may have moved.
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
 | 089 | [Overlapping the handover](089-overlapping-the-handover.md) | |
-| 090 | [Short terms, and a length that all agree on](090-short-terms.md) | |
+| 090 | [Short terms, and a length that all agree on](090-short-terms.md) | Terms are long again under load, by [113](113-long-terms-under-load.md) |
 | 091 | [Proposing before the last QC, which was not kept](091-proposing-before-the-last-qc.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | Its last two rows had another cause, in [103](103-staying-on-the-blocks.md) |
 | 103 | [A slow node stays on its blocks](103-staying-on-the-blocks.md) | |
 | 107 | [An attack on short terms, relays and slow nodes](107-an-attack-on-short-terms.md) | One of its fixes was not enough, as [110](110-what-assumed-a-long-term.md) shows |
-| 110 | [What still assumed a long term](110-what-assumed-a-long-term.md) | |
+| 110 | [What still assumed a long term](110-what-assumed-a-long-term.md) | Waiting for slow checks is replaced by [113](113-long-terms-under-load.md) |
+| 113 | [Long terms under load](113-long-terms-under-load.md) | |
 
 ## Handover, keys and membership
 

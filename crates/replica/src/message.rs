@@ -117,6 +117,13 @@ pub enum Message {
     Evidence(Box<Evidence>),
     /// A block's header alone, sent ahead of its shards because the recipient probably holds the payload already.
     Header(Box<Proposal>),
+    /// The sender's term as leader is ending with a backlog. Terms are longer while most do.
+    Backlog {
+        /// The term's epoch.
+        epoch: Epoch,
+        /// Its view.
+        view: View,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -164,9 +171,10 @@ impl Message {
             Self::Timeout { timeout, .. } => timeout.epoch,
             Self::Evidence(evidence) => evidence.epoch(),
             Self::CheckpointShare { commit_proof, .. } => commit_proof.vote_data.epoch,
-            Self::Challenge { epoch, .. } | Self::Report { epoch, .. } | Self::FetchBlocks { epoch, .. } => {
-                *epoch
-            }
+            Self::Challenge { epoch, .. }
+            | Self::Report { epoch, .. }
+            | Self::FetchBlocks { epoch, .. }
+            | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })
     }

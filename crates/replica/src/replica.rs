@@ -326,6 +326,11 @@ impl Replica {
                 let seat = epoch::accused_seat(&self.cx, &evidence)?;
                 self.epoch.governance.take_evidence(&self.cx, seat, evidence.equivocation, &mut self.out)?;
             }
+            Message::Backlog { view, .. } => {
+                if view == self.safety.view() && from == self.cx.leader(view) {
+                    self.timing.on_backlog();
+                }
+            }
             Message::Collect => self.election.on_request(&self.cx, from),
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
 
@@ -373,7 +378,7 @@ impl Replica {
     fn on_job_done(&mut self, JobResult { finding, waited }: JobResult) {
         match finding {
             Finding::Payload(block, verdict) => {
-                self.timing.on_block_checked(waited);
+                self.timing.on_block_checked(waited, self.cx.now);
                 self.epoch.pending.on_checked(block, verdict);
             }
             Finding::Receipts(receipts) => self.send_receipts(receipts),
@@ -612,6 +617,10 @@ impl Replica {
         let has_base = self.epoch.tree.holds(self.safety.high_qc().vote_data.block);
         if !self.epoch.proposer.has_term() && has_base && !self.declines_to_lead() {
             self.begin_term();
+        }
+        let (view, waiting) = (self.safety.view(), self.proposal_queue.backlog());
+        if self.epoch.proposer.poll_backlog(&self.cx, view, waiting, &self.peers, &mut self.out) {
+            self.timing.on_backlog();
         }
         let due = self.epoch.proposer.next_due(&self.cx, &self.safety, &self.timing, self.supply());
         if let Some(due) = due
@@ -956,7 +965,11 @@ impl Replica {
             return;
         }
         self.epoch.view_timer.enter(&self.cx, &self.timing, view);
-        self.timing.on_views_ended(view.0 - left.0, self.safety.high_qc().vote_data.view >= left);
+        self.timing.on_views_ended(
+            view.0 - left.0,
+            self.safety.high_qc().vote_data.view >= left,
+            self.cx.now,
+        );
         if self.cx.leads(view) && self.declines_to_lead() && !self.has_resigned {
             tracing::warn!(
                 "this node's votes keep coming too late to count, so it sits out its turn as leader"
@@ -1286,7 +1299,7 @@ impl Replica {
     fn enter_epoch(&mut self, certified: CertifiedCheckpoint) {
         self.roll_back_to(0);
         self.end_term();
-        self.timing.on_views_ended(1, true);
+        self.timing.on_views_ended(1, true, self.cx.now);
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
         self.cx.committee = self.light_client.committee().clone();
@@ -1708,7 +1721,6 @@ impl Replica {
             has_ready: is_building || queue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
-            checking_since: queue.checking_since(),
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),
         }
@@ -1767,6 +1779,7 @@ impl Replica {
             mode: &self.mode,
             safety: &self.safety,
             epoch: &self.epoch,
+            timing: &self.timing,
             peers: &self.peers,
             participation: &self.participation,
             backfill: &self.backfill,

@@ -48,6 +48,9 @@ pub struct Status {
     pub rivals: Vec<PublicKey>,
     /// The round-trip time within which this node reaches a quorum, in microseconds.
     pub round_trip_us: u64,
+    /// The length of the present leader's term, in microseconds. It grows with the rounds, and while leaders have backlogs.
+    #[serde(default)]
+    pub term_us: u64,
     /// The roll call, while one is open.
     pub roll_call: Option<RollCall>,
     /// Every member that the committed ledger knows.

@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::epoch::EpochState;
 use crate::execution::ExecutorHandle;
 use crate::mode::Mode;
+use crate::ordering::Timing;
 use crate::peers::{Participation, Peers};
 use crate::sync::{Backfill, Readiness};
 use crate::{HistoryStatus, Role, SeatStatus, StateSyncProgress, Status};
@@ -16,6 +17,7 @@ pub(crate) struct StatusSources<'a> {
     pub mode: &'a Mode,
     pub safety: &'a Safety,
     pub epoch: &'a EpochState,
+    pub timing: &'a Timing,
     pub peers: &'a Peers,
     pub participation: &'a Participation,
     pub backfill: &'a Backfill,
@@ -53,6 +55,7 @@ impl StatusSources<'_> {
             quorum: cx.committee.quorum(),
             rivals: self.participation.rivals().iter().copied().collect(),
             round_trip_us: cx.round_trip.as_micros() as u64,
+            term_us: self.epoch.view_timer.timeouts(cx, self.timing).term.as_micros() as u64,
             roll_call: self.epoch.governance.roll_call.open().cloned(),
             members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
             governance: ledger.map(|ledger| ledger.governance()),

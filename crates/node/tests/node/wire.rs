@@ -105,6 +105,7 @@ fn samples() -> Vec<(&'static str, Message)> {
             Message::Timeout { timeout: Timeout { epoch, view, high, seat, signature }, high_qc: qc.clone() },
         ),
         ("collect", Message::Collect),
+        ("backlog", Message::Backlog { epoch, view }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),
         ("checkpoint-share", Message::CheckpointShare { digest: hash(52), share, commit_proof: qc.clone() }),

@@ -19,8 +19,8 @@ use crate::{Confirm, Message};
 const LARGE_BLOCK_BYTES: usize = 192 << 10;
 /// Where large blocks follow one another fast, confirming no more often than this keeps the cost to a few percent.
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
-/// A check that has run this long when the term ends is waited for. Quicker ones have each had many chances in the term.
-const SLOW_CHECK: Duration = Duration::from_millis(25);
+/// A leader has a backlog if what is waiting would take it longer than this to place.
+const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -49,6 +49,10 @@ struct Term {
     /// Whether the last leader handed over in good order, and neither it nor we have left any request uncommitted. Such a
     /// term needs only its first block and its `last`, whose votes commit the first.
     is_idle: bool,
+    /// The requests in our blocks so far.
+    placed: usize,
+    /// Whether we have yet to see if the term is leaving a backlog.
+    is_unjudged: bool,
     /// Whether the `last` block has been proposed.
     is_over: bool,
     /// When we last asked for a block to be confirmed.
@@ -68,8 +72,6 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
-    /// When the oldest check that is still running began.
-    pub checking_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -105,14 +107,11 @@ pub(crate) struct Proposed {
 impl Supply {
     /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
-    /// timed out, which makes the next leader's batches smaller. Any peer can make the first batch a trivial one, so it also
-    /// stays for the slow checks that it began before its term ends, or at its start if the last leader left it no time.
+    /// timed out, which makes the next leader's batches smaller.
     ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
-    fn lets_term_end(self, term: &Term) -> bool {
-        let ends = term.ends.max(term.began + 2 * SLOW_CHECK);
-        let awaits_slow_check = self.checking_since.is_some_and(|since| since + SLOW_CHECK < ends);
-        !(self.awaits_first_check || awaits_slow_check || self.is_closed)
+    fn lets_term_end(self) -> bool {
+        !self.awaits_first_check && !self.is_closed
     }
 }
 
@@ -181,6 +180,8 @@ impl Proposer {
             handover: None,
             left_empty: false,
             awaited: VecDeque::new(),
+            placed: 0,
+            is_unjudged: true,
             is_over: false,
             confirmed_at: Time(0),
             unsigned: None,
@@ -198,6 +199,31 @@ impl Proposer {
     /// Forgets the term, and returns whether it was cut short.
     pub fn end_term(&mut self) -> bool {
         self.term.take().is_some_and(|term| !term.is_over)
+    }
+
+    /// At the end of the term, tells the others if the requests that are `waiting` amount to a backlog, and returns whether
+    /// they do. By Little's law, their wait is their number over the rate of this term.
+    ///
+    /// Every term begins with what the last one left, so one that is cut very short is not judged.
+    pub fn poll_backlog(
+        &mut self,
+        cx: &Context,
+        view: View,
+        waiting: usize,
+        peers: &Peers,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(term) = self.term.as_mut().filter(|term| term.is_unjudged && !term.is_over) else {
+            return false;
+        };
+        term.is_unjudged = !out.poll(term.ends.max(term.began + 2 * BACKLOG_DELAY));
+        let work = |requests: usize, span: Duration| requests as u128 * span.as_micros();
+        let has_backlog =
+            !term.is_unjudged && work(waiting, cx.now - term.began) > work(term.placed, BACKLOG_DELAY);
+        if has_backlog {
+            out.send_all(peers.connected(), Message::Backlog { epoch: cx.epoch(), view });
+        }
+        has_backlog
     }
 
     /// When the next block is due, unless the window is full.
@@ -225,15 +251,15 @@ impl Proposer {
             {
                 pace.max(cx.round_trip / 2)
             }
-            // A block that leaves just after a QC carries it at once, so the QCs set the beat.
-            (true, _) if certified > term.justified => pace,
+            // A block that leaves just after a QC carries it at once, so the QCs set the beat. A full one cannot wait for that.
+            (true, _) if certified > term.justified || supply.has_full_block => pace,
             (true, _) => 2 * pace,
             // An empty block would commit a little sooner, and cost as much as the one that is about to be ready.
             (false, true) if supply.is_checking => 2 * pace,
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc && supply.lets_term_end(term) {
+        Some(if has_own_qc && supply.lets_term_end() {
             term.ends.min(previous + wait)
         } else {
             previous + wait
@@ -257,9 +283,10 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
-        let last = cx.now >= term.ends && content.left.lets_term_end(term) && has_own_qc;
+        let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
         let has_requests = !content.body.payload.requests().is_empty();
         term.is_idle &= !has_requests;
+        term.placed += content.body.payload.requests().len();
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
         let is_awaited = has_requests || (term.proposed_at.is_none() && !term.is_idle);
         let confirm =

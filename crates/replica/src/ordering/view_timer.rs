@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochal_consensus::{Pacemaker, Timeouts};
 use epochal_protocol::{Header, Invalid, Qc, Tc, Time, Timeout, Verified, View};
 
-use super::timing::Timing;
+use super::timing::{Demand, Timing};
 use super::turn_ceiling::TurnCeiling;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -15,10 +15,8 @@ use crate::peers::{ONE_SITE, Suspicion};
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
 /// A change of leader stops proposals for about one round, so a term lasts at least this many, up to a limit.
 const ROUNDS_IN_A_TERM: u32 = 5;
-/// That pause costs capacity, which matters more than a censor's delay once blocks are filling up. So beyond payloads of
-/// this many bytes, a term grows in proportion to them.
-const LIGHT_PAYLOAD: f64 = (128 << 10) as f64;
-const MAX_GROWN_TERM: Duration = Duration::from_millis(1400);
+/// That limit, which is also the length of a term while leaders have backlogs.
+const LONG_TERM: Duration = Duration::from_millis(1400);
 /// All that slow rounds and failed views may add to one leader's turn, so that one Byzantine leader cannot cost a client
 /// five seconds. Only the [`TurnCeiling`] allows more.
 const MAX_EXTENSION: Duration = Duration::from_millis(3000);
@@ -61,6 +59,20 @@ pub(crate) enum Expiry {
     Resend,
 }
 
+/// A term as all validators reckon it.
+fn term_length(cx: &Context, timing: &Timing, is_long: bool) -> Duration {
+    let grown = if is_long { LONG_TERM } else { LONG_TERM.min(ROUNDS_IN_A_TERM * timing.usual_round()) };
+    grown.max(Duration::from_millis(cx.tuning.term_ms))
+}
+
+/// What this validator allows beyond that on grounds of its own: the leader may have counted one more backlog, and
+/// processors may have become scarce only lately. It never lengthens our own term, so nobody need agree with it.
+fn leeway(cx: &Context, timing: &Timing) -> Duration {
+    let [short, long] = [false, true].map(|is_long| term_length(cx, timing, is_long));
+    let doubt = if timing.demand() == Demand::Borderline { long - short } else { Duration::ZERO };
+    doubt + 2 * (2 * timing.check_delay(cx.now)).min(MAX_ALLOWANCE)
+}
+
 impl ViewTimer {
     pub fn new(view: View, now: Time) -> Self {
         Self {
@@ -87,15 +99,13 @@ impl ViewTimer {
     /// lengthen its turn, since it decides how long its own take.
     pub fn timeouts(&self, cx: &Context, timing: &Timing) -> Timeouts {
         let [timeout, configured] = [cx.tuning.timeout_ms, cx.tuning.term_ms].map(Duration::from_millis);
-        let shortest = configured.max(ROUNDS_IN_A_TERM * timing.usual_round());
-        let grown = shortest.mul_f64((timing.usual_payload() as f64 / LIGHT_PAYLOAD).max(1.0));
-        let term = configured.max(grown.min(MAX_GROWN_TERM));
+        let term = term_length(cx, timing, timing.demand() == Demand::High);
         // No round is shorter than a round trip, which is known sooner.
         let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
         Timeouts {
             stall: timeout + cx.round_trip + 2 * timing.qc_latency().min(MAX_ALLOWANCE),
             term: term.saturating_sub(self.overtime.min(grace)),
-            grace,
+            grace: grace + leeway(cx, timing),
             ceiling: self.ceiling.at_least(configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION),
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now)).min(self.pacemaker.back_off(MAX_EXCUSED)),
         }
@@ -149,7 +159,7 @@ impl ViewTimer {
 
     pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {
         assert!(view > self.view(), "views only rise");
-        self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round());
+        self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
         self.ceiling.end_view(&cx.committee, cx.committee.leader(self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);

@@ -226,3 +226,14 @@ fn a_deep_backlog_clears_whatever_befalls_its_home() -> Verdict {
     }
     Ok(())
 }
+
+/// Ten validators share four slow cores. Short terms would have few blocks, and honest leaders would be timed out.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn terms_grow_where_processors_are_scarce() -> Verdict {
+    let machine = "--validators 10 --hosts 1 --cores 4 --threads 2 --cpu-percent 600 --stakes 10";
+    let flags = format!("--clients 200 --accounts 10000 {machine} --rate 3000 --warm-up 5 --seconds 8");
+    let report = Load::from_flags(&flags).run()?;
+    assert!(report.timeouts == 0 && report.whole.max_ms < 750.0, "{report}");
+    Ok(())
+}

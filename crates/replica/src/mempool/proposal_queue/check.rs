@@ -7,9 +7,7 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{
-    BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
-};
+use epochal_protocol::{BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Verified};
 
 use super::unchecked::Slice;
 
@@ -71,7 +69,6 @@ impl VerifiedNames {
 pub(crate) struct BatchCheck {
     pub(super) slices: Vec<Slice>,
     pub(super) names: VerifiedNames,
-    pub(super) begun: Time,
 }
 
 /// Requests with valid signatures, none of them costly, and none with a name that was seen before in its term.
@@ -80,8 +77,8 @@ pub(crate) struct CheckedBatch {
     pub(super) requests: Vec<Request>,
     /// Their total weight.
     pub(super) bytes: usize,
-    /// The time from which its job counted as running.
-    pub(super) begun: Time,
+    /// How many requests its job was given.
+    pub(super) given: usize,
     names: VerifiedNames,
 }
 
@@ -105,7 +102,8 @@ impl BatchCheck {
         drop(names);
 
         let bytes = fresh.iter().map(Request::weight).sum();
-        CheckedBatch { requests: Request::copy_all(&fresh), bytes, begun: self.begun, names: self.names }
+        let given = self.requests().count();
+        CheckedBatch { requests: Request::copy_all(&fresh), bytes, given, names: self.names }
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {

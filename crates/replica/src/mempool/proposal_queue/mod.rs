@@ -45,8 +45,8 @@ pub(crate) struct ProposalQueue {
     /// When the oldest unchecked request came.
     since: Option<Time>,
     jobs: usize,
-    /// When each of those jobs [began](Self::checking_since), if that was after the queue was last cleared.
-    running: Vec<Time>,
+    /// The requests in those of the jobs that began after the queue was last cleared.
+    checking: usize,
     next_check: Time,
     /// Whether a job has come back since the queue was cleared.
     has_checked: bool,
@@ -82,7 +82,7 @@ impl ProposalQueue {
             }
         }
         if !batch.requests().iter().all(Request::is_costly) {
-            self.unchecked.push(flow, batch.into_requests(), light, now);
+            self.unchecked.push(flow, batch.into_requests(), light);
         }
     }
 
@@ -121,13 +121,12 @@ impl ProposalQueue {
 
     /// Whether requests have come, and the first of them have yet to be checked.
     pub fn awaits_first_check(&self) -> bool {
-        !self.has_checked && (self.unchecked.len() > 0 || !self.running.is_empty())
+        !self.has_checked && self.unchecked.len() + self.checking > 0
     }
 
-    /// When the oldest unfinished check of this term began. A member's first check counts from when its requests came, or
-    /// a peer that forwarded early could keep every job busy until the term was over.
-    pub fn checking_since(&self) -> Option<Time> {
-        self.running.iter().copied().chain(self.unchecked.unserved_since()).min()
+    /// How many requests are waiting for a block, whether checked or not.
+    pub fn backlog(&self) -> usize {
+        self.unchecked.len() + self.checking + self.ready.len()
     }
 
     pub fn has_ready(&self) -> bool {
@@ -168,9 +167,8 @@ impl ProposalQueue {
     pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
-            let job = self.running.iter().position(|&begun| begun == batch.begun);
-            self.running.remove(job.expect("each job of this term is listed"));
             self.has_checked = true;
+            self.checking -= batch.given;
             self.ready_bytes += batch.bytes;
             self.ready.extend(batch.requests);
         }
@@ -216,17 +214,17 @@ impl ProposalQueue {
             && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
         {
             self.next_check = now + pace / 8;
-            let check = self.next_job(now, block_bytes, &mut out.rng);
+            let check = self.next_job(block_bytes, &mut out.rng);
             out.work(Work::Batch(check));
         }
     }
 
-    fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
+    fn next_job(&mut self, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
-        let (slices, waited_since) = self.unchecked.take(room);
-        let begun = waited_since.unwrap_or(now);
-        self.running.push(begun);
-        BatchCheck { slices, names: self.names(rng).clone(), begun }
+        let names = self.names(rng).clone();
+        let check = BatchCheck { slices: self.unchecked.take(room), names };
+        self.checking += check.requests().count();
+        check
     }
 
     /// Has one block's worth of answers and accusations checked, leaving out those that the ledger has no use for.

@@ -35,12 +35,12 @@ fn push(queue: &mut ProposalQueue, flow: Flow, requests: &[Request]) {
 }
 
 fn take_batches(queue: &mut ProposalQueue, count: usize) -> Vec<Request> {
-    let slices = (0..count).flat_map(|_| queue.unchecked.take(FULL_BLOCK_BYTES).0);
+    let slices = (0..count).flat_map(|_| queue.unchecked.take(FULL_BLOCK_BYTES));
     slices.flat_map(|slice| slice.requests().to_vec()).collect()
 }
 
 fn next_job(queue: &mut ProposalQueue) -> BatchCheck {
-    queue.next_job(Time(0), FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
+    queue.next_job(FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
 }
 
 fn run(job: BatchCheck) -> CheckedBatch {
@@ -54,19 +54,6 @@ fn fill_block(queue: &mut ProposalQueue) -> Vec<Request> {
         queue.on_batch_checked(checked);
     }
     queue.take_ready(usize::MAX, |_| false)
-}
-
-#[test]
-fn a_members_first_check_counts_from_when_its_requests_came_and_its_later_ones_do_not() {
-    let (mut queue, rng) = (ProposalQueue::default(), &mut SeededRng::seed_from_u64(0));
-    queue.push(member(1), Payload::new(&transfers(1, 0..2, 1)), 0, Time(10));
-    assert_eq!(queue.checking_since(), Some(Time(10)));
-    for (now, since) in [(20, 10), (30, 30)] {
-        let job = queue.next_job(Time(now), 1, rng);
-        assert_eq!(queue.checking_since(), Some(Time(since)));
-        queue.on_batch_checked(run(job));
-        assert_eq!(queue.checking_since(), None);
-    }
 }
 
 #[test]

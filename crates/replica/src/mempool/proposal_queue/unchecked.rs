@@ -3,12 +3,11 @@
 //! Members take turns by weight, counted in bytes, so none can starve the rest, and one alone may use all that is idle.
 //! The same holds for memory. A batch stays in the buffer that it came in, and nothing here reads a request's bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_flow::FairQueue;
-use epochal_protocol::{Request, Time};
+use epochal_protocol::Request;
 
 use crate::limits;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
@@ -48,15 +47,11 @@ impl Slice {
 pub(super) struct Unchecked {
     queue: FairQueue<FlowKey, Slice>,
     requests: usize,
-    /// The members that have had a turn, and since when each of the others has waited for its first.
-    served: BTreeSet<FlowKey>,
-    unserved: BTreeMap<FlowKey, Time>,
 }
 
 impl Default for Unchecked {
     fn default() -> Self {
-        let queue = FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES);
-        Self { queue, requests: 0, served: BTreeSet::new(), unserved: BTreeMap::new() }
+        Self { queue: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES), requests: 0 }
     }
 }
 
@@ -66,18 +61,9 @@ impl Unchecked {
         self.requests
     }
 
-    /// The longest that a member has been waiting for its first turn. One whose batches were all dropped is not waiting.
-    pub fn unserved_since(&self) -> Option<Time> {
-        let waiting = self.unserved.iter().filter(|(key, _)| self.queue.waiting(**key).next().is_some());
-        waiting.map(|(_, since)| *since).min()
-    }
-
     /// Queues a batch, whose first `light` requests pass the member's others. If memory is short, the member that holds
     /// the most for its weight loses its newest batches.
-    pub fn push(&mut self, flow: Flow, batch: Arc<[Request]>, light: usize, now: Time) {
-        if !self.served.contains(&flow.key) {
-            self.unserved.entry(flow.key).or_insert(now);
-        }
+    pub fn push(&mut self, flow: Flow, batch: Arc<[Request]>, light: usize) {
         // Any part of a batch holds on to all its memory, and is counted so until the last of it has left.
         let size = batch.iter().map(Request::weight).sum();
         let light = light.min(batch.len());
@@ -92,9 +78,9 @@ impl Unchecked {
     }
 
     /// The requests for one job, of about `room` bytes at most. A batch that outlasts its member's turn is split, so a
-    /// member gains nothing by sending large ones. If this is the first turn of any member, also says since when it waited.
-    pub fn take(&mut self, room: usize) -> (Vec<Slice>, Option<Time>) {
-        let (mut slices, mut count, mut bytes, mut waited) = (Vec::new(), 0, 0, Vec::new());
+    /// member gains nothing by sending large ones.
+    pub fn take(&mut self, room: usize) -> Vec<Slice> {
+        let (mut slices, mut count, mut bytes) = (Vec::new(), 0, 0);
         while count < limits::CHECK_BATCH
             && bytes < room
             && let Some((flow, turn, front)) = self.queue.peek_mut()
@@ -106,11 +92,9 @@ impl Unchecked {
             self.queue.charge(flow, weight);
             (count, bytes) = (count + slice.range.len(), bytes + weight);
             slices.push(slice);
-            self.served.insert(flow.key);
-            waited.extend(self.unserved.remove(&flow.key));
         }
         self.requests -= count;
         assert_eq!(self.requests == 0, self.queue.is_empty(), "the count follows the queue");
-        (slices, waited.into_iter().min())
+        slices
     }
 }

@@ -16,7 +16,6 @@ const IDLE: Supply = Supply {
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
-    checking_since: None,
     has_carried: false,
     is_closed: false,
 };
@@ -125,17 +124,28 @@ fn a_term_does_not_end_while_its_first_requests_are_being_checked_or_its_close_i
     assert!(scene.wait(Supply { is_closed: true, ..IDLE }) > Some(Duration::ZERO));
 }
 
-/// If later checks counted too, a steady flood would keep the leader from handing over until it was timed out.
-#[test]
-fn a_term_waits_only_for_the_checks_that_began_well_before_its_end() {
+/// Whether a leader that has placed 100 requests in its term, with so many `waiting` at its end, reports a backlog.
+fn reports_backlog(waiting: usize) -> bool {
     let mut scene = Scene::new();
-    let (began, first) = (scene.fixture.cx.now, scene.propose_with(BlockBody::empty(), None));
-    scene.certify(&first);
-    scene.propose_with(BlockBody::empty(), None);
-    scene.fixture.advance(2 * TERM);
-    let wait = |since| scene.wait(Supply { checking_since: Some(began + since), ..IDLE });
-    assert!(wait(TERM / 2) > Some(Duration::ZERO));
-    assert_eq!(wait(TERM - millis(1)), Some(Duration::ZERO));
+    scene.propose_with(BlockBody::new(transfers(0, 0..100, 1), Vec::new()), None);
+    let mut poll = |after| {
+        scene.fixture.advance(after);
+        let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
+        out.take_actions();
+        let has_backlog = scene.proposer.poll_backlog(cx, safety.view(), waiting, peers, out);
+        let is_report =
+            |action: &Action| matches!(action, Action::Send { message: Message::Backlog { .. }, .. });
+        assert_eq!(out.take_actions().iter().any(is_report), has_backlog);
+        has_backlog
+    };
+    let [early, at_the_end, again] = [TERM - millis(1), millis(1), millis(1)].map(&mut poll);
+    assert!(!early && !again);
+    at_the_end
+}
+
+#[test]
+fn a_backlog_is_what_would_take_over_fifty_milliseconds_to_place_and_is_reported_once() {
+    assert_eq!([0, 50, 51].map(reports_backlog), [false, false, true]);
 }
 
 #[test]

@@ -27,7 +27,7 @@ impl Scene {
 
     fn next_view(&mut self) {
         self.timer.enter(&self.fixture.cx, &self.timing, self.timer.view().next());
-        self.timing.on_views_ended(1, true);
+        self.timing.on_views_ended(1, true, self.fixture.cx.now);
     }
 
     fn term(&self) -> Duration {
@@ -131,4 +131,25 @@ fn a_timeout_is_sent_again_until_the_view_ends() {
     }
     scene.next_view();
     assert_eq!(scene.poll(None), None);
+}
+
+#[test]
+fn a_long_term_is_allowed_one_backlog_before_it_is_taken() {
+    let after_backlogs = |count| {
+        let mut scene = Scene::new();
+        for _ in 0..count {
+            scene.timing.on_backlog();
+            scene.next_view();
+        }
+        (scene.term().as_millis(), scene.overstay())
+    };
+    assert_eq!([3, 4, 5].map(after_backlogs), [(250, 650), (250, 1800), (1400, 1800)]);
+}
+
+#[test]
+fn a_validator_that_waits_for_processors_allows_a_longer_turn_and_takes_no_longer_term() {
+    let mut scene = Scene::new();
+    scene.timing.on_block_checked(millis(300), scene.fixture.cx.now);
+    assert_eq!(scene.term(), millis(250));
+    assert!(scene.overstay() > 1200);
 }

@@ -1,4 +1,4 @@
-//! How long this node has lately kept itself waiting, for its own thread or its disk. A node that is so slow
+//! How long this node has lately kept itself waiting, for a thread or its disk. A node that is so slow
 //! cannot expect a leader to be quicker. Unlike the length of a round, this is not the leader's to stretch.
 
 use std::time::Duration;
@@ -16,9 +16,9 @@ pub(crate) struct LocalDelay {
 }
 
 impl LocalDelay {
-    /// What was due then has come only now.
-    pub fn note(&mut self, due: Time, now: Time) {
-        self.faded_by = self.faded_by.max(now + FADING * (now - due).min(LONGEST));
+    /// Something has just come, after this `delay`.
+    pub fn note(&mut self, delay: Duration, now: Time) {
+        self.faded_by = self.faded_by.max(now + FADING * delay.min(LONGEST));
     }
 
     pub fn at(&self, now: Time) -> Duration {

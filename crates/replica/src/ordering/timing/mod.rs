@@ -1,5 +1,6 @@
 //! What this node has measured of its own speed and the network's. It outlives epochs, and bears only on progress.
 
+mod backlogs;
 mod leader_health;
 mod local_delay;
 mod pacer;
@@ -10,6 +11,8 @@ use std::time::Duration;
 use epochal_consensus::Safety;
 use epochal_protocol::{BlockRef, Header, Qc, Time, View};
 
+use self::backlogs::Backlogs;
+pub(super) use self::backlogs::Demand;
 use self::leader_health::LeaderHealth;
 use self::local_delay::LocalDelay;
 use self::pacer::Pacer;
@@ -25,14 +28,16 @@ pub(crate) struct Timing {
     pacer: Pacer,
     health: LeaderHealth,
     delay: LocalDelay,
+    check_delay: LocalDelay,
     usual_round: UsualRound,
+    backlogs: Backlogs,
 }
 
 impl Timing {
     /// A block's round begins when its header is first seen.
     pub fn on_header(&mut self, block: BlockRef, header: &Header, view: View, now: Time) {
         self.pacer.on_header(block, header.confirm, now);
-        self.usual_round.on_header(block, header, view);
+        self.usual_round.on_header(block, header, view, now);
     }
 
     /// It ends with a new high QC, which the safety rules have yet to see. That says how long it took only if the QC was sent
@@ -56,19 +61,36 @@ impl Timing {
     }
 
     /// Checking a block's signatures had to wait this long for a processor.
-    pub fn on_block_checked(&mut self, waited: Duration) {
+    pub fn on_block_checked(&mut self, waited: Duration, now: Time) {
+        self.check_delay.note(waited, now);
         self.pacer.on_block_checked(waited);
     }
 
     /// What our own thread or disk owed us at `due` has come only now.
     pub fn on_delay(&mut self, due: Time, now: Time) {
-        self.delay.note(due, now);
+        self.delay.note(now - due, now);
     }
 
     /// `count` views have ended. The first was `led` if any block of it was certified.
-    pub fn on_views_ended(&mut self, count: u64, led: bool) {
+    pub fn on_views_ended(&mut self, count: u64, led: bool, now: Time) {
         self.health.end_views(count, led);
-        self.usual_round.end_view();
+        self.usual_round.end_view(now);
+        self.backlogs.end_view(led);
+    }
+
+    /// The present leader says that its term is ending with a backlog.
+    pub fn on_backlog(&mut self) {
+        self.backlogs.on_report();
+    }
+
+    /// What earlier leaders have said of their backlogs.
+    pub fn demand(&self) -> Demand {
+        self.backlogs.demand()
+    }
+
+    /// The longest that checking a block has lately had to wait for a processor.
+    pub fn check_delay(&self, now: Time) -> Duration {
+        self.check_delay.at(now)
     }
 
     /// The recent mean time from a block's header to its QC.
@@ -79,11 +101,6 @@ impl Timing {
     /// How long earlier leaders waited for a QC. The present one has had no influence on it.
     pub fn usual_round(&self) -> Duration {
         self.usual_round.get()
-    }
-
-    /// The bytes of a block's payload under those leaders.
-    pub fn usual_payload(&self) -> u64 {
-        self.usual_round.payload()
     }
 
     pub fn local_delay(&self, now: Time) -> Duration {

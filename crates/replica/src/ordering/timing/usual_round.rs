@@ -1,10 +1,12 @@
-//! How long a round has usually taken under recent leaders, and how large their blocks were, reckoned so that all validators
-//! get the same figures.
+//! How long a round has usually taken under recent leaders, reckoned so that all validators get the same figure.
 //!
 //! A leader and its voters must agree on the length of its term, and their own clocks do not let them: a voter near the
 //! leader sees a block half a round trip sooner than one far away, and its QC no sooner. So this reads only the times in
 //! the headers. A leader proposes as soon as a block that clients wait for is certified, so the time from that block to
 //! the first that carries its QC is the leader's own measure of a round.
+//!
+//! A term can be too short for that, if it ends before any block with requests is certified. It is then timed by this node's
+//! own clock, from its first such block to its end. Validators agree less well on that, but only until the terms have grown.
 //!
 //! A Byzantine leader can write any times. The figure is therefore a median over several terms, not counting the present.
 //! A term in which nobody waited counts as zero. Otherwise, on an idle network, the only terms to count would be those that
@@ -13,7 +15,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochal_protocol::{BlockRef, Header, Time, View};
+use epochal_protocol::{BlockRef, Header, Height, Time, View};
 
 use super::pacer::LONGEST_ROUND;
 use crate::limits;
@@ -27,32 +29,27 @@ pub(super) struct UsualRound {
     /// The rounds of the present view, and their time in all.
     rounds: u32,
     time: Duration,
-    /// The blocks of the present view, and their payloads' bytes in all.
-    blocks: u64,
-    bytes: u64,
+    has_requests: bool,
+    /// The present view's first block with requests, and when it was seen, until a header carries a QC as high.
+    untimed: Option<(Height, Time)>,
     /// Whether a header of the present view has carried a QC of that view.
     has_progressed: bool,
-    /// The mean round and the mean payload of each recent term, the newest first.
-    terms: VecDeque<(Duration, u64)>,
+    /// The mean round of each recent term, the newest first.
+    terms: VecDeque<Duration>,
     median: Duration,
-    median_payload: u64,
-}
-
-fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
-    let mut sorted = Vec::from_iter(values);
-    sorted.sort();
-    sorted[sorted.len() / 2]
 }
 
 impl UsualRound {
     /// Takes a verified header, while this node is in `view`.
-    pub fn on_header(&mut self, at: BlockRef, header: &Header, view: View) {
+    pub fn on_header(&mut self, at: BlockRef, header: &Header, view: View, now: Time) {
         if header.view != view {
             return;
         }
-        self.blocks += 1;
-        self.bytes += u64::from(header.payload_len);
         let justified = header.justify.vote_data.block;
+        self.untimed.take_if(|(height, _)| *height <= justified.height);
+        if header.payload_len > 0 && !std::mem::replace(&mut self.has_requests, true) {
+            self.untimed = Some((at.height, now));
+        }
         if let Some(&(_, proposed)) = self.awaited.iter().find(|(block, _)| *block == justified) {
             self.rounds = self.rounds.saturating_add(1);
             self.time += (header.time - proposed).min(LONGEST_ROUND);
@@ -68,26 +65,23 @@ impl UsualRound {
     }
 
     /// The present view has ended. It counts only if its leader got as far as a QC.
-    pub fn end_view(&mut self) {
+    pub fn end_view(&mut self, now: Time) {
+        self.has_requests = false;
         self.awaited.clear();
         let mean = std::mem::take(&mut self.time) / std::mem::take(&mut self.rounds).max(1);
-        let mean_payload = std::mem::take(&mut self.bytes) / std::mem::take(&mut self.blocks).max(1);
+        let mean = self.untimed.take().map_or(mean, |(_, seen)| (now - seen).min(LONGEST_ROUND));
         if !std::mem::take(&mut self.has_progressed) {
             return;
         }
-        self.terms.push_front((mean, mean_payload));
+        self.terms.push_front(mean);
         self.terms.truncate(TERMS);
-        self.median = median(self.terms.iter().map(|&(round, _)| round));
-        self.median_payload = median(self.terms.iter().map(|&(_, payload)| payload));
+        let mut sorted = Vec::from(self.terms.clone());
+        sorted.sort();
+        self.median = sorted[sorted.len() / 2];
     }
 
     pub fn get(&self) -> Duration {
         self.median
-    }
-
-    /// The usual size of a payload, in bytes.
-    pub fn payload(&self) -> u64 {
-        self.median_payload
     }
 }
 
@@ -107,14 +101,14 @@ mod tests {
             let mut block = fixture.block(1, parent, &justify);
             block.proposal.header = Header { time, payload_len, ..block.header().clone() };
             (parent, justify) = (block.header().reference(), fixture.qc(&block).into_inner());
-            usual.on_header(parent, block.header(), View(1));
+            usual.on_header(parent, block.header(), View(1), time);
         }
     }
 
     fn terms(usual: &mut UsualRound, count: usize, round_ms: u64) {
         for _ in 0..count {
             show_term(usual, [round_ms; 2], 1);
-            usual.end_view();
+            usual.end_view(Time(0));
         }
     }
 
@@ -124,22 +118,23 @@ mod tests {
             let mut usual = UsualRound::default();
             show_term(&mut usual, [50, 250], payload_len);
             assert_eq!(usual.get(), Duration::ZERO);
-            usual.end_view();
+            usual.end_view(Time(0));
             usual.get()
         });
         assert_eq!(figures, [millis(50), millis(150)]);
     }
 
+    /// It would otherwise count as idle, and terms that were too short would stay so.
     #[test]
-    fn four_terms_of_large_blocks_leave_the_usual_payload_alone_and_a_fifth_does_not() {
-        let mut usual = UsualRound::default();
-        terms(&mut usual, 9, 30);
-        let payloads = [(); 5].map(|()| {
-            show_term(&mut usual, [30; 2], 500_000);
-            usual.end_view();
-            usual.payload()
-        });
-        assert_eq!(payloads, [1, 1, 1, 1, 500_000]);
+    fn a_term_that_ends_before_its_requests_are_certified_is_timed_by_our_own_clock() {
+        let (mut fixture, mut usual) = (Fixture::new(), UsualRound::default());
+        let first = fixture.block(1, fixture.tree.root(), &fixture.root_qc_after_timeout());
+        let second = fixture.block(1, first.header().reference(), &fixture.qc(&first));
+        for header in [first.header(), &Header { payload_len: 1, ..second.header().clone() }] {
+            usual.on_header(header.reference(), header, View(1), Time(0));
+        }
+        usual.end_view(Time(0) + millis(300));
+        assert_eq!(usual.get(), millis(300));
     }
 
     #[test]
@@ -147,7 +142,7 @@ mod tests {
         let mut usual = UsualRound::default();
         terms(&mut usual, 9, 30);
         terms(&mut usual, 4, 500);
-        (0..20).for_each(|_| usual.end_view());
+        (0..20).for_each(|_| usual.end_view(Time(0)));
         assert_eq!(usual.get(), millis(30));
         terms(&mut usual, 1, 500);
         assert_eq!(usual.get(), millis(500));
