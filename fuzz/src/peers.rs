@@ -116,6 +116,7 @@ fn signed(message: Message) -> Message {
         Message::Shard(shard) => {
             Message::Shard(Shard { proposal: NETWORK.propose(shard.proposal.header), ..shard })
         }
+        Message::Header(proposal) => Message::Header(Box::new(NETWORK.propose(proposal.header))),
         Message::Timeout { timeout: Timeout { seat, view, high, .. }, high_qc }
             if (1..4).contains(&seat.0) =>
         {

@@ -32,6 +32,10 @@ pub(crate) const KNOWN_QCS: usize = 32;
 /// Messages of the next epoch that are kept for it, from each peer, and their bytes in all.
 pub(crate) const EARLY_MESSAGES: usize = 16;
 pub(crate) const EARLY_BYTES: usize = 16 << 20;
+/// Payloads that are carried over into the next epoch, and the weight of their requests in all. They go ahead of the first
+/// leader's fair queue, so this is also all that the last leader can make it propose.
+pub(crate) const CARRIED_PAYLOADS: usize = WINDOW as usize;
+pub(crate) const CARRIED_BYTES: usize = 4 << 20;
 
 /// Reads that are with the disk at once. The rest wait their turns.
 pub(crate) const DISK_READS: usize = 512;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Payload, Position, ProvedEntries, Qc,
-    Request, SignatureShare, Timeout, View, Vote,
+    Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Payload, Position, Proposal, ProvedEntries,
+    Qc, Request, SignatureShare, Timeout, View, Vote,
 };
 
 use crate::{Shard, StateSyncMessage};
@@ -114,6 +114,8 @@ pub enum Message {
     Collect,
     /// Proof that a validator has equivocated, so that everyone can skip its views.
     Evidence(Box<Evidence>),
+    /// A block's header alone, sent ahead of its shards because the recipient probably holds the payload already.
+    Header(Box<Proposal>),
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -141,6 +143,7 @@ impl Message {
         Some(match self {
             Self::Block(block) => block.header().epoch,
             Self::Shard(shard) => shard.proposal.header.epoch,
+            Self::Header(proposal) => proposal.header.epoch,
             Self::Vote(vote) => vote.vote_data.epoch,
             Self::Certificate(ViewCertificate::Qc(qc)) => qc.vote_data.epoch,
             Self::Certificate(ViewCertificate::Tc(tc)) => tc.high_qc.vote_data.epoch,

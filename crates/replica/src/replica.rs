@@ -21,7 +21,9 @@ use crate::execution::{ExecutorHandle, Fatal, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, ProposalQueue, Unchecked};
 use crate::mode::Mode;
-use crate::ordering::{self, Collector, Content, Election, Expiry, Source, Supply, Timing, Voter};
+use crate::ordering::{
+    self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
+};
 use crate::outbox::{Outbox, stage};
 use crate::peers::{Participation, Peers, Prober, Suspicion};
 use crate::queries::{Balances, OpenCall, Reads, Routed};
@@ -304,6 +306,7 @@ impl Replica {
             }
             Message::Block(block) => self.on_block(from, block)?,
             Message::Shard(shard) => self.on_shard(from, shard)?,
+            Message::Header(proposal) => _ = self.on_header(proposal.header.reference(), &proposal)?,
             Message::Vote(vote) => self.on_vote(from, vote)?,
             Message::Certificate(ViewCertificate::Qc(qc)) => {
                 self.epoch.unverified_qcs.push(from, qc);
@@ -432,8 +435,10 @@ impl Replica {
             (Report::Executed(serial, execution, update), Some(executor)) => {
                 if let Some((at, execution)) = executor.on_executed(serial, execution, update, &mut self.out)
                 {
-                    self.epoch.tree.executed(*at, execution.ledger_head);
+                    let at = *at;
+                    self.epoch.tree.executed(at, execution.ledger_head);
                     self.mempool.on_executed(self.cx.now, &execution.entries, self.timing.qc_latency());
+                    self.carry_over(at);
                 }
             }
             (Report::Replayed(execution, update), Some(executor)) => executor.on_replayed(execution, update),
@@ -525,10 +530,6 @@ impl Replica {
     }
 
     fn forward(&mut self) {
-        // Between executing the close and committing it, no leader is known that could take a request.
-        if self.is_closed() && !self.epoch.handover.is_closing() {
-            return;
-        }
         let leader = self.next_leader();
         if self.forwarder.follow(leader) {
             self.mempool.requeue_forwarded();
@@ -545,6 +546,11 @@ impl Replica {
 
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
     fn check_proposal_queue(&mut self) {
+        if self.epoch.handover.is_closing() && self.next_leader().key == self.cx.me {
+            for payload in self.epoch.carryover.take_new() {
+                self.proposal_queue.push_carried(payload, self.cx.now, &mut self.out.rng);
+            }
+        }
         if self.proposal_queue.is_unused() {
             return;
         }
@@ -617,7 +623,7 @@ impl Replica {
     /// The place of our next block, if that block may carry requests.
     fn open_slot(&self) -> Option<Slot> {
         let parent = self.epoch.proposer.parent_for_payload(&self.cx, &self.safety, &self.timing)?;
-        (!self.is_closed()).then_some((self.safety.view(), parent))
+        Some((self.safety.view(), parent))
     }
 
     /// The body of our next block, once it is `due` and has been built.
@@ -651,7 +657,11 @@ impl Replica {
     }
 
     fn propose(&mut self, body: BlockBody) {
-        let content = Content { body, is_backlogged: self.proposal_queue.has_full_block() };
+        let handover = match self.is_closed() {
+            true => Some(HandoverBlock::AfterClose),
+            false => self.epoch.carryover.holds(body.hash).then_some(HandoverBlock::Carried),
+        };
+        let content = Content { body, is_backlogged: self.proposal_queue.has_full_block(), handover };
         let proposed =
             self.epoch.proposer.propose(&self.cx, &mut self.safety, &self.timing, content, &mut self.out);
         if proposed.is_last {
@@ -771,6 +781,9 @@ impl Replica {
         self.timing.on_header(at, header.confirm, self.cx.now);
         self.epoch.view_timer.on_header(header.view, self.cx.now);
         self.epoch.pending.admit(&self.cx, at, proposal, &sighting, &self.safety, &self.epoch.tree);
+        if let Some(payload) = self.epoch.carryover.get(header) {
+            self.epoch.pending.on_checked(at, Verdict::Valid(payload.clone()));
+        }
         Ok(self.epoch.pending.contains(at))
     }
 
@@ -1230,6 +1243,16 @@ impl Replica {
         Ok(evidence)
     }
 
+    /// Takes a block that has just been executed.
+    fn carry_over(&mut self, at: BlockRef) {
+        let Some(node) = self.epoch.tree.get(at) else { return };
+        if self.is_closed() {
+            self.epoch.carryover.keep(node.header(), &node.block.payload);
+        } else if node.header().justify.vote_data.view > View(0) {
+            self.epoch.carryover.clear();
+        }
+    }
+
     fn close_epoch(&mut self) {
         if !self.epoch.handover.is_closing()
             && let Mode::Live(executor) = &self.mode
@@ -1255,8 +1278,7 @@ impl Replica {
     fn on_own_checkpoint(&mut self, certified: CertifiedCheckpoint) {
         if self.safety.seat().is_some() {
             self.safety.mark_close_witnessed();
-            self.light_client =
-                LightClient::new(certified.checkpoint.clone()).expect("the ledger seats a sound committee");
+            self.light_client = self.epoch.handover.take_successor();
         } else if let Err(error) = self.light_client.update(certified.clone(), self.cx.now) {
             return self.on_checkpoint_rejected(&error);
         }
@@ -1783,12 +1805,14 @@ impl Replica {
     }
 
     fn supply(&self) -> Supply {
-        let (queue, is_open) = (&self.proposal_queue, !self.is_closed());
+        let queue = &self.proposal_queue;
         let is_building = self.open_slot().is_some_and(|slot| self.epoch.builder.has_begun(slot));
         Supply {
             has_full_block: queue.has_full_block(),
-            has_ready: is_building || (is_open && queue.has_ready()),
-            is_checking: is_open && queue.is_checking(),
+            has_ready: is_building || queue.has_ready(),
+            is_checking: queue.is_checking(),
+            has_carried: queue.has_carried(),
+            is_closed: self.is_closed(),
         }
     }
 

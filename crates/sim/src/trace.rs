@@ -78,6 +78,7 @@ fn summary(message: &Message) -> String {
         Message::Forward { requests, .. } => format!("Forward {:?}", requests.requests()),
         Message::Block(block) => format!("Block {}", header(block.header())),
         Message::Shard(shard) => format!("Shard {} of {}", shard.index, header(&shard.proposal.header)),
+        Message::Header(proposal) => format!("Header {}", header(&proposal.header)),
         Message::Vote(vote) => {
             format!(
                 "Vote v{} h{} {:?}",

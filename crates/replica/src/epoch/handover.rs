@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Equivocation, Hash, Qc, SeatIndex, SignatureAggregator, SignatureShare,
-    Time,
+    CertifiedCheckpoint, Checkpoint, Equivocation, Hash, LightClient, Qc, SeatIndex, SignatureAggregator,
+    SignatureShare, Time,
 };
 
 use crate::Message;
@@ -35,6 +35,14 @@ struct Closing {
     /// Our own share, once it is on record.
     share: Option<SignatureShare>,
     next_resend: Time,
+    /// Made while we wait for the others' shares, since it takes a square root for each seat's key.
+    successor: Option<LightClient>,
+}
+
+impl Closing {
+    fn make_successor(&self) -> LightClient {
+        LightClient::new(self.aggregator.subject().clone()).expect("the ledger seats a sound committee")
+    }
 }
 
 impl Handover {
@@ -52,7 +60,14 @@ impl Handover {
     pub fn on_close(&mut self, checkpoint: Checkpoint, commit_qc: Arc<Qc>, now: Time) {
         assert!(self.closing.is_none(), "an epoch closes once");
         let (digest, aggregator) = (checkpoint.digest(), SignatureAggregator::new(checkpoint));
-        self.closing = Some(Closing { aggregator, digest, commit_qc, share: None, next_resend: now });
+        self.closing =
+            Some(Closing { aggregator, digest, commit_qc, share: None, next_resend: now, successor: None });
+    }
+
+    /// A light client that starts from the [checkpoint](Self::checkpoint), and so holds the next committee.
+    pub fn take_successor(&mut self) -> LightClient {
+        let closing = self.closing.as_mut().expect("the close is committed");
+        closing.successor.take().unwrap_or_else(|| closing.make_successor())
     }
 
     /// Our share is on record, and may be sent.
@@ -105,6 +120,8 @@ impl Handover {
                 peers.connected(),
                 Message::CheckpointShare { digest: closing.digest, share, commit_proof },
             );
+        } else if closing.successor.is_none() {
+            closing.successor = Some(closing.make_successor());
         }
         None
     }

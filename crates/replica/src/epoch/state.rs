@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use epochal_consensus::{BlockSizeLimit, BlockTree, Safety};
 use epochal_protocol::{CommitProof, SeatIndex};
 
+use super::carryover::Carryover;
 use super::checkpoints::CheckpointFetcher;
 use super::early::EarlyMessages;
 use super::evidence::Accuser;
@@ -32,6 +33,7 @@ pub(crate) struct EpochState {
     pub forgers: BTreeSet<SeatIndex>,
     pub governance: Governance,
     pub handover: Handover,
+    pub carryover: Carryover,
     pub checkpoints: CheckpointFetcher,
     pub early: EarlyMessages,
 }
@@ -69,16 +71,19 @@ impl EpochState {
             forgers: BTreeSet::new(),
             governance: Governance::default(),
             handover: Handover::default(),
+            carryover: Carryover::default(),
             checkpoints: CheckpointFetcher::default(),
             early: EarlyMessages::default(),
         }
     }
 
-    /// Becomes the state of the epoch that `cx` now names, and returns the messages that came early for it. Only
-    /// accusations are carried over: one of signing two checkpoints is always made after the close.
+    /// Becomes the state of the epoch that `cx` now names, and returns the messages that came early for it. Two things
+    /// are carried over: the payloads that missed the close, and accusations, since one of signing two checkpoints is
+    /// always made after it.
     pub fn begin_next(&mut self, cx: &Context, safety: &Safety) -> EarlyMessages {
         let old = std::mem::replace(self, Self::new(cx, safety, None));
         self.governance.own_requests = old.governance.own_requests.into_accusations();
+        self.carryover = old.carryover;
         old.early
     }
 }

@@ -131,7 +131,8 @@ impl Election {
         if !Self::may_collect(cx) {
             self.role = Role::default();
         } else if out.poll_every(RENEWAL, next_renewal) {
-            out.send_all(peers.connected_seats(cx), Message::Collect);
+            // Those without a seat are asked too, so that a newcomer's first vote already goes to the collectors.
+            out.send_all(peers.connected(), Message::Collect);
         }
     }
 

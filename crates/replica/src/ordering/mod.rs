@@ -14,7 +14,7 @@ mod voter;
 pub(crate) use collector::Collector;
 pub(crate) use election::{Election, Source};
 pub(crate) use leader_updates::{send_in_place_of_vote, send_new_view};
-pub(crate) use proposer::{Content, Proposer, Supply};
+pub(crate) use proposer::{Content, HandoverBlock, Proposer, Supply};
 pub(crate) use timing::Timing;
 pub(crate) use unverified::UnverifiedQcs;
 pub(crate) use view_timer::{Expiry, ViewTimer};

@@ -39,6 +39,8 @@ struct Term {
     tip_time: Time,
     justified: Height,
     proposed_at: Option<Time>,
+    /// What the latest block had to do with a handover.
+    handover: Option<HandoverBlock>,
     /// Whether the latest block was left empty on purpose, so that the next need not wait.
     left_empty: bool,
     /// Our blocks that a client may be waiting on, and that no proposal has yet set out to commit.
@@ -60,6 +62,10 @@ pub(crate) struct Supply {
     pub has_ready: bool,
     /// More will be ready soon.
     pub is_checking: bool,
+    /// The next payload is one that missed the last epoch's close.
+    pub has_carried: bool,
+    /// Our branch has closed the epoch, so what we propose now is only spread for the next.
+    pub is_closed: bool,
 }
 
 /// What goes into the next block.
@@ -68,6 +74,16 @@ pub(crate) struct Content {
     pub body: BlockBody,
     /// Whether more full blocks are waiting.
     pub is_backlogged: bool,
+    pub handover: Option<HandoverBlock>,
+}
+
+/// A block that requests wait for in a handover. It is always confirmed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum HandoverBlock {
+    /// It follows the close, so its commit is the close's too.
+    AfterClose,
+    /// It repeats a payload of the last epoch.
+    Carried,
 }
 
 /// A block that has just been proposed.
@@ -89,8 +105,9 @@ impl Term {
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
     /// whose QC will come after the term has ended, since no block of ours will carry that QC.
-    fn wants_confirmation(&self, cx: &Context, timing: &Timing, bytes: usize, is_backlogged: bool) -> bool {
-        let is_ending = cx.now + timing.qc_latency() >= self.ends;
+    fn wants_confirmation(&self, cx: &Context, timing: &Timing, content: &Content) -> bool {
+        let (bytes, is_backlogged) = (content.body.weight, content.is_backlogged);
+        let is_ending = cx.now + timing.qc_latency() >= self.ends || content.handover.is_some();
         let is_large = bytes >= LARGE_BLOCK_BYTES && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
         match cx.tuning.confirm {
             Confirm::Never => false,
@@ -123,6 +140,7 @@ impl Proposer {
             tip_time: tree.time_of(base),
             justified: base.height,
             proposed_at: None,
+            handover: None,
             left_empty: false,
             awaited: VecDeque::new(),
             is_over: false,
@@ -168,7 +186,15 @@ impl Proposer {
         let pace = if supply.has_full_block { cx.least_pace() } else { timing.pace(cx) };
         let would_commit = term.awaited.front().is_some_and(|&awaited| awaited <= certified);
         let wait = match (supply.has_ready, would_commit) {
-            (true, _) if term.left_empty => Duration::ZERO,
+            (true, _) if term.left_empty || supply.has_carried => Duration::ZERO,
+            // The next epoch will propose all of these at once, and each costs it a QC, so they should be few.
+            (true, _)
+                if supply.is_closed
+                    && term.handover == Some(HandoverBlock::AfterClose)
+                    && !supply.has_full_block =>
+            {
+                pace.max(cx.round_trip / 2)
+            }
             // A block that leaves just after a QC carries it at once, so the QCs set the beat.
             (true, _) if certified > term.justified => pace,
             (true, _) => 2 * pace,
@@ -191,7 +217,7 @@ impl Proposer {
         cx: &Context,
         safety: &mut Safety,
         timing: &Timing,
-        Content { body, is_backlogged }: Content,
+        content: Content,
         out: &mut Outbox,
     ) -> Proposed {
         let term = self.term.as_mut().expect("a block is due only in a term");
@@ -199,8 +225,9 @@ impl Proposer {
         let has_own_qc = high_qc.vote_data.view == view;
         let last = cx.now >= term.ends && has_own_qc;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
-        let is_awaited = term.proposed_at.is_none() || !body.payload.requests().is_empty();
-        let confirm = (is_awaited || last) && term.wants_confirmation(cx, timing, body.weight, is_backlogged);
+        let is_awaited = term.proposed_at.is_none() || !content.body.payload.requests().is_empty();
+        let confirm = (is_awaited || last) && term.wants_confirmation(cx, timing, &content);
+        let Content { body, handover, .. } = content;
         let header = Header {
             epoch: cx.epoch(),
             view,
@@ -226,7 +253,7 @@ impl Proposer {
             term.confirmed_at = cx.now;
         }
         term.left_empty = term.next_is_empty(cx, safety, timing);
-        term.proposed_at = Some(cx.now);
+        (term.proposed_at, term.handover) = (Some(cx.now), handover);
         (term.tip, term.tip_time, term.is_over) = (header.reference(), header.time, header.last);
         term.unsigned = Some(body);
 
@@ -255,6 +282,10 @@ impl Proposer {
         stage("published", block.header().height);
         match shards {
             Some(shards) => {
+                // The shards still follow, since a Byzantine leader may have shown the payload to few.
+                if term.handover == Some(HandoverBlock::Carried) {
+                    out.send_all(peers.connected(), Message::Header(Box::new(block.proposal.clone())));
+                }
                 for (relay, shard) in relays.into_iter().zip(shards.under(&block.proposal)) {
                     out.send(relay, Message::Shard(shard));
                 }

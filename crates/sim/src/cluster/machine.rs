@@ -339,6 +339,7 @@ impl World {
         let proposal = match action {
             Action::Send { message: Message::Block(block), .. } if is_honest => &block.proposal,
             Action::Send { message: Message::Shard(shard), .. } if is_honest => &shard.proposal,
+            Action::Send { message: Message::Header(proposal), .. } if is_honest => proposal,
             Action::Store(Task::Append(_, block)) => &block.proposal,
             _ => return Ok(()),
         };

@@ -71,6 +71,7 @@ impl World {
             let header = match message {
                 Message::Block(block) => Some(block.header()),
                 Message::Shard(shard) => Some(&shard.proposal.header),
+                Message::Header(proposal) => Some(&proposal.header),
                 _ => None,
             };
             if let Some(header) = header {

@@ -191,6 +191,7 @@ impl<'a> Adversary<'a> {
         let header = match message {
             Message::Block(block) => block.header(),
             Message::Shard(shard) => &shard.proposal.header,
+            Message::Header(proposal) => &proposal.header,
             _ => return is_accusation(message),
         };
         header.epoch == self.forge.known.committee.epoch() && self.forge.usurped.contains(&header.view)

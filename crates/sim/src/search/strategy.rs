@@ -326,7 +326,7 @@ impl Kind {
     pub fn of(message: &Message) -> Self {
         match message {
             Message::Forward { .. } => Self::Forward,
-            Message::Block(_) | Message::Shard(_) => Self::Block,
+            Message::Block(_) | Message::Shard(_) | Message::Header(_) => Self::Block,
             Message::Vote(_) => Self::Vote,
             Message::Certificate(_) => Self::Certificate,
             Message::Timeout { .. } => Self::Timeout,

@@ -25,7 +25,7 @@ pub(super) fn name(request: &Request) -> Name {
 }
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
-/// thread never reads it. A name goes in only after its signature is verified, so a forgery keeps nothing out.
+/// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
 #[derive(Clone, Debug)]
 pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, SecretSeed>>>);
 
@@ -46,6 +46,17 @@ impl BuildHasher for SecretSeed {
 impl VerifiedNames {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(HashSet::with_hasher(SecretSeed(seed)))))
+    }
+
+    /// Adds the names of requests that are known to be valid, and returns true, unless most of them are there already.
+    pub fn add_if_mostly_new(&self, requests: &[Request]) -> bool {
+        let mut names = self.lock();
+        let repeats = requests.iter().filter(|request| names.contains(&name(request))).count();
+        let is_mostly_new = 2 * repeats < requests.len();
+        if is_mostly_new {
+            names.extend(requests.iter().map(name));
+        }
+        is_mostly_new
     }
 
     fn lock(&self) -> MutexGuard<'_, HashSet<Name, SecretSeed>> {

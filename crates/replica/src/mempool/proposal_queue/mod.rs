@@ -51,6 +51,8 @@ pub(crate) struct ProposalQueue {
     /// The requests of [`CheckedBatch`]es, and their weight.
     ready: VecDeque<Request>,
     ready_bytes: usize,
+    /// Whole payloads that missed the last epoch's close. Each makes one block, ahead of all else.
+    carried: VecDeque<Payload>,
 
     // Requests that take pairings to check go their own way, so that no transfer waits for one.
     /// One from each peer at most. No `close` is said until they are on the log, so none is ever dropped.
@@ -85,6 +87,25 @@ impl ProposalQueue {
         self.answers.push_back(answer);
     }
 
+    /// Takes a valid payload that the other validators hold too, unless most of its requests are queued already. Those
+    /// who forwarded them will do so again, and the copies are then dropped without a signature check.
+    pub fn push_carried(&mut self, payload: &Payload, now: Time, rng: &mut SeededRng) {
+        meter::note(Usage::Screen(payload.requests().len()));
+        if self.names(rng).add_if_mostly_new(payload.requests()) {
+            self.since = self.since.or(Some(now));
+            self.carried.push_back(payload.clone());
+        }
+    }
+
+    fn names(&mut self, rng: &mut SeededRng) -> &VerifiedNames {
+        self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64()))
+    }
+
+    /// Whether the next block will repeat a payload of the last epoch.
+    pub fn has_carried(&self) -> bool {
+        !self.carried.is_empty()
+    }
+
     pub fn clear(&mut self) {
         let Self { jobs, costly_job, costly_turn, .. } = *self;
         *self = Self { jobs, costly_job, costly_turn, ..Self::default() };
@@ -95,7 +116,7 @@ impl ProposalQueue {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty() || !self.ready_costly.is_empty()
+        !self.ready.is_empty() || !self.ready_costly.is_empty() || self.has_carried()
     }
 
     /// Whether a block made now would be large enough that waiting for more saves nothing.
@@ -103,8 +124,12 @@ impl ProposalQueue {
         self.ready_bytes >= FULL_BLOCK_BYTES
     }
 
-    /// Takes requests until they weigh `room`, and leaves out those that are `skipped`.
+    /// Takes requests until they weigh `room`, and leaves out those that are `skipped`. A carried payload is taken as it is,
+    /// or the others would not recognise it.
     fn take_ready(&mut self, room: usize, mut skipped: impl FnMut(&Request) -> bool) -> Vec<Request> {
+        if let Some(payload) = self.carried.pop_front() {
+            return payload.requests().to_vec();
+        }
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let mut taken: Vec<_> = self.ready_costly.drain(..costly).map(Verified::into_inner).collect();
         let mut bytes: usize = taken.iter().map(Request::weight).sum();
@@ -175,7 +200,7 @@ impl ProposalQueue {
 
     fn next_job(&mut self, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
-        let names = self.names.get_or_insert_with(|| VerifiedNames::new(rng.next_u64())).clone();
+        let names = self.names(rng).clone();
         BatchCheck { slices: self.unchecked.take(room), names }
     }
 
