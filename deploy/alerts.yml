@@ -74,7 +74,7 @@ groups:
         annotations: {summary: "A roll call has been open for ten minutes."}
 
       - alert: EpochalTimeouts
-        expr: rate(epochal_milestones_total{milestone="timed_out"}[5m]) > 0.1
+        expr: rate(epochal_milestones_total{milestone="timed_out"}[5m]) > 0.4
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Views keep ending in timeouts."}

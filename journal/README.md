@@ -27,7 +27,7 @@ a transfer's. The files and types that they name may have moved.
 | 024 | [How often to propose, and how many blocks to keep in flight](024-pace-and-window.md) | Revised by [032](032-pace-under-shortage.md) |
 | 025 | [What sets the tail: changes of leader, and overload](025-terms-and-overload.md) | Revised by [030](030-terms-and-failed-leaders.md) (leaders), [027](027-silence-and-overload.md) (overload) and [049](049-shares-by-member.md) (serving blocks) |
 | 026 | [A second vote to commit, where it pays](026-confirmations.md) | Revised by [075](075-collectors.md) |
-| 030 | [How long a term lasts, how a dead leader is passed over, and two stalls](030-terms-and-failed-leaders.md) | The failure detector is revised by [075](075-collectors.md) |
+| 030 | [How long a term lasts, how a dead leader is passed over, and two stalls](030-terms-and-failed-leaders.md) | The failure detector is revised by [075](075-collectors.md), and the length of a term by [090](090-short-terms.md) |
 | 032 | [What a leader should do when processors are short, and what holds it up when they are not](032-pace-under-shortage.md) | |
 | 033 | [Near relays, and copies that give way](033-distance-and-copies.md) | |
 | 037 | [Slow leaders, by nature and on purpose](037-slow-leaders.md) | |
@@ -35,9 +35,11 @@ a transfer's. The files and types that they name may have moved.
 | 048 | [Validity rules, not eviction, bound an uncommitted chain](048-uncommitted-chains.md) | |
 | 066 | [The leader handles batches, and blocks grow with the rate](066-batches-at-the-leader.md) | |
 | 067 | [Compact blocks and a faster log tree, with no change for clients](067-compact-blocks.md) | |
-| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | |
+| 075 | [A collector of votes in every site, and noticing a frozen leader](075-collectors.md) | Terms are shortened by [090](090-short-terms.md) |
 | 080 | [A ceiling on a turn](080-a-ceiling-on-a-turn.md) | |
 | 084 | [Certificates and blocks that are shown to some and not to others](084-shown-to-some-and-not-to-others.md) | |
+| 089 | [Overlapping the handover](089-overlapping-the-handover.md) | |
+| 090 | [Short terms, and a length that all agree on](090-short-terms.md) | |
 | 078 | [Why slow validators fell behind](078-slow-validators.md) | |
 
 ## Handover, keys and membership

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochal_consensus::{Keyring, Signed};
-use epochal_protocol::{Checkpoint, Committee, Epoch, PublicKey, Qc, SecretKey, Time, View, VotingSecret};
+use epochal_protocol::{
+    Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
+};
 use epochal_replica::{Action, Call, Event, Message, Milestone, Replica, Task, TaskResult, Tuning};
 
 use crate::long_chain::LongChain;
@@ -38,6 +40,8 @@ pub struct ByzantineNode {
     pub(crate) long_chain: Option<LongChain>,
     /// The last view in which it amplified.
     pub(crate) amplified: Option<(Epoch, View)>,
+    /// The view of its latest early block, and the height of that block's parent.
+    pub(crate) early_block: Option<(Epoch, View, Height)>,
     pub(crate) signers: Signers,
     /// The replica's configured grace period, which `whisper` overrides while it lasts.
     grace_ms: u64,
@@ -70,6 +74,7 @@ impl ByzantineNode {
             hides_commit: false,
             long_chain: None,
             amplified: None,
+            early_block: None,
             signers: Signers::default(),
             grace_ms: tuning.grace_ms,
             stuffing: Stuffing::default(),

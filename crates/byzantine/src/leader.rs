@@ -127,6 +127,12 @@ impl ByzantineNode {
         // The early block builds on the justified one, which every peer already holds.
         let (view, base) = (header.view.next(), header.justify.vote_data.block);
         if self.tells(Lie::EarlyBlocks) && self.leads(view) && header.justify.vote_data.view == header.view {
+            // A second block in one place would prove it an equivocator, and nobody would look at its views again.
+            let place = Some((header.epoch, view, base.height));
+            if place <= self.early_block {
+                return;
+            }
+            self.early_block = place;
             let early =
                 Header { view, height: base.height.next(), parent: base.id, last: false, ..header.clone() };
             self.sign_block(early, Payload::default())

@@ -1,8 +1,8 @@
 //! The pacemaker, in HotStuff's sense: it decides when to time out in a view, and collects timeouts into a
 //! TC.
 //!
-//! It affects only liveness. The view timeout follows the measured time between QCs, and backs off
-//! exponentially after repeated failures, so that it comes to exceed the network's real delay (within the cap
+//! It affects only liveness. The caller estimates the timeouts from the latency of QCs. Here they back off
+//! exponentially after repeated failures, so that they come to exceed the network's real delay (within the cap
 //! below). Byzantine leaders can slow QCs and fail views at will, so both work only below [`Timeouts::ceiling`].
 
 use std::collections::BTreeMap;
@@ -20,14 +20,10 @@ const BAD_LUCK: u32 = 3;
 const MAX_BACK_OFF: u32 = 5;
 /// The back-off counter is in fixed point. This is what one view adds if it lasts its full timeout.
 const WHOLE: u32 = 10_000;
-/// The largest factor by which a slow QC interval can stretch the timeout.
-const MAX_STRETCH: u32 = 4;
 /// How many waits a leader that has proposed is given for its first QC. The last leader may have kept its blocks from
 /// validators whose votes are now needed, and catching up takes them several round trips. A Byzantine leader gains
 /// nothing, since the limit on its turn stays as it is.
 const FIRST_QC_WAITS: u32 = 3;
-/// The cap on one sample of the QC interval. A longer gap is an outage, and would distort the mean.
-const MAX_ROUND: Duration = Duration::from_secs(1);
 
 /// The base timeouts of a view, before any back-off.
 #[derive(Clone, Copy, Debug)]
@@ -36,9 +32,9 @@ pub struct Timeouts {
     pub stall: Duration,
     /// How long a leader's term lasts, however well it progresses.
     pub term: Duration,
-    /// The limit on the term plus the grace in which to end it. It does not grow with the QC interval,
-    /// because a Byzantine leader controls that interval.
-    pub turn: Duration,
+    /// How long after its term a leader may take to have its `last` block certified. It must not grow with that
+    /// leader's own QC latency, which a Byzantine leader controls.
+    pub grace: Duration,
     /// The limit on a turn or a wait after the back-off. Byzantine leaders alone must be unable to raise it.
     pub ceiling: Duration,
     /// How long a QC would take if every validator were as slow as this one. No timeout is shorter than this.
@@ -52,8 +48,6 @@ pub struct Pacemaker {
     entered: Time,
     progressed: Time,
     stage: Stage,
-    /// A running mean of the time from one QC to the next.
-    round: Duration,
     /// How many views have failed lately, in units of [`WHOLE`].
     backoff: u32,
     /// When we gave up on this view, if we have, and the wait that applied.
@@ -77,7 +71,6 @@ impl Pacemaker {
             entered: now,
             progressed: now,
             stage: Stage::Entered,
-            round: Duration::ZERO,
             backoff: 0,
             failing: None,
             timeouts: BTreeMap::new(),
@@ -113,9 +106,8 @@ impl Pacemaker {
         self.stage = self.stage.max(Stage::Proposed);
     }
 
-    /// Notes that the high QC rose, which restarts the stall timer and samples the QC interval.
+    /// Notes that the high QC rose, which restarts the stall timer.
     pub fn progress(&mut self, now: Time) {
-        self.round = (7 * self.round + (now - self.progressed).min(MAX_ROUND)) / 8;
         (self.progressed, self.stage) = (now, Stage::Certified);
     }
 
@@ -134,9 +126,7 @@ impl Pacemaker {
 
     /// The current stall timeout: how long a leader, or a peer that was pinged, may be silent.
     pub fn wait(&self, view_timeouts: Timeouts) -> Duration {
-        self.back_off((3 * self.round).clamp(view_timeouts.stall, MAX_STRETCH * view_timeouts.stall))
-            .min(view_timeouts.ceiling)
-            .max(view_timeouts.least)
+        self.back_off(view_timeouts.stall).min(view_timeouts.ceiling).max(view_timeouts.least)
     }
 
     /// Lengthens a duration by the current back-off.
@@ -152,13 +142,13 @@ impl Pacemaker {
 
     /// When to time out: once the leader has stalled or has overstayed its term, whichever comes first.
     pub fn deadline(&self, view_timeouts: Timeouts) -> Time {
-        let wait = self.wait(view_timeouts);
-        let turn =
-            (view_timeouts.term + 2 * wait).min(self.back_off(view_timeouts.turn)).min(view_timeouts.ceiling);
-        // Opening a term and ending it take three QCs.
-        let turn = turn.max(view_timeouts.term + 3 * view_timeouts.least);
+        let Timeouts { stall, term, grace, ceiling, least } = view_timeouts;
+        // Opening a term and ending it take two QCs, and each gets what the back-off has added to the wait for one.
+        let turn = (term + grace + 2 * (self.back_off(stall) - stall)).min(ceiling);
+        // Our own delays excuse a third, for the block that the view builds on.
+        let turn = turn.max(term + 3 * least);
         let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };
-        (self.progressed + waits * wait).min(self.entered + turn)
+        (self.progressed + waits * self.wait(view_timeouts)).min(self.entered + turn)
     }
 
     /// Whether this timeout would be counted, and so is worth verifying. It must report no higher a QC than we hold,

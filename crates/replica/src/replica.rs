@@ -589,9 +589,6 @@ impl Replica {
         if !self.epoch.proposer.has_term() && has_base && !self.declines_to_lead() {
             self.begin_term();
         }
-        if self.timing.should_yield() {
-            self.epoch.proposer.yield_early(&self.cx, self.epoch.view_timer.entered());
-        }
         let due = self.epoch.proposer.next_due(&self.cx, &self.safety, &self.timing, self.supply());
         if let Some(due) = due
             && let Some(body) = self.next_body(due)
@@ -602,12 +599,15 @@ impl Replica {
     }
 
     fn begin_term(&mut self) {
-        if let certificate @ ViewCertificate::Tc(_) = self.safety.view_certificate() {
-            self.out
-                .send_all(self.peers.connected_seats(&self.cx), Message::Certificate(certificate.clone()));
-        }
         let ends = self.epoch.view_timer.term_ends(&self.cx, &self.timing);
-        self.epoch.proposer.begin_term(&self.safety, &self.epoch.tree, ends);
+        self.epoch.proposer.begin_term(
+            &self.cx,
+            &self.safety,
+            &self.epoch.tree,
+            ends,
+            &self.peers,
+            &mut self.out,
+        );
         for answer in self.epoch.governance.roll_call.heard() {
             self.proposal_queue.push_answer(answer.clone(), self.cx.now);
         }
@@ -661,7 +661,7 @@ impl Replica {
             true => Some(HandoverBlock::AfterClose),
             false => self.epoch.carryover.holds(body.hash).then_some(HandoverBlock::Carried),
         };
-        let content = Content { body, is_backlogged: self.proposal_queue.has_full_block(), handover };
+        let content = Content { body, left: self.supply(), handover };
         let proposed =
             self.epoch.proposer.propose(&self.cx, &mut self.safety, &self.timing, content, &mut self.out);
         if proposed.is_last {
@@ -708,15 +708,13 @@ impl Replica {
         Ok(())
     }
 
-    /// A leader sends everyone the QCs of its view that they should not wait for, whoever made them. A collector sends
-    /// its neighbours every QC that it makes.
     fn announce(&mut self, qc: &Qc, source: Source) {
         let EpochState { collector, tree, .. } = &mut self.epoch;
-        if self.cx.leads(qc.vote_data.view) && collector.announces(&self.cx, &self.safety, tree, qc) {
-            self.out.send_all(self.peers.connected(), Message::certificate(qc));
-        } else if source == Source::Own && self.election.is_collector() {
-            self.out.send_all(self.peers.neighbours(&self.cx), Message::certificate(qc));
-        }
+        let to = match collector.is_for_everyone(&self.cx, &self.safety, tree, qc) {
+            true => self.peers.connected(),
+            false => self.election.qc_recipients(&self.cx, &self.peers, source),
+        };
+        self.out.send_all(to, Message::certificate(qc));
         ordering::send_in_place_of_vote(&self.cx, &self.safety, qc, source, &mut self.out);
     }
 
@@ -778,8 +776,8 @@ impl Replica {
         }
         let proposal = proposal.verify(&self.cx.committee)?;
         self.verify_qc(&header.justify)?;
-        self.timing.on_header(at, header.confirm, self.cx.now);
-        self.epoch.view_timer.on_header(header.view, self.cx.now);
+        self.timing.on_header(at, header, self.safety.view(), self.cx.now);
+        self.epoch.view_timer.on_header(header, self.cx.now);
         self.epoch.pending.admit(&self.cx, at, proposal, &sighting, &self.safety, &self.epoch.tree);
         if let Some(payload) = self.epoch.carryover.get(header) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload.clone()));
@@ -837,15 +835,8 @@ impl Replica {
     // ---- Voting, certificates and views ----
 
     fn vote(&mut self) {
-        let candidates = Voter::candidates(&self.cx, &self.safety, &self.epoch.tree);
-        if candidates.is_empty() || !self.can_vote() || self.safety.has_timed_out() {
-            return;
-        }
-        for candidate in candidates {
-            if !self.out.poll(candidate.not_before) || candidate.awaits_execution {
-                break;
-            }
-            Voter::vote(&mut self.safety, &self.epoch.tree, candidate.at, &mut self.out);
+        if self.can_vote() {
+            Voter::vote(&self.cx, &mut self.safety, &self.epoch.tree, &mut self.out);
         }
     }
 
@@ -855,16 +846,10 @@ impl Replica {
         }
     }
 
-    /// A vote goes to its view's leader and to the collectors. One on a `last` block also goes to the next leader, whose
-    /// view its QC opens.
     fn send_vote(&mut self, vote: Vote) {
         let voted = vote.vote_data;
         stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
-        let mut to = self.election.recipients(&self.cx, &self.peers);
-        to.push(self.cx.leader(voted.view));
-        to.extend((voted.last && !voted.is_confirmation()).then(|| self.cx.leader(voted.view.next())));
-        to.sort_unstable();
-        to.dedup();
+        let mut to = self.election.vote_recipients(&self.cx, &self.peers, &voted);
         let is_for_us = to.contains(&self.cx.me);
         self.participation.on_vote(
             &self.cx.committee,
@@ -902,20 +887,13 @@ impl Replica {
     ) -> Result<(), Invalid> {
         match certificate {
             ViewCertificate::Qc(qc) if Voter::is_news(&self.safety, &qc) => {
-                let source = match from {
-                    Some(from) if from == self.cx.leader(qc.vote_data.view) => Source::Leader(from),
-                    Some(from) => Source::Collector(from),
-                    None => Source::Carried,
-                };
+                let source = Source::of(&self.cx, from, &qc);
                 self.observe_qc(Qc::clone(&qc).verify(&self.cx.committee)?, source);
             }
-            ViewCertificate::Qc(_) => {}
-            ViewCertificate::Tc(tc) => {
-                let (opens, view) = (tc.view.next(), self.safety.view());
-                if opens > view || (opens == view && self.safety.lowers_floor(tc.highest_reported())) {
-                    self.observe_tc(Tc::clone(&tc).verify(&self.cx.committee)?);
-                }
+            ViewCertificate::Tc(tc) if Voter::is_tc_news(&self.safety, &tc) => {
+                self.observe_tc(Tc::clone(&tc).verify(&self.cx.committee)?);
             }
+            _ => {}
         }
         Ok(())
     }
@@ -938,13 +916,13 @@ impl Replica {
             self.election.on_qc(&self.cx, source, &self.peers);
         }
         if qc.rank() > self.safety.high_qc().rank() {
-            if !qc.vote_data.is_confirmation() {
-                let commits_entries = ordering::commits_entries(&self.cx, &self.safety, &qc);
-                self.timing.on_qc(&self.cx, &qc, commits_entries, &self.safety, self.epoch.view_timer.view());
-            }
+            self.timing.on_qc(&self.cx, &qc, source, &self.safety);
             // The QCs that a node meets while it starts up may be of any age.
             if self.is_ready() {
-                self.participation.on_qc(&self.cx.committee, &qc, &self.cx.me, self.cx.now);
+                self.participation.on_qc(&self.cx.committee, &qc, self.cx.now);
+                if source != Source::Own {
+                    self.participation.on_qc_of_a_peer(&self.cx.committee, &qc, &self.cx.me, self.cx.now);
+                }
             }
             if qc.vote_data.view >= self.safety.view() {
                 self.epoch.view_timer.on_progress(self.cx.now);
@@ -990,9 +968,9 @@ impl Replica {
             return;
         }
         let leader = self.cx.leader(self.safety.view());
+        let waiting = self.has_requests_in_flight();
         if leader != self.cx.me
-            && self.has_requests_in_flight()
-            && self.epoch.view_timer.poll_probe(&self.cx, &self.timing, &mut self.out)
+            && self.epoch.view_timer.poll_probe(&self.cx, &self.timing, waiting, &mut self.out)
         {
             self.ping(vec![leader]);
         }
@@ -1001,7 +979,7 @@ impl Replica {
         else {
             return;
         };
-        if expiry == Expiry::NoProgress && self.has_requests_in_flight() {
+        if expiry == Expiry::NoProgress && waiting {
             self.epoch.block_size.abandoned();
         }
         self.time_out();
@@ -1811,17 +1789,15 @@ impl Replica {
             has_full_block: queue.has_full_block(),
             has_ready: is_building || queue.has_ready(),
             is_checking: queue.is_checking(),
+            awaits_first_check: queue.awaits_first_check(),
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),
         }
     }
 
-    /// The present leader takes no more requests once its `last` block has been executed.
     fn next_leader(&self) -> Leader {
-        let view = self.safety.view();
-        let tip = self.mode.executor().and_then(ExecutorHandle::tip).and_then(|tip| self.epoch.tree.get(tip));
-        let is_term_over = tip.is_some_and(|tip| tip.header().last && tip.header().view == view);
-        let first = View(view.0.saturating_add(is_term_over.into()));
+        let executed = self.mode.executor().and_then(ExecutorHandle::tip);
+        let first = Voter::first_open_view(&self.safety, &self.epoch.tree, executed);
         Leader::next(&self.cx, first, self.epoch.handover.checkpoint(), |leader| {
             self.suspicion_of(leader).is_none()
         })
@@ -1852,11 +1828,7 @@ impl Replica {
     /// In blocks of this view that are not certified, or with us and so with the leader.
     fn has_requests_in_flight(&self) -> bool {
         let EpochState { tree, pending, .. } = &self.epoch;
-        let (view, certified) = (self.safety.view(), self.safety.high_qc().rank());
-        let mut headers = tree.ancestry(tree.head()).map(|node| node.header()).chain(pending.headers());
-        !self.mempool.is_empty()
-            || headers
-                .any(|header| header.view == view && header.rank() > certified && header.payload_len > 0)
+        !self.mempool.is_empty() || Voter::has_uncertified_payload(&self.safety, tree, pending.headers())
     }
 
     fn peer_status(&self) -> PeerStatus {

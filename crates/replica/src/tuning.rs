@@ -12,7 +12,7 @@ use crate::StateSyncTuning;
 pub struct Tuning {
     /// How long validators wait for a new QC before they time out. It grows with distance and with QC latency.
     pub timeout_ms: u64,
-    /// A leader's term: how long it proposes before it hands over. It grows with distance.
+    /// A leader's term: how long it proposes before it hands over. It grows to five QC latencies, if that is longer.
     pub term_ms: u64,
     /// The time between empty blocks on an idle network.
     pub heartbeat_ms: u64,
@@ -60,7 +60,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             timeout_ms: 400,
-            term_ms: 1000,
+            term_ms: 250,
             heartbeat_ms: 250,
             pace_us: None,
             window: None,

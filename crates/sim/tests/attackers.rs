@@ -186,14 +186,15 @@ fn turn_of_a_napping_leader(mut nap: Duration, growth: Duration) -> Verdict<Dura
 }
 
 /// Voters allow for the rounds that they measure, and a leader decides how long its own rounds take. A sudden nap leaves
-/// a ping unanswered. Naps that grow gently outgrow that timeout, so it outlasts its term only by stretching their patience.
+/// a ping unanswered. Naps that grow gently outgrow that timeout, but do not lengthen the leader's turn.
 #[test]
 fn a_leader_that_grows_ever_slower_is_ousted_in_time() -> Verdict {
     let sudden = turn_of_a_napping_leader(ms(300), ms(100))?;
     assert!(sudden < ms(500), "it lasted {sudden:?}");
 
     let turn = turn_of_a_napping_leader(ms(120), ms(10))?;
-    assert!(turn > ms(1500), "it stretched nobody's patience, and lasted {turn:?}");
-    assert!(turn < ms(2500), "it lasted {turn:?}");
+    let Tuning { term_ms, timeout_ms, .. } = Tuning::default();
+    assert!(turn > ms(term_ms + timeout_ms), "it was ousted for a nap, and lasted {turn:?}");
+    assert!(turn < ms(term_ms + timeout_ms + 200), "it lasted {turn:?}");
     Ok(())
 }

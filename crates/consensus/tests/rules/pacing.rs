@@ -6,10 +6,12 @@ use epochal_protocol::*;
 
 use crate::stage::{Stage, secret};
 
+/// Longer than any turn without a back-off.
+const LONG: Duration = Duration::from_secs(4);
 const TIMEOUTS: Timeouts = Timeouts {
     stall: Duration::from_millis(100),
     term: Duration::from_secs(1),
-    turn: Duration::from_secs(4),
+    grace: Duration::from_millis(200),
     ceiling: Duration::MAX,
     least: Duration::ZERO,
 };
@@ -59,17 +61,18 @@ fn only_the_first_qc_of_a_leader_that_has_proposed_may_take_three_waits() {
 #[test]
 fn even_the_longest_turn_grows_while_views_keep_failing() {
     let (mut pacemaker, view_timeouts) =
-        (Pacemaker::new(View(1), Time(0)), Timeouts { stall: TIMEOUTS.turn * 2, ..TIMEOUTS });
-    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + view_timeouts.turn);
+        (Pacemaker::new(View(1), Time(0)), Timeouts { stall: LONG * 2, ..TIMEOUTS });
+    let turn = view_timeouts.term + view_timeouts.grace;
+    assert_eq!(pacemaker.deadline(view_timeouts), Time(0) + turn);
     fail(&mut pacemaker, view_timeouts, 4, view_timeouts.stall);
-    assert!(pacemaker.deadline(view_timeouts) > pacemaker.entered() + view_timeouts.turn);
+    assert!(pacemaker.deadline(view_timeouts) > pacemaker.entered() + turn);
 }
 
 #[test]
 fn no_number_of_failed_views_lengthens_a_term_or_takes_a_turn_past_the_ceiling() {
-    let view_timeouts = Timeouts { stall: TIMEOUTS.term, ceiling: TIMEOUTS.turn, ..TIMEOUTS };
+    let view_timeouts = Timeouts { stall: TIMEOUTS.term, ceiling: LONG, ..TIMEOUTS };
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
-    fail(&mut pacemaker, view_timeouts, 100, view_timeouts.turn);
+    fail(&mut pacemaker, view_timeouts, 100, LONG);
     pacemaker.progress(pacemaker.entered() + view_timeouts.stall);
     assert_eq!(pacemaker.wait(view_timeouts), view_timeouts.ceiling);
     assert_eq!(pacemaker.term_ends(view_timeouts), pacemaker.entered() + view_timeouts.term);
@@ -97,7 +100,7 @@ fn a_rush_of_skipped_views_backs_off_only_by_the_time_that_it_took() {
 #[test]
 fn one_commit_does_not_undo_a_back_off_and_several_do() {
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
-    fail(&mut pacemaker, TIMEOUTS, 100, TIMEOUTS.turn);
+    fail(&mut pacemaker, TIMEOUTS, 100, LONG);
     pacemaker.decay();
     assert!(pacemaker.wait(TIMEOUTS) > 4 * TIMEOUTS.stall);
     (0..8).for_each(|_| pacemaker.decay());
@@ -117,7 +120,7 @@ fn a_view_that_is_slow_to_leave_backs_off_at_once_but_an_outage_no_further() {
 
 #[test]
 fn a_validator_that_is_slow_itself_waits_as_long_for_the_leader() {
-    let view_timeouts = Timeouts { least: 2 * TIMEOUTS.turn, ..TIMEOUTS };
+    let view_timeouts = Timeouts { least: 2 * LONG, ..TIMEOUTS };
     assert_eq!(Pacemaker::new(View(1), Time(0)).deadline(view_timeouts), Time(0) + view_timeouts.least);
 }
 

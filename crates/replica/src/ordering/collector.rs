@@ -60,10 +60,13 @@ impl Collector {
         self.votes.retain(|rank, is_confirmation| is_open(safety, rank, is_confirmation));
     }
 
-    /// Whether to send everyone a new QC of a view that we led. The next block will carry it too, but receipts,
-    /// confirmations and the next leader should not wait for that.
-    pub fn announces(&mut self, cx: &Context, safety: &Safety, tree: &BlockTree, qc: &Qc) -> bool {
+    /// Whether to send everyone a new QC, whoever made it, because we led its view. The next block will carry it too, but
+    /// receipts, confirmations and the next leader should not wait for that.
+    pub fn is_for_everyone(&mut self, cx: &Context, safety: &Safety, tree: &BlockTree, qc: &Qc) -> bool {
         let certified = &qc.vote_data;
+        if !cx.leads(certified.view) {
+            return false;
+        }
         let is_awaited = certified.last
             || certified.is_confirmation()
             || commits_entries(cx, safety, qc)

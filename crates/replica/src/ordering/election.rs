@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochal_protocol::{Domain, Hash, PublicKey, Time};
+use epochal_protocol::{Domain, Hash, PublicKey, Qc, Time, VoteData};
 
 use crate::Message;
 use crate::context::Context;
@@ -63,6 +63,17 @@ pub(crate) enum Source {
     Carried,
 }
 
+impl Source {
+    /// The source of a QC that a peer has sent alone, or that came inside another message.
+    pub fn of(cx: &Context, sent_alone_by: Option<PublicKey>, qc: &Qc) -> Self {
+        match sent_alone_by {
+            Some(peer) if peer == cx.leader(qc.vote_data.view) => Self::Leader(peer),
+            Some(peer) => Self::Collector(peer),
+            None => Self::Carried,
+        }
+    }
+}
+
 /// Lower is better. Nobody can choose a key for it, since the checkpoint that names the keys is part of the hash.
 fn priority(cx: &Context, validator: &PublicKey) -> Hash {
     Domain::COLLECTOR.digest(&(cx.committee.checkpoint(), validator))
@@ -80,15 +91,25 @@ impl Election {
         }
     }
 
-    /// The collectors to which our votes go, which may include ourselves.
-    pub fn recipients(&self, cx: &Context, peers: &Peers) -> Vec<PublicKey> {
+    /// A vote goes to the collectors and to its view's leader, which may include ourselves. One on a `last` block also goes
+    /// to the next leader, whose view its QC opens.
+    pub fn vote_recipients(&self, cx: &Context, peers: &Peers, voted: &VoteData) -> Vec<PublicKey> {
         let mut recipients: Vec<_> = self.live_collectors(cx, peers).collect();
         if recipients.len() > MAX_COLLECTORS {
             recipients.sort_by_cached_key(|collector| priority(cx, collector));
             recipients.truncate(MAX_COLLECTORS);
         }
         recipients.extend(self.is_collector().then_some(cx.me));
+        recipients.push(cx.leader(voted.view));
+        recipients.extend((voted.last && !voted.is_confirmation()).then(|| cx.leader(voted.view.next())));
+        recipients.sort_unstable();
+        recipients.dedup();
         recipients
+    }
+
+    /// A collector sends its neighbours every QC that it makes.
+    pub fn qc_recipients(&self, cx: &Context, peers: &Peers, source: Source) -> Vec<PublicKey> {
+        if source == Source::Own && self.is_collector() { peers.neighbours(cx) } else { Vec::new() }
     }
 
     /// Takes the source of a QC that was news to us.

@@ -18,4 +18,7 @@ pub(crate) use proposer::{Content, HandoverBlock, Proposer, Supply};
 pub(crate) use timing::Timing;
 pub(crate) use unverified::UnverifiedQcs;
 pub(crate) use view_timer::{Expiry, ViewTimer};
-pub(crate) use voter::{Voter, commits_entries};
+pub(crate) use voter::Voter;
+
+#[cfg(test)]
+mod tests;

@@ -15,8 +15,6 @@ use crate::outbox::{Outbox, stage};
 use crate::peers::Peers;
 use crate::{Confirm, Message};
 
-/// Even a slow leader serves a tenth of its term. A shorter spell of slowness is not worth a change of leader.
-const SHORTEST_TERM_DIVISOR: u32 = 10;
 /// Beside checking a block of this many bytes, one more pairing is little, however scarce processors are.
 const LARGE_BLOCK_BYTES: usize = 192 << 10;
 /// Where large blocks follow one another fast, confirming no more often than this keeps the cost to a few percent.
@@ -62,6 +60,8 @@ pub(crate) struct Supply {
     pub has_ready: bool,
     /// More will be ready soon.
     pub is_checking: bool,
+    /// Nothing has been checked yet for this term.
+    pub awaits_first_check: bool,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -72,8 +72,8 @@ pub(crate) struct Supply {
 #[derive(Debug)]
 pub(crate) struct Content {
     pub body: BlockBody,
-    /// Whether more full blocks are waiting.
-    pub is_backlogged: bool,
+    /// What is left in the queue.
+    pub left: Supply,
     pub handover: Option<HandoverBlock>,
 }
 
@@ -94,6 +94,15 @@ pub(crate) struct Proposed {
     pub signed: Result<Option<Proposal>, SafetyError>,
 }
 
+impl Supply {
+    /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
+    /// good order, so would every other, and nothing would ever commit. It stays until it has placed some, or until it is
+    /// timed out, which makes the next leader's batches smaller.
+    fn lets_term_end(self) -> bool {
+        !self.awaits_first_check
+    }
+}
+
 impl Term {
     /// A view's first block is empty if the validity rules demand it. After a timeout it is empty in any case, because
     /// all that is uncommitted waits for its QC.
@@ -106,7 +115,7 @@ impl Term {
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
     /// whose QC will come after the term has ended, since no block of ours will carry that QC.
     fn wants_confirmation(&self, cx: &Context, timing: &Timing, content: &Content) -> bool {
-        let (bytes, is_backlogged) = (content.body.weight, content.is_backlogged);
+        let (bytes, is_backlogged) = (content.body.weight, content.left.has_full_block);
         let is_ending = cx.now + timing.qc_latency() >= self.ends || content.handover.is_some();
         let is_large = bytes >= LARGE_BLOCK_BYTES && cx.now - self.confirmed_at >= LARGE_BLOCK_PERIOD;
         match cx.tuning.confirm {
@@ -129,8 +138,19 @@ impl Proposer {
         self.term.as_ref().is_some_and(|term| !term.is_over)
     }
 
-    /// Begins a term on the high QC's block, which must be in the tree.
-    pub fn begin_term(&mut self, safety: &Safety, tree: &BlockTree, ends: Time) {
+    /// Begins a term on the high QC's block, which must be in the tree. After a timeout, voters need our TC to accept it.
+    pub fn begin_term(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        tree: &BlockTree,
+        ends: Time,
+        peers: &Peers,
+        out: &mut Outbox,
+    ) {
+        if let certificate @ ViewCertificate::Tc(_) = safety.view_certificate() {
+            out.send_all(peers.connected_seats(cx), Message::Certificate(certificate.clone()));
+        }
         let base = safety.high_qc().vote_data.block;
         assert!(self.term.is_none() && tree.holds(base));
         self.term = Some(Term {
@@ -154,14 +174,6 @@ impl Proposer {
     pub fn resign(&mut self, now: Time) {
         if let Some(term) = &mut self.term {
             term.ends = now;
-        }
-    }
-
-    /// Ends as early as is worthwhile a term whose view was `entered` at this time.
-    pub fn yield_early(&mut self, cx: &Context, entered: Time) {
-        if let Some(term) = &mut self.term {
-            let shortest = Duration::from_millis(cx.tuning.term_ms) / SHORTEST_TERM_DIVISOR;
-            term.ends = term.ends.min(entered + shortest);
         }
     }
 
@@ -203,7 +215,11 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc { term.ends.min(previous + wait) } else { previous + wait })
+        Some(if has_own_qc && supply.lets_term_end() {
+            term.ends.min(previous + wait)
+        } else {
+            previous + wait
+        })
     }
 
     /// The parent of the next block, if that block may carry requests.
@@ -223,7 +239,7 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
-        let last = cx.now >= term.ends && has_own_qc;
+        let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
         let is_awaited = term.proposed_at.is_none() || !content.body.payload.requests().is_empty();
         let confirm = (is_awaited || last) && term.wants_confirmation(cx, timing, &content);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_consensus::{Pacemaker, Timeouts};
-use epochal_protocol::{Invalid, Qc, Tc, Time, Timeout, Verified, View};
+use epochal_protocol::{Header, Invalid, Qc, Tc, Time, Timeout, Verified, View};
 
 use super::timing::Timing;
 use super::turn_ceiling::TurnCeiling;
@@ -13,9 +13,12 @@ use crate::peers::Suspicion;
 
 /// The longest QC latency that timeouts and terms allow for.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
+/// A change of leader stops proposals for about one round, so a term lasts at least this many, up to a limit.
+const ROUNDS_IN_A_TERM: u32 = 5;
+const MAX_GROWN_TERM: Duration = Duration::from_millis(1400);
 /// All that slow rounds and failed views may add to one leader's turn, so that one Byzantine leader cannot cost a client
 /// five seconds. Only the [`TurnCeiling`] allows more.
-const MAX_EXTENSION: Duration = Duration::from_millis(2200);
+const MAX_EXTENSION: Duration = Duration::from_millis(3000);
 /// A round passes through about this many threads and disks, one after another.
 const DELAYS_IN_A_ROUND: u32 = 5;
 /// The longest round that our own delays excuse, until views fail. A turn lasts three such rounds and a term, so a
@@ -40,6 +43,8 @@ pub(crate) struct ViewTimer {
     quiet_since: Time,
     /// How many commits have reduced the back-off in this view.
     commits: u32,
+    /// When a block with requests was last seen.
+    payload_seen: Time,
 }
 
 /// Why a timeout must be sent.
@@ -62,6 +67,7 @@ impl ViewTimer {
             resend_at: None,
             quiet_since: now,
             commits: 0,
+            payload_seen: Time(0),
         }
     }
 
@@ -77,16 +83,16 @@ impl ViewTimer {
     /// The timeouts before any back-off. Slow rounds excuse a leader's silences, but only those under earlier leaders
     /// lengthen its turn, since it decides how long its own take.
     pub fn timeouts(&self, cx: &Context, timing: &Timing) -> Timeouts {
-        let round = timing.qc_latency().min(MAX_ALLOWANCE);
-        let usual = timing.usual_qc_latency().min(MAX_ALLOWANCE);
-        let stall = Duration::from_millis(cx.tuning.timeout_ms) + cx.round_trip;
-        let term = Duration::from_millis(cx.tuning.term_ms) + 4 * cx.round_trip;
-        let term = term.saturating_sub(self.overtime.min(2 * stall));
+        let timeout = Duration::from_millis(cx.tuning.timeout_ms) + cx.round_trip;
+        let wait_for_qc = |latency: Duration| timeout + 2 * latency.min(MAX_ALLOWANCE);
+        let (configured, usual) = (Duration::from_millis(cx.tuning.term_ms), timing.usual_round());
+        let (term, grace) =
+            (configured.max((ROUNDS_IN_A_TERM * usual).min(MAX_GROWN_TERM)), wait_for_qc(usual));
         Timeouts {
-            stall: stall + 2 * round,
-            term: term + 2 * usual,
-            turn: term + 2 * stall + 6 * usual,
-            ceiling: self.ceiling.at_least(term + 2 * stall + MAX_EXTENSION),
+            stall: wait_for_qc(timing.qc_latency()),
+            term: term.saturating_sub(self.overtime.min(grace)),
+            grace,
+            ceiling: self.ceiling.at_least(configured + 2 * timeout + MAX_EXTENSION),
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now)).min(self.pacemaker.back_off(MAX_EXCUSED)),
         }
     }
@@ -105,10 +111,13 @@ impl ViewTimer {
         self.pacemaker.back_off(expected).max(timeouts.least).min(self.pacemaker.wait(timeouts))
     }
 
-    /// Whether to ping the leader now, because requests are waiting and several blocks are overdue.
-    pub fn poll_probe(&mut self, cx: &Context, timing: &Timing, out: &mut Outbox) -> bool {
-        let quiet = (3 * timing.pace(cx)).max(self.ping_timeout(cx, timing) / 4);
-        let is_due = self.resend_at.is_none() && out.poll(self.quiet_since + quiet);
+    /// Whether to ping the leader now, because several blocks are overdue. They are if we know of `waiting` requests, and
+    /// also just after a block with requests: others probably have more, and cannot time the leader out without us.
+    pub fn poll_probe(&mut self, cx: &Context, timing: &Timing, waiting: bool, out: &mut Outbox) -> bool {
+        let ping_timeout = self.ping_timeout(cx, timing);
+        let is_busy = waiting || cx.now < self.payload_seen + ping_timeout;
+        let quiet = (3 * timing.pace(cx)).max(ping_timeout / 4);
+        let is_due = is_busy && self.resend_at.is_none() && out.poll(self.quiet_since + quiet);
         if is_due {
             self.quiet_since = cx.now;
             out.wake_at(cx.now + quiet);
@@ -123,7 +132,7 @@ impl ViewTimer {
 
     pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {
         assert!(view > self.view(), "views only rise");
-        self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_qc_latency());
+        self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round());
         (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
         self.ceiling.end_view(&cx.committee, cx.committee.leader(self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);
@@ -135,10 +144,13 @@ impl ViewTimer {
     }
 
     /// A new block of this view has been seen.
-    pub fn on_header(&mut self, view: View, now: Time) {
-        if view == self.view() {
+    pub fn on_header(&mut self, header: &Header, now: Time) {
+        if header.view == self.view() {
             self.quiet_since = now;
             self.pacemaker.proposed();
+            if header.payload_len > 0 {
+                self.payload_seen = now;
+            }
         }
     }
 

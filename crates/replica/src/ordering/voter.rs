@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use epochal_consensus::{BlockTree, Safety};
-use epochal_protocol::{BlockRef, Commit, Height, Position, Qc, Rank, Time, Verified};
+use epochal_protocol::{BlockRef, Commit, Header, Height, Position, Qc, Rank, Tc, Time, Verified, View};
 
 use crate::context::Context;
 use crate::limits;
@@ -26,12 +26,12 @@ pub(crate) struct Voter {
 
 /// A block that can still use our vote.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Candidate {
-    pub at: BlockRef,
+struct Candidate {
+    at: BlockRef,
     /// Whether the vote must sign the outcome of an ancestor that has yet to be executed.
-    pub awaits_execution: bool,
+    awaits_execution: bool,
     /// The vote must wait until our clock shows this time.
-    pub not_before: Time,
+    not_before: Time,
 }
 
 /// How far the log is known to be committed, whether or not our own ledger has got there.
@@ -41,7 +41,7 @@ fn committed_position(cx: &Context, safety: &Safety) -> Position {
 }
 
 /// Whether the QC commits entries that were not known to be committed.
-pub(crate) fn commits_entries(cx: &Context, safety: &Safety, qc: &Qc) -> bool {
+pub(super) fn commits_entries(cx: &Context, safety: &Safety, qc: &Qc) -> bool {
     qc.vote_data.commits.is_some_and(|commit| commit.ledger_head.position > committed_position(cx, safety))
 }
 
@@ -58,6 +58,30 @@ impl Voter {
     /// Whether the QC would raise the high QC or the committed height. One that would not needs no verifying.
     pub fn is_news(safety: &Safety, qc: &Qc) -> bool {
         committed_height(qc) > Some(safety.committed_height()) || qc.rank() > safety.high_qc().rank()
+    }
+
+    /// Whether the TC would open a later view, or allow more first blocks in the present one.
+    pub fn is_tc_news(safety: &Safety, tc: &Tc) -> bool {
+        let (opens, view) = (tc.view.next(), safety.view());
+        opens > view || (opens == view && safety.lowers_floor(tc.highest_reported()))
+    }
+
+    /// The first view whose leader can still take a request. The present one cannot once its `last` block is `executed`.
+    pub fn first_open_view(safety: &Safety, tree: &BlockTree, executed: Option<BlockRef>) -> View {
+        let (view, executed) = (safety.view(), executed.and_then(|block| tree.get(block)));
+        let is_term_over = executed.is_some_and(|node| node.header().last && node.header().view == view);
+        View(view.0.saturating_add(is_term_over.into()))
+    }
+
+    /// Whether a block of this view with requests has yet to be certified, in the tree or among those that are `pending`.
+    pub fn has_uncertified_payload<'a>(
+        safety: &Safety,
+        tree: &'a BlockTree,
+        pending: impl Iterator<Item = &'a Header>,
+    ) -> bool {
+        let (view, certified) = (safety.view(), safety.high_qc().rank());
+        let mut headers = tree.ancestry(tree.head()).map(|node| node.header()).chain(pending);
+        headers.any(|header| header.view == view && header.rank() > certified && header.payload_len > 0)
     }
 
     /// A QC on the same votes as this one that we have verified already, perhaps with other signers.
@@ -107,7 +131,7 @@ impl Voter {
     }
 
     /// The blocks of this view, on the way to the tree's head, that are above our last vote and the high QC. Oldest first.
-    pub fn candidates(cx: &Context, safety: &Safety, tree: &BlockTree) -> Vec<Candidate> {
+    fn candidates(cx: &Context, safety: &Safety, tree: &BlockTree) -> Vec<Candidate> {
         let voted = safety.last_vote().map(|vote_data| vote_data.rank());
         let settled = voted.unwrap_or_default().max(safety.high_qc().rank());
         let mut candidates = Vec::new();
@@ -134,11 +158,19 @@ impl Voter {
         candidates
     }
 
-    /// Votes for a block of the tree, if the safety rules allow it.
-    pub fn vote(safety: &mut Safety, tree: &BlockTree, at: BlockRef, out: &mut Outbox) {
-        match safety.vote(tree, tree.get(at).expect("candidates are in the tree")) {
-            Ok(pledge) => out.pledge(pledge),
-            Err(why) => tracing::trace!(block = ?at, %why, "no vote"),
+    /// Votes for every block that is ready for it, as far as the safety rules allow.
+    pub fn vote(cx: &Context, safety: &mut Safety, tree: &BlockTree, out: &mut Outbox) {
+        if safety.has_timed_out() {
+            return;
+        }
+        for Candidate { at, awaits_execution, not_before } in Self::candidates(cx, safety, tree) {
+            if !out.poll(not_before) || awaits_execution {
+                break;
+            }
+            match safety.vote(tree, tree.get(at).expect("candidates are in the tree")) {
+                Ok(pledge) => out.pledge(pledge),
+                Err(why) => tracing::trace!(block = ?at, %why, "no vote"),
+            }
         }
     }
 

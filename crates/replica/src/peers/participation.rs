@@ -56,15 +56,20 @@ struct Sightings {
 
 impl Participation {
     /// Notes the signers of a verified QC that is higher than any seen before.
-    pub fn on_qc(&mut self, committee: &Committee, qc: &Qc, me: &PublicKey, now: Time) {
+    pub fn on_qc(&mut self, committee: &Committee, qc: &Qc, now: Time) {
         for seat in qc.quorum.signers().filter_map(|index| committee.get(index)) {
             let sightings = self.members.entry(seat.member).or_default();
             if (qc.vote_data.epoch, qc.vote_data.view) > sightings.connected_in {
                 sightings.vote = Some(now);
             }
-            if seat.node_key == *me {
-                self.next_announcement = now + ANNOUNCE_PERIOD;
-            }
+        }
+    }
+
+    /// Puts off our announcement if a QC that a peer made holds our vote. One of our own making proves nothing, since the
+    /// others may all have had another QC first.
+    pub fn on_qc_of_a_peer(&mut self, committee: &Committee, qc: &Qc, me: &PublicKey, now: Time) {
+        if committee.seat_of(me).is_some_and(|own| qc.quorum.signers().any(|signer| signer == own)) {
+            self.next_announcement = now + ANNOUNCE_PERIOD;
         }
     }
 

@@ -19,7 +19,8 @@ const EARLY: usize = 3;
 /// One validator's clients have truly waited longest, and its requests reach the leader together with four floods.
 /// Gives the part that they have of the queue, up to the last of them.
 fn share_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<f64> {
-    let (tuning, checking) = (Tuning::default(), Duration::from_nanos(200));
+    // The requests are gathered within one term, and ordered within the next.
+    let (tuning, checking) = (Tuning { term_ms: 1000, ..Tuning::default() }, Duration::from_nanos(200));
     let mut world = running(Plan { tuning, checking, load: None, ..Plan::calm(&[10; 13]) })?;
     wait_for_a_fresh_term_of_m0(&mut world)?;
     let next = world.next_leaders(0).next().expect("views go on");

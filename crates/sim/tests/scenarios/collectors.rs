@@ -20,6 +20,35 @@ fn a_transfer_takes_four_long_hops_and_a_handover_adds_at_most_five() -> Verdict
     Ok(())
 }
 
+/// On these links and processors, spreading and checking the backlog would take the new epoch's first leader a long hop.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn the_requests_that_miss_a_close_are_spread_during_the_handover() -> Verdict {
+    let machines = "--validators 12 --cores 2 --threads 2 --cpu-percent 170 --link-mbit 300 --large-state";
+    let flags = "--clients 300 --accounts 10000 --stakes 10 --rate 30000 --round-trip-ms 80 --seconds 2";
+    let report = Load::from_flags(&format!("{flags} {machines} --event 500,close-epoch")).run()?;
+    assert_eq!((report.handovers, report.unresolved()), (1, 0), "{report}");
+    assert!(report.whole.max_ms < 520.0, "{report}");
+    Ok(())
+}
+
+/// Seven small validators hold a quarter of the stake, and two of them sometimes lead in a row.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn censoring_slow_and_withholding_leaders_cost_little_more_than_their_short_terms() -> Verdict {
+    for (lies, limit_ms) in
+        [(&["censor"][..], 1500.0), (&["censor", "slow"], 2500.0), (&["withhold"], 2000.0)]
+    {
+        let lie = |lie| [1, 2, 3, 6, 9, 12, 16].map(|id| format!(" --event 0,lie,{id},{lie}"));
+        let events: String = lies.iter().flat_map(lie).collect();
+        let flags =
+            "--clients 100 --accounts 10000 --validators 20 --rate 100 --round-trip-ms 80 --seconds 20";
+        let report = Load::from_flags(&format!("{flags}{events}")).run()?;
+        assert!(report.whole.max_ms < limit_ms, "{lies:?}\n{report}");
+    }
+    Ok(())
+}
+
 /// Validators are dealt over the sites in turn, so each run freezes one in every site, and each collector in some run.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]

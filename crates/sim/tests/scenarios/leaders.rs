@@ -43,7 +43,7 @@ fn a_machine_sits_out_its_turns_for_as_long_as_its_votes_come_late() -> Verdict 
 
     world.delay_link(SLOW, Duration::ZERO);
     world.run_for(seconds(3))?;
-    assert!(next_turn(&mut world, SLOW)? > ms(900));
+    assert!(next_turn(&mut world, SLOW)? > ms(world.plan.tuning.term_ms) * 9 / 10);
     Ok(())
 }
 
@@ -88,7 +88,7 @@ fn when_all_turn_slow_at_once_nobody_is_timed_out_and_terms_stay_whole() -> Verd
     world.machines().for_each(|id| world.delay_link(id, ms(30)));
     world.run_for(seconds(20))?;
     assert_eq!(world.coverage.count("TimedOut"), timeouts);
-    assert!(view(&world).0 - before.0 <= 20);
+    assert!(view(&world).0 - before.0 <= 20_000 / world.plan.tuning.term_ms);
     Ok(())
 }
 
@@ -117,7 +117,7 @@ fn timeouts_grow_until_a_network_with_very_slow_links_commits() -> Verdict {
 }
 
 #[test]
-fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_five_seconds() -> Verdict {
+fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_and_a_half_seconds() -> Verdict {
     let mut world = running(Plan { tuning: Tuning::default(), ..Plan::calm(&[10; 13]) })?;
     world.run_for(seconds(2))?;
     let row: Vec<_> = world.next_leaders(0).skip(1).take(4).collect();
@@ -128,9 +128,10 @@ fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_five_seconds()
     let honest = world.machines().find(|id| !row.contains(id)).expect("most are");
     wait(&mut world, "the first leads", |world| leader(world, honest) == row[0])?;
     world.run_for(ms(200))?;
-    let (began, payment) = (world.elapsed(), world.pay(Some(honest)));
-    world.run_until("the transfer is saved", seconds(5), |world| world.saved(payment).is_some())?;
-    assert!(world.elapsed() - began > seconds(4), "they did not all lead: {:?}", world.elapsed() - began);
+    let view = |world: &World| world.status(honest).expect("running").view.0;
+    let (first, payment) = (view(&world), world.pay(Some(honest)));
+    world.run_until("the transfer is saved", ms(2500), |world| world.saved(payment).is_some())?;
+    assert!(view(&world) >= first + 4, "they did not all lead");
     Ok(())
 }
 

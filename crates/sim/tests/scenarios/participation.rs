@@ -51,14 +51,20 @@ fn a_validator_that_returns_without_its_key_never_reads_as_voting() -> Verdict {
 
 #[test]
 fn a_voter_too_slow_for_any_qc_always_reads_as_voting() -> Verdict {
-    let mut world = four_with_default_timers()?;
+    [Tuning::default().term_ms, 400, 1000].into_iter().try_for_each(slow_voter_reads_as_voting)
+}
+
+fn slow_voter_reads_as_voting(term_ms: u64) -> Verdict {
+    let mut world =
+        running(Plan { tuning: Tuning { term_ms, ..Tuning::default() }, ..Plan::calm(&[25; 4]) })?;
+    world.run_for(seconds(3))?;
     let observer = newcomers(&mut world, &[10])?[0];
     world.delay_link(ODD_ONE, ms(60));
     world.run_for(seconds(3))?;
     for _ in 0..60 {
         world.run_for(ms(500))?;
         for id in [0, 1, 2, ODD_ONE, observer] {
-            assert_eq!(activities(&world, id), [Activity::Voting; 4], "at m{id}");
+            assert_eq!(activities(&world, id), [Activity::Voting; 4], "at m{id}, with terms of {term_ms} ms");
         }
     }
     Ok(())
@@ -67,8 +73,11 @@ fn a_voter_too_slow_for_any_qc_always_reads_as_voting() -> Verdict {
 #[test]
 fn a_validator_that_only_times_out_does_not_read_as_voting() -> Verdict {
     let mut world = four_with_default_timers()?;
-    world.lose_messages(Box::new(|from, _, message| {
-        from == ODD_ONE && matches!(message, Message::Vote(_) | Message::Block(_) | Message::Shard(_))
+    // It gets no votes either, or as the next leader it would make a QC with its own in it, and so truly be voting.
+    world.lose_messages(Box::new(|from, to, message| match message {
+        Message::Vote(_) => from == ODD_ONE || to == ODD_ONE,
+        Message::Block(_) | Message::Shard(_) => from == ODD_ONE,
+        _ => false,
     }));
     world.run_for(seconds(10))?;
     let status = world.status(0).expect("running");

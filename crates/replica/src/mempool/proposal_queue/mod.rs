@@ -46,6 +46,8 @@ pub(crate) struct ProposalQueue {
     since: Option<Time>,
     jobs: usize,
     next_check: Time,
+    /// Whether a job has come back since the queue was cleared.
+    has_checked: bool,
     /// Made for the first job after the queue was cleared.
     names: Option<VerifiedNames>,
     /// The requests of [`CheckedBatch`]es, and their weight.
@@ -115,6 +117,11 @@ impl ProposalQueue {
         self.unchecked.len() > 0 || self.jobs > 0
     }
 
+    /// Whether requests have come, and the first of them have yet to be checked.
+    pub fn awaits_first_check(&self) -> bool {
+        !self.has_checked && (self.unchecked.len() > 0 || self.names.is_some() && self.jobs > 0)
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty() || !self.ready_costly.is_empty() || self.has_carried()
     }
@@ -131,9 +138,9 @@ impl ProposalQueue {
             return payload.requests().to_vec();
         }
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
-        let mut taken: Vec<_> = self.ready_costly.drain(..costly).map(Verified::into_inner).collect();
-        let mut bytes: usize = taken.iter().map(Request::weight).sum();
-        let waiting = self.ready.len();
+        let costly: Vec<_> = self.ready_costly.drain(..costly).map(Verified::into_inner).collect();
+        let mut bytes: usize = costly.iter().map(Request::weight).sum();
+        let (waiting, mut taken) = (self.ready.len(), Vec::new());
         while let Some(request) =
             self.ready.pop_front_if(|request| bytes < room && bytes + request.weight() <= MAX_PAYLOAD_BYTES)
         {
@@ -144,6 +151,8 @@ impl ProposalQueue {
             }
         }
         meter::note(Usage::Screen(waiting - self.ready.len()));
+        // These come last, since an answer may close the epoch, and whatever follows it would wait for the next.
+        taken.extend(costly);
         taken
     }
 
@@ -151,6 +160,7 @@ impl ProposalQueue {
     pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
+            self.has_checked = true;
             self.ready_bytes += batch.bytes;
             self.ready.extend(batch.requests);
         }

@@ -3,15 +3,19 @@
 mod leader_health;
 mod local_delay;
 mod pacer;
+mod usual_round;
 
 use std::time::Duration;
 
 use epochal_consensus::Safety;
-use epochal_protocol::{BlockRef, Qc, Time, View};
+use epochal_protocol::{BlockRef, Header, Qc, Time, View};
 
 use self::leader_health::LeaderHealth;
 use self::local_delay::LocalDelay;
 use self::pacer::Pacer;
+use self::usual_round::UsualRound;
+use super::election::Source;
+use super::voter::commits_entries;
 use crate::context::Context;
 use crate::peers::ONE_SITE;
 
@@ -21,19 +25,24 @@ pub(crate) struct Timing {
     pacer: Pacer,
     health: LeaderHealth,
     delay: LocalDelay,
+    usual_round: UsualRound,
 }
 
 impl Timing {
     /// A block's round begins when its header is first seen.
-    pub fn on_header(&mut self, block: BlockRef, is_to_be_confirmed: bool, now: Time) {
-        self.pacer.on_header(block, is_to_be_confirmed, now);
+    pub fn on_header(&mut self, block: BlockRef, header: &Header, view: View, now: Time) {
+        self.pacer.on_header(block, header.confirm, now);
+        self.usual_round.on_header(block, header, view);
     }
 
-    /// It ends when its QC is first seen. That says how long it took only if the QC was sent as soon as it was made, which
-    /// it is if it `commits_entries` or if its block is to be confirmed.
-    pub fn on_qc(&mut self, cx: &Context, qc: &Qc, commits_entries: bool, safety: &Safety, view: View) {
-        let Some(latency) = self.pacer.on_qc(qc.vote_data.block, commits_entries, cx.now) else { return };
-        if qc.vote_data.view == view {
+    /// It ends with a new high QC, which the safety rules have yet to see. That says how long it took only if the QC was sent
+    /// as soon as it was made, which it is if it commits entries or if its block is to be confirmed.
+    pub fn on_qc(&mut self, cx: &Context, qc: &Qc, source: Source, safety: &Safety) {
+        let was_timed = !qc.vote_data.is_confirmation()
+            && self.pacer.on_qc(qc.vote_data.block, commits_entries(cx, safety, qc), cx.now);
+        // Our vote reaches ourselves in time however slow our links are.
+        let is_telling = source != Source::Own || cx.round_trip >= ONE_SITE;
+        if was_timed && is_telling && qc.vote_data.view == safety.view() {
             // One collector can choose the signers of every QC, so where there are collectors only our own record counts.
             let was_late = safety.seat().is_some_and(|seat| {
                 if cx.round_trip < ONE_SITE {
@@ -42,7 +51,7 @@ impl Timing {
                     safety.last_vote().is_none_or(|voted| voted.rank() < qc.rank())
                 }
             });
-            self.health.on_round(qc.vote_data.block.height, latency, was_late);
+            self.health.on_round(qc.vote_data.block.height, was_late);
         }
     }
 
@@ -59,6 +68,7 @@ impl Timing {
     /// `count` views have ended. The first was `led` if any block of it was certified.
     pub fn on_views_ended(&mut self, count: u64, led: bool) {
         self.health.end_views(count, led);
+        self.usual_round.end_view();
     }
 
     /// The recent mean time from a block's header to its QC.
@@ -66,9 +76,9 @@ impl Timing {
         self.pacer.qc_latency()
     }
 
-    /// The same under earlier leaders, on which the present one has had no influence.
-    pub fn usual_qc_latency(&self) -> Duration {
-        self.health.usual_round()
+    /// How long earlier leaders waited for a QC. The present one has had no influence on it.
+    pub fn usual_round(&self) -> Duration {
+        self.usual_round.get()
     }
 
     pub fn local_delay(&self, now: Time) -> Duration {
@@ -97,10 +107,5 @@ impl Timing {
     /// Whether this node is too slow to lead.
     pub fn should_sit_out(&self) -> bool {
         self.health.should_sit_out()
-    }
-
-    /// Whether the present leader is much slower than those before it.
-    pub fn should_yield(&self) -> bool {
-        self.health.should_yield()
     }
 }

@@ -26,7 +26,7 @@ const QUEUE: Duration = Duration::from_millis(120);
 /// One to work on, and one on its way.
 const FEWEST_BLOCKS: u64 = 2;
 /// A longer round is an outage, and says no more about the next than this one would.
-const LONGEST_ROUND: Duration = Duration::from_millis(1200);
+pub(super) const LONGEST_ROUND: Duration = Duration::from_millis(1200);
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -49,13 +49,13 @@ impl Pacer {
         self.sighted.truncate(2 * limits::WINDOW as usize);
     }
 
-    /// Returns how long the block's round took, if its start was seen and its QC was sent promptly.
-    pub fn on_qc(&mut self, block: BlockRef, commits_entries: bool, now: Time) -> Option<Duration> {
-        let (_, _, sighted) =
-            self.sighted.iter().find(|(at, confirm, _)| *at == block && (*confirm || commits_entries))?;
-        let round = (now - *sighted).min(LONGEST_ROUND);
-        self.qc_latency = (3 * self.qc_latency + round) / 4;
-        Some(round)
+    /// Times the block's round and returns true, if its start was seen and its QC was sent promptly.
+    pub fn on_qc(&mut self, block: BlockRef, commits_entries: bool, now: Time) -> bool {
+        let sighted =
+            self.sighted.iter().find(|(at, confirm, _)| *at == block && (*confirm || commits_entries));
+        let Some(&(_, _, sighted)) = sighted else { return false };
+        self.qc_latency = (3 * self.qc_latency + (now - sighted).min(LONGEST_ROUND)) / 4;
+        true
     }
 
     pub fn on_block_checked(&mut self, waited: Duration) {

@@ -1,0 +1,158 @@
+use std::time::Duration;
+
+use epochal_consensus::{Pledge, Signed};
+use epochal_protocol::{Block, Time};
+
+use super::fail_views_until;
+use crate::blocks::BlockBody;
+use crate::mempool::proposal_queue::tests::transfers;
+use crate::ordering::{Content, HandoverBlock, Proposer, Supply, Timing};
+use crate::testing::{Fixture, millis, node};
+use crate::{Action, Message, Task};
+
+const TERM: Duration = Duration::from_millis(100);
+const IDLE: Supply = Supply {
+    has_full_block: false,
+    has_ready: false,
+    is_checking: false,
+    awaits_first_check: false,
+    has_carried: false,
+    is_closed: false,
+};
+const READY: Supply = Supply { has_ready: true, ..IDLE };
+
+/// A leader that has just begun its term, after a timeout.
+struct Scene {
+    fixture: Fixture,
+    proposer: Proposer,
+    timing: Timing,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (mut fixture, mut proposer) = (Fixture::new(), Proposer::default());
+        fixture.connect_all();
+        fixture.fail_view();
+        fail_views_until(&mut fixture, true);
+        let Fixture { cx, safety, tree, peers, out, .. } = &mut fixture;
+        proposer.begin_term(cx, safety, tree, cx.now + TERM, peers, out);
+        Self { fixture, proposer, timing: Timing::default() }
+    }
+
+    /// How long it is until the next block is due, if it ever is.
+    fn wait(&self, supply: Supply) -> Option<Duration> {
+        let Fixture { cx, safety, .. } = &self.fixture;
+        self.proposer.next_due(cx, safety, &self.timing, supply).map(|due| due - cx.now)
+    }
+
+    /// Proposes a block, lets the disk save it if it must, and publishes it.
+    fn propose_with(&mut self, body: BlockBody, handover: Option<HandoverBlock>) -> Block {
+        let Fixture { cx, safety, peers, out, .. } = &mut self.fixture;
+        out.take_actions();
+        let content = Content { body, left: IDLE, handover };
+        let signed = self.proposer.propose(cx, safety, &self.timing, content, out).signed.unwrap();
+        let proposal = signed.unwrap_or_else(|| {
+            let Some(Action::Store(Task::Pledge(pledge))) = out.take_actions().pop() else {
+                panic!("no pledge")
+            };
+            let signed = Pledge::persist(vec![pledge], |_, _| Ok::<_, ()>(())).unwrap().pop();
+            let Some(Signed::Proposal(proposal)) = signed else { panic!("no proposal") };
+            proposal
+        });
+        self.proposer.publish(safety.view(), proposal, peers, out).unwrap()
+    }
+
+    fn propose(&mut self) -> Block {
+        self.propose_with(BlockBody::new(transfers(0, 0..1, 1), Vec::new()), None)
+    }
+
+    fn certify(&mut self, block: &Block) {
+        self.fixture.safety.observe_qc(&self.fixture.qc(block));
+    }
+
+    /// Gets past the first two blocks, which follow rules of their own.
+    fn in_its_stride() -> Self {
+        let mut scene = Self::new();
+        scene.propose_with(BlockBody::empty(), None);
+        scene.propose();
+        scene
+    }
+}
+
+#[test]
+fn after_a_timeout_the_tc_goes_first_then_an_empty_block_and_at_once_one_with_requests() {
+    let mut scene = Scene::new();
+    assert!(matches!(scene.fixture.sent()[..], [(_, Message::Certificate(_))]));
+    let may_carry_requests = |Scene { fixture, proposer, timing }: &Scene| {
+        proposer.parent_for_payload(&fixture.cx, &fixture.safety, timing).is_some()
+    };
+    assert_eq!((scene.wait(IDLE), may_carry_requests(&scene)), (Some(Duration::ZERO), false));
+    scene.propose_with(BlockBody::empty(), None);
+    assert_eq!((scene.wait(READY), may_carry_requests(&scene)), (Some(Duration::ZERO), true));
+}
+
+#[test]
+fn a_full_window_waits_for_a_qc() {
+    let mut scene = Scene::new();
+    scene.fixture.cx.tuning.window = Some(3);
+    let blocks = [(); 3].map(|()| scene.propose());
+    assert_eq!(scene.wait(READY), None);
+    scene.certify(&blocks[0]);
+    assert!(scene.wait(READY).is_some());
+}
+
+#[test]
+fn a_term_ends_only_with_a_block_that_carries_a_qc_of_its_own_view() {
+    let mut scene = Scene::in_its_stride();
+    scene.fixture.advance(TERM);
+    let overdue = scene.propose();
+    assert!(!overdue.header().last && overdue.header().confirm);
+    scene.certify(&overdue);
+    assert!(scene.propose().header().last);
+    assert!(scene.wait(READY).is_none() && !scene.proposer.end_term());
+}
+
+#[test]
+fn a_term_does_not_end_while_its_first_requests_are_being_checked() {
+    let mut scene = Scene::new();
+    let first = scene.propose_with(BlockBody::empty(), None);
+    scene.certify(&first);
+    scene.propose_with(BlockBody::empty(), None);
+    scene.fixture.advance(TERM);
+    assert_eq!(scene.wait(IDLE), Some(Duration::ZERO));
+    assert!(scene.wait(Supply { awaits_first_check: true, ..IDLE }) > Some(Duration::ZERO));
+}
+
+#[test]
+fn an_idle_leader_that_resigns_does_not_wait_for_its_heartbeat() {
+    let mut scene = Scene::new();
+    let first = scene.propose_with(BlockBody::empty(), None);
+    scene.certify(&first);
+    scene.propose_with(BlockBody::empty(), None);
+    assert_eq!(scene.wait(IDLE), Some(TERM));
+    scene.proposer.resign(Time(0));
+    assert_eq!(scene.wait(IDLE), Some(Duration::ZERO));
+}
+
+#[test]
+fn the_first_block_after_the_close_keeps_the_pace_and_later_ones_are_a_hop_apart() {
+    let (mut scene, closed) = (Scene::in_its_stride(), Supply { is_closed: true, ..READY });
+    scene.fixture.cx.round_trip = millis(80);
+    assert_eq!(scene.wait(closed), scene.wait(READY));
+    let body = BlockBody::new(transfers(0, 0..1, 1), Vec::new());
+    assert!(scene.propose_with(body, Some(HandoverBlock::AfterClose)).header().confirm);
+    assert_eq!(scene.wait(closed), Some(millis(40)));
+}
+
+#[test]
+fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the_shards() {
+    let mut scene = Scene::in_its_stride();
+    assert_eq!(scene.wait(Supply { has_carried: true, ..READY }), Some(Duration::ZERO));
+    let mut publish = |handover| {
+        scene.propose_with(BlockBody::new(transfers(0, 0..1, 1), (1..4).map(node).collect()), handover);
+        let sent = scene.fixture.sent().into_iter();
+        Vec::from_iter(sent.map(|(to, message)| (to.len(), matches!(message, Message::Header(_)))))
+    };
+    assert_eq!(publish(Some(HandoverBlock::Carried)), [(3, true), (1, false), (1, false), (1, false)]);
+    assert_eq!(publish(None), [(1, false); 3]);
+}

@@ -1,0 +1,123 @@
+use std::time::Duration;
+
+use epochal_protocol::{Header, Rank, SeatIndex, Timeout};
+
+use super::at;
+use crate::ordering::{Expiry, Timing, ViewTimer};
+use crate::peers::Suspicion;
+use crate::testing::{Fixture, millis, voting_key};
+
+/// A validator with the default timers, at the start of view 1.
+struct Scene {
+    fixture: Fixture,
+    timer: ViewTimer,
+    timing: Timing,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let fixture = Fixture::new();
+        let timer = ViewTimer::new(fixture.safety.view(), fixture.cx.now);
+        Self { fixture, timer, timing: Timing::default() }
+    }
+
+    fn poll(&mut self, leader: Option<Suspicion>) -> Option<Expiry> {
+        self.timer.poll(&self.fixture.cx, &self.timing, leader, &mut self.fixture.out)
+    }
+
+    fn next_view(&mut self) {
+        self.timer.enter(&self.fixture.cx, &self.timing, self.timer.view().next());
+        self.timing.on_views_ended(1, true);
+    }
+
+    fn term(&self) -> Duration {
+        self.timer.term_ends(&self.fixture.cx, &self.timing) - self.timer.entered()
+    }
+
+    /// How many milliseconds a leader lasts that keeps making QCs and never ends its term.
+    fn overstay(&mut self) -> u128 {
+        while self.poll(None).is_none() {
+            self.fixture.advance(millis(1));
+            self.timer.on_progress(self.fixture.cx.now);
+        }
+        let turn = self.fixture.cx.now - self.timer.entered();
+        self.next_view();
+        turn.as_millis()
+    }
+
+    /// Shows headers by which the present leader waited so long for a QC.
+    fn show_round(&mut self, round: Duration) {
+        let (view, fixture) = (self.timer.view(), &mut self.fixture);
+        let first = fixture.block(view.0, fixture.tree.root(), &fixture.root_qc());
+        let second = fixture.block(view.0, at(&first), &fixture.qc(&first));
+        for header in
+            [first.header(), &Header { time: first.header().time + round, ..second.header().clone() }]
+        {
+            self.timing.on_header(header.reference(), header, view, fixture.cx.now);
+        }
+    }
+
+    fn receive_timeout(&mut self, seat: SeatIndex) -> bool {
+        let Fixture { cx, safety, .. } = &self.fixture;
+        let timeout =
+            Timeout::sign(&cx.committee, seat, &voting_key(seat.0), self.timer.view(), Rank::default());
+        self.timer.on_timeout(cx, timeout, safety.high_qc()).unwrap().is_some()
+    }
+}
+
+#[test]
+fn a_leader_gets_one_timeout_beyond_its_term_and_those_who_overstay_in_a_row_get_no_term() {
+    let mut scene = Scene::new();
+    assert_eq!([(); 3].map(|()| scene.overstay()), [650, 400, 400]);
+}
+
+#[test]
+fn a_term_grows_with_the_rounds_of_earlier_leaders_up_to_a_limit_and_not_with_distance() {
+    let terms = [20, 100, 1000].map(|round_ms| {
+        let mut scene = Scene::new();
+        scene.fixture.cx.round_trip = millis(200);
+        scene.show_round(millis(round_ms));
+        assert_eq!(scene.term(), millis(250), "a leader cannot lengthen its own term");
+        scene.next_view();
+        scene.term().as_millis()
+    });
+    assert_eq!(terms, [250, 500, 1400]);
+}
+
+#[test]
+fn only_a_leader_that_was_present_when_its_view_began_may_have_failed_for_the_load() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.poll(None), None);
+    assert_eq!(scene.poll(Some(Suspicion::Likely)), Some(Expiry::LeaderAbsent));
+    scene.fixture.advance(millis(300));
+    assert_eq!(scene.poll(Some(Suspicion::Likely)), Some(Expiry::NoProgress));
+    assert_eq!(scene.poll(Some(Suspicion::Certain)), Some(Expiry::LeaderAbsent));
+}
+
+#[test]
+fn a_blocking_set_of_timeouts_is_joined_and_a_quorum_makes_a_tc() {
+    let mut scene = Scene::new();
+    let committee = scene.fixture.cx.committee.clone();
+    let leader = committee.leader(scene.timer.view());
+    let voters = committee.indices().filter(|&seat| seat != leader);
+    let outcomes =
+        Vec::from_iter(voters.map(|seat| (scene.receive_timeout(seat), scene.poll(None).is_some())));
+    assert_eq!(outcomes, [(false, false), (false, true), (true, true)]);
+}
+
+#[test]
+fn a_timeout_is_sent_again_until_the_view_ends() {
+    let mut scene = Scene::new();
+    for is_first in [true, false] {
+        assert_eq!(
+            scene.timer.on_timed_out(&scene.fixture.cx, &scene.timing, &mut scene.fixture.out),
+            is_first
+        );
+        scene.fixture.advance(millis(399));
+        assert_eq!(scene.poll(Some(Suspicion::Certain)), None);
+        scene.fixture.advance(millis(1));
+        assert_eq!(scene.poll(None), Some(Expiry::Resend));
+    }
+    scene.next_view();
+    assert_eq!(scene.poll(None), None);
+}

@@ -1,0 +1,61 @@
+use epochal_protocol::{Block, View};
+
+use super::{at, extend};
+use crate::ordering::Voter;
+use crate::testing::{Fixture, millis};
+
+/// Votes for what can be voted for, and returns the height of the last vote.
+fn vote(fixture: &mut Fixture) -> Option<u64> {
+    Voter::vote(&fixture.cx, &mut fixture.safety, &fixture.tree, &mut fixture.out);
+    fixture.safety.last_vote().map(|voted| voted.block.height.0)
+}
+
+fn first_block(fixture: &mut Fixture, confirm: bool) -> Block {
+    extend(fixture, &fixture.root_qc(), |header| header.confirm = confirm)
+}
+
+#[test]
+fn a_vote_waits_for_the_outcome_that_it_must_sign() {
+    let mut fixture = Fixture::new();
+    let first = first_block(&mut fixture, false);
+    assert_eq!(vote(&mut fixture), Some(1));
+    let qc = fixture.qc(&first);
+    fixture.safety.observe_qc(&qc);
+    extend(&mut fixture, &qc, |_| ());
+    assert_eq!(vote(&mut fixture), Some(1));
+    fixture.tree.executed(at(&first), fixture.cx.initial_head());
+    assert_eq!(vote(&mut fixture), Some(2));
+}
+
+#[test]
+fn a_vote_for_a_block_from_the_future_waits_for_our_clock() {
+    let mut fixture = Fixture::new();
+    let (justify, time) = (fixture.root_qc(), fixture.cx.now + millis(fixture.cx.tuning.clock_drift_ms + 5));
+    extend(&mut fixture, &justify, |header| header.time = time);
+    assert_eq!((vote(&mut fixture), fixture.out.deadline()), (None, fixture.cx.now + millis(5)));
+    fixture.advance(millis(5));
+    assert_eq!(vote(&mut fixture), Some(1));
+}
+
+#[test]
+fn a_certified_block_is_confirmed_once_if_its_leader_asks_and_it_has_been_executed() {
+    for is_asked in [true, false] {
+        let mut fixture = Fixture::new();
+        let (block, mut voter) = (first_block(&mut fixture, is_asked), Voter::new(&fixture.safety));
+        fixture.safety.observe_qc(&fixture.qc(&block));
+        assert!(!voter.take_confirmation(&fixture.safety, &fixture.tree));
+        fixture.tree.executed(at(&block), fixture.cx.initial_head());
+        let taken = [(); 2].map(|()| voter.take_confirmation(&fixture.safety, &fixture.tree));
+        assert_eq!(taken, [is_asked, false]);
+    }
+}
+
+#[test]
+fn requests_are_for_the_next_view_once_the_last_block_has_been_executed() {
+    let mut fixture = Fixture::new();
+    let first = first_block(&mut fixture, false);
+    let qc = fixture.qc(&first);
+    let last = extend(&mut fixture, &qc, |header| header.last = true);
+    let open_view = |block| Voter::first_open_view(&fixture.safety, &fixture.tree, Some(at(block)));
+    assert_eq!([open_view(&first), open_view(&last)], [View(1), View(2)]);
+}
