@@ -38,7 +38,13 @@ From `epochal-sim load`, one run each, in ms. Sites are 80 ms apart, and the fiv
 | One site, with a close: p50; worst window | 21; 27 | 21; 28 |
 | 4 validators overloaded: settled a second | 27,500 | 28,900 |
 
-So calm networks pay a little for it, since more transfers meet a change of leader. A withholding leader still costs one timeout.
+More transfers now meet a change of leader, which costs the median a little. Withholding leaders cost more than before, because a leader that has
+proposed now gets [its whole turn for a first QC](084-shown-to-some-and-not-to-others.md).
+
+Since all agree on when a term ends, a node can also send the next leader a copy of what it forwards in the last round trip. That leader has then
+checked the backlog by the time its view begins. It took the worst window of the nine validators from 276 to 259 ms, and that of five regions from 491
+to 480. A leader that has closed the epoch also keeps its place until the close commits, or the change of leader would interrupt the spreading of
+what missed it.
 
 ## What short terms exposed
 

@@ -538,7 +538,11 @@ impl Replica {
         }
         // Votes queue behind what we forward, so a leader that makes small blocks gets as much less.
         let scale = |full| self.epoch.block_size.of(full);
+        let successor = self.successor().filter(|successor| *successor != leader.key);
         for message in self.mempool.take_forwards(self.cx.now, self.cx.seats(), scale) {
+            if let Some(successor) = successor {
+                self.deliver(successor, message.clone());
+            }
             self.deliver(leader.key, message);
             self.forwarder.on_forwarded(&self.cx, self.timing.pace(&self.cx));
         }
@@ -554,7 +558,8 @@ impl Replica {
         if self.proposal_queue.is_unused() {
             return;
         }
-        if !self.epoch.proposer.is_leading() && self.next_leader().key != self.cx.me {
+        let is_next = || self.next_leader().key == self.cx.me || self.successor() == Some(self.cx.me);
+        if !self.epoch.proposer.is_leading() && !is_next() {
             self.proposal_queue.expire(&mut self.out);
             return;
         }
@@ -1801,6 +1806,12 @@ impl Replica {
         Leader::next(&self.cx, first, self.epoch.handover.checkpoint(), |leader| {
             self.suspicion_of(leader).is_none()
         })
+    }
+
+    /// The next view's leader, if the present term is so near its end that it should be sent a copy of each request.
+    fn successor(&self) -> Option<PublicKey> {
+        let is_ending = self.epoch.view_timer.is_ending(&self.cx, &self.timing) && !self.is_closed();
+        is_ending.then(|| self.cx.leader(self.safety.view().next()))
     }
 
     /// Nobody waits for a leader that has been proved to equivocate. The order of leaders stays as it is.

@@ -98,8 +98,10 @@ impl Supply {
     /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
     /// good order, so would every other, and nothing would ever commit. It stays until it has placed some, or until it is
     /// timed out, which makes the next leader's batches smaller.
+    ///
+    /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self) -> bool {
-        !self.awaits_first_check
+        !self.awaits_first_check && !self.is_closed
     }
 }
 

@@ -9,7 +9,7 @@ use super::timing::Timing;
 use super::turn_ceiling::TurnCeiling;
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::peers::Suspicion;
+use crate::peers::{ONE_SITE, Suspicion};
 
 /// The longest QC latency that timeouts and terms allow for.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
@@ -34,7 +34,7 @@ pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
     ceiling: TurnCeiling,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
-    /// row get one grace between them.
+    /// row get little more than a grace each.
     overtime: Duration,
     /// Once we have timed out in this view: when to send our timeout again.
     resend_at: Option<Time>,
@@ -83,16 +83,15 @@ impl ViewTimer {
     /// The timeouts before any back-off. Slow rounds excuse a leader's silences, but only those under earlier leaders
     /// lengthen its turn, since it decides how long its own take.
     pub fn timeouts(&self, cx: &Context, timing: &Timing) -> Timeouts {
-        let timeout = Duration::from_millis(cx.tuning.timeout_ms) + cx.round_trip;
-        let wait_for_qc = |latency: Duration| timeout + 2 * latency.min(MAX_ALLOWANCE);
-        let (configured, usual) = (Duration::from_millis(cx.tuning.term_ms), timing.usual_round());
-        let (term, grace) =
-            (configured.max((ROUNDS_IN_A_TERM * usual).min(MAX_GROWN_TERM)), wait_for_qc(usual));
+        let [timeout, configured] = [cx.tuning.timeout_ms, cx.tuning.term_ms].map(Duration::from_millis);
+        let term = configured.max((ROUNDS_IN_A_TERM * timing.usual_round()).min(MAX_GROWN_TERM));
+        // No round is shorter than a round trip, which is known sooner.
+        let grace = timeout + 2 * timing.usual_round().max(cx.round_trip).min(MAX_ALLOWANCE);
         Timeouts {
-            stall: wait_for_qc(timing.qc_latency()),
+            stall: timeout + cx.round_trip + 2 * timing.qc_latency().min(MAX_ALLOWANCE),
             term: term.saturating_sub(self.overtime.min(grace)),
             grace,
-            ceiling: self.ceiling.at_least(configured + 2 * timeout + MAX_EXTENSION),
+            ceiling: self.ceiling.at_least(configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION),
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now)).min(self.pacemaker.back_off(MAX_EXCUSED)),
         }
     }
@@ -128,6 +127,11 @@ impl ViewTimer {
     /// When the leader should propose its `last` block.
     pub fn term_ends(&self, cx: &Context, timing: &Timing) -> Time {
         self.pacemaker.term_ends(self.timeouts(cx, timing))
+    }
+
+    /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
+    pub fn is_ending(&self, cx: &Context, timing: &Timing) -> bool {
+        cx.round_trip >= ONE_SITE && cx.now + cx.round_trip >= self.term_ends(cx, timing)
     }
 
     pub fn enter(&mut self, cx: &Context, timing: &Timing, view: View) {

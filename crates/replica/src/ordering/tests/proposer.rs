@@ -113,7 +113,7 @@ fn a_term_ends_only_with_a_block_that_carries_a_qc_of_its_own_view() {
 }
 
 #[test]
-fn a_term_does_not_end_while_its_first_requests_are_being_checked() {
+fn a_term_does_not_end_while_its_first_requests_are_being_checked_or_its_close_is_being_committed() {
     let mut scene = Scene::new();
     let first = scene.propose_with(BlockBody::empty(), None);
     scene.certify(&first);
@@ -121,6 +121,7 @@ fn a_term_does_not_end_while_its_first_requests_are_being_checked() {
     scene.fixture.advance(TERM);
     assert_eq!(scene.wait(IDLE), Some(Duration::ZERO));
     assert!(scene.wait(Supply { awaits_first_check: true, ..IDLE }) > Some(Duration::ZERO));
+    assert!(scene.wait(Supply { is_closed: true, ..IDLE }) > Some(Duration::ZERO));
 }
 
 #[test]

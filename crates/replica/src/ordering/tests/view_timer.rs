@@ -85,6 +85,17 @@ fn a_term_grows_with_the_rounds_of_earlier_leaders_up_to_a_limit_and_not_with_di
 }
 
 #[test]
+fn a_term_is_ending_from_a_round_trip_before_its_end_and_only_across_sites() {
+    let mut scene = Scene::new();
+    let mut is_ending = |later_ms, round_trip_ms| {
+        scene.fixture.advance(millis(later_ms));
+        scene.fixture.cx.round_trip = millis(round_trip_ms);
+        scene.timer.is_ending(&scene.fixture.cx, &scene.timing)
+    };
+    assert_eq!([is_ending(169, 80), is_ending(1, 80), is_ending(80, 1)], [false, true, false]);
+}
+
+#[test]
 fn only_a_leader_that_was_present_when_its_view_began_may_have_failed_for_the_load() {
     let mut scene = Scene::new();
     assert_eq!(scene.poll(None), None);
