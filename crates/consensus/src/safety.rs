@@ -256,11 +256,21 @@ impl Safety {
     }
 
     fn sign_block(&mut self, header: Header) -> Result<Proposal, SafetyError> {
-        self.is_open(&header)?;
+        if !self.follows_own_last_vote(&header) {
+            self.is_open(&header)?;
+        }
         unless(self.last_signed.proposal < Some(header.rank()), SafetyError::AlreadySigned)?;
         let proposal = Proposal::sign(self.committee.network(), header, self.key()?.1);
         self.last_signed.proposal = Some(proposal.header.rank());
         Ok(proposal)
+    }
+
+    /// Whether the block is of the next view, and names as its justify the QC that our vote for a `last` block will
+    /// help to form. Such a block may be signed before its view begins. If that QC never forms, the view's first block
+    /// would have to stand no higher than this one, so the leader can sign nothing more there and cannot equivocate.
+    fn follows_own_last_vote(&self, header: &Header) -> bool {
+        (header.epoch, header.view) == (self.committee.epoch(), self.view().next())
+            && self.last_vote().is_some_and(|voted| voted.last && voted == header.justify.vote_data)
     }
 
     /// Times out in the current view (rule 4). A second call in the same view returns the same timeout.

@@ -139,6 +139,16 @@ impl Qc {
         Ok(Verified(self))
     }
 
+    /// Stands for a QC on these votes that has yet to form. It proves nothing, and never verifies.
+    pub fn expected(vote_data: VoteData) -> Self {
+        Self { vote_data, quorum: QuorumSignature::NONE }
+    }
+
+    /// Whether this only [stands for](Self::expected) a QC.
+    pub fn is_expected(&self) -> bool {
+        self.vote_data.view > View(0) && self.quorum == QuorumSignature::NONE
+    }
+
     /// The QC's rank.
     pub fn rank(&self) -> Rank {
         self.vote_data.rank()

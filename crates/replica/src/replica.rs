@@ -9,9 +9,10 @@ use std::time::Duration;
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Evidence, Invalid, LightClient,
-    LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
-    SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, VERSION, Verified, View, Vote,
+    Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Evidence, Header, Invalid,
+    LightClient, LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request,
+    RequestId, SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, VERSION, Verified,
+    View, Vote, VoteData,
 };
 
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
@@ -211,6 +212,7 @@ impl Replica {
     /// be correct, since one that enables an earlier step asks for another turn. This one is the quickest.
     fn take_steps(&mut self) -> Result<(), Fatal> {
         self.verify_qcs();
+        self.release_early_blocks();
         // Bring the ledger up to date, since all that follows depends on where it stands.
         self.replay()?;
         self.assemble_blocks();
@@ -303,6 +305,12 @@ impl Replica {
         match message {
             Message::Forward { requests, light } => {
                 self.proposal_queue.push(flow(), requests, light as usize, self.cx.now)
+            }
+            Message::Block(ref block) if self.awaits_justify(block.header()) => {
+                self.epoch.early_blocks.hold(flow(), from, block.header().view, message, self.safety.view())
+            }
+            Message::Shard(shard) if self.awaits_justify(&shard.proposal.header) => {
+                self.on_early_shard(from, shard)?
             }
             Message::Block(block) => self.on_block(from, block)?,
             Message::Shard(shard) => self.on_shard(from, shard)?,
@@ -585,14 +593,18 @@ impl Replica {
     // ---- Leading: from the queue to a QC ----
 
     fn lead(&mut self) {
-        let may_lead = self.cx.leads(self.safety.view()) && self.can_vote() && !self.safety.has_timed_out();
-        if !may_lead || self.epoch.handover.is_closing() {
+        if !self.can_vote() || self.safety.has_timed_out() || self.epoch.handover.is_closing() {
             return;
         }
-        // The first block builds on the high QC's, so that has to be fetched first.
-        let has_base = self.epoch.tree.holds(self.safety.high_qc().vote_data.block);
-        if !self.epoch.proposer.has_term() && has_base && !self.declines_to_lead() {
-            self.begin_term();
+        if !self.epoch.proposer.has_term() && !self.declines_to_lead() {
+            // The first block builds on the high QC's, so that has to be fetched first.
+            if self.cx.leads(self.safety.view())
+                && self.epoch.tree.holds(self.safety.high_qc().vote_data.block)
+            {
+                self.begin_term();
+            } else if let Some(voted) = self.vote_that_opens_our_view() {
+                self.epoch.proposer.begin_early(voted, &self.epoch.tree);
+            }
         }
         let due = self.epoch.proposer.next_due(&self.cx, &self.safety, &self.timing, self.supply());
         if let Some(due) = due
@@ -601,6 +613,13 @@ impl Replica {
             self.propose(body);
             self.out.wake();
         }
+    }
+
+    /// Our vote for the `last` block before our view, once that block has been executed and requests are waiting.
+    fn vote_that_opens_our_view(&self) -> Option<VoteData> {
+        let voted = self.safety.last_vote().filter(|voted| voted.last && self.cx.leads(voted.view.next()))?;
+        let is_executed = self.mode.executor()?.tip() == Some(voted.block);
+        (is_executed && self.proposal_queue.has_ready() && !self.is_closed()).then_some(voted)
     }
 
     fn begin_term(&mut self) {
@@ -613,6 +632,10 @@ impl Replica {
             &self.peers,
             &mut self.out,
         );
+        self.queue_answers();
+    }
+
+    fn queue_answers(&mut self) {
         for answer in self.epoch.governance.roll_call.heard() {
             self.proposal_queue.push_answer(answer.clone(), self.cx.now);
         }
@@ -627,8 +650,7 @@ impl Replica {
 
     /// The place of our next block, if that block may carry requests.
     fn open_slot(&self) -> Option<Slot> {
-        let parent = self.epoch.proposer.parent_for_payload(&self.cx, &self.safety, &self.timing)?;
-        Some((self.safety.view(), parent))
+        self.epoch.proposer.slot_for_payload(&self.cx, &self.safety, &self.timing)
     }
 
     /// The body of our next block, once it is `due` and has been built.
@@ -643,8 +665,9 @@ impl Replica {
         let (Some(slot @ (_, parent)), Some(executor)) = (slot, self.mode.executor_mut()) else {
             return Some(BlockBody::empty());
         };
-        let on_branch =
-            executor.tip().is_none_or(|tip| tip == parent || self.epoch.tree.descends(parent, tip));
+        // An early term's blocks are not in the tree yet, and follow the one that was executed last.
+        let on_branch = self.epoch.proposer.early_base().is_some()
+            || executor.tip().is_none_or(|tip| tip == parent || self.epoch.tree.descends(parent, tip));
         let requests = self.proposal_queue.fill_block(executor, on_branch, self.epoch.block_size.bytes());
         let (weight, is_backlogged) =
             (requests.iter().map(Request::weight).sum(), self.proposal_queue.has_full_block());
@@ -681,8 +704,11 @@ impl Replica {
 
     /// Our own block needs no checking, but takes the same way into the tree as any other.
     fn publish(&mut self, proposal: Proposal) {
-        let published = self.epoch.proposer.publish(self.safety.view(), proposal, &self.peers, &mut self.out);
+        let published = self.epoch.proposer.publish(proposal, &self.peers, &mut self.out);
         let Some(Block { proposal, payload }) = published else { return };
+        if self.awaits_justify(&proposal.header) {
+            return self.deliver(self.cx.me, Message::Block(Block { proposal, payload }));
+        }
         let at = proposal.header.reference();
         if self.on_header(at, &proposal) == Ok(true) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload));
@@ -744,12 +770,33 @@ impl Replica {
             self.peers.on_relayed(&from, self.cx.now);
         }
         if !is_relayed
+            && !self.epoch.early_blocks.has_relayed(&shard.proposal.header)
             && let Some(shard) =
                 self.epoch.pending.take_relay(at, shard, self.safety.view(), &self.epoch.tree)?
         {
             blocks::relay(&self.cx, from, shard, &self.peers, &mut self.out);
         }
         Ok(())
+    }
+
+    /// Whether the header was proposed early, and we have verified no QC to put in it.
+    fn awaits_justify(&self, header: &Header) -> bool {
+        header.justify.is_expected() && self.epoch.voter.known(&header.justify).is_none()
+    }
+
+    fn on_early_shard(&mut self, from: PublicKey, shard: Shard) -> Result<(), Invalid> {
+        let (block_view, view) = (shard.proposal.header.view, self.safety.view());
+        if from == self.cx.leader(block_view) && self.epoch.early_blocks.take_relay(&self.cx, &shard, view)? {
+            blocks::relay(&self.cx, from, shard.clone(), &self.peers, &mut self.out);
+        }
+        self.epoch.early_blocks.hold(self.peers.flow(&from), from, block_view, Message::Shard(shard), view);
+        Ok(())
+    }
+
+    fn release_early_blocks(&mut self) {
+        for (from, message) in self.epoch.early_blocks.take_due() {
+            self.receive(from, message);
+        }
     }
 
     /// Admits a header if its block is of use, and returns whether the block is now pending.
@@ -933,6 +980,10 @@ impl Replica {
                 self.epoch.view_timer.on_progress(self.cx.now);
             }
         }
+        if qc.vote_data.last {
+            self.epoch.early_blocks.on_last_qc();
+            self.out.wake();
+        }
         self.safety.observe_qc(&qc);
         self.epoch.collector.prune(&self.safety);
         self.epoch.voter.observe(qc, self.epoch.tree.root().height);
@@ -960,7 +1011,17 @@ impl Replica {
         }
         ordering::send_new_view(&self.cx, &self.safety, &mut self.out);
         self.epoch.collector.prune(&self.safety);
-        self.end_term();
+        // If the QC that an early term awaits has not formed, the safety rules will refuse a new beginning, and we time out.
+        let awaited = self.epoch.proposer.early_base().filter(|base| base.vote_data.view.next() == view);
+        match awaited.and_then(|base| self.epoch.voter.known(base)) {
+            Some(base) => {
+                self.epoch
+                    .proposer
+                    .confirm_early(base, self.epoch.view_timer.term_ends(&self.cx, &self.timing));
+                self.queue_answers();
+            }
+            None => self.end_term(),
+        }
         self.out.reached(Milestone::EnteredView(view));
         self.out.wake();
     }

@@ -5,6 +5,7 @@
 
 mod body;
 mod builder;
+mod early;
 mod erasure;
 mod fetch;
 mod payload_part;
@@ -15,6 +16,7 @@ mod small_shards;
 
 pub(crate) use body::{BlockBody, Slot};
 pub(crate) use builder::BlockBuilder;
+pub(crate) use early::EarlyBlocks;
 pub use erasure::Shard;
 pub(crate) use erasure::{Shards, decode};
 pub(crate) use fetch::BlockFetcher;

@@ -21,4 +21,5 @@ mod roll_call;
 mod state;
 
 pub(crate) use checkpoints::{CheckpointFetcher, contradicts, latest_checkpoint, recall, restore_trust};
+pub(crate) use early::EarlyMessages;
 pub(crate) use state::{EpochState, Governance};

@@ -12,7 +12,7 @@ use super::evidence::Accuser;
 use super::handover::Handover;
 use super::own_requests::OwnRequests;
 use super::roll_call::RollCallState;
-use crate::blocks::{BlockBuilder, BlockFetcher, PendingBlocks};
+use crate::blocks::{BlockBuilder, BlockFetcher, EarlyBlocks, PendingBlocks};
 use crate::context::Context;
 use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewTimer, Voter};
 
@@ -20,6 +20,7 @@ use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewTimer, Voter};
 #[derive(Debug)]
 pub(crate) struct EpochState {
     pub tree: BlockTree,
+    pub early_blocks: EarlyBlocks,
     pub pending: PendingBlocks,
     pub fetcher: BlockFetcher,
     pub unverified_qcs: UnverifiedQcs,
@@ -59,6 +60,7 @@ impl EpochState {
         };
         Self {
             tree,
+            early_blocks: EarlyBlocks::default(),
             pending: PendingBlocks::default(),
             fetcher: BlockFetcher::default(),
             unverified_qcs: UnverifiedQcs::default(),

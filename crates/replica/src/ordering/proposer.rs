@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_consensus::{BlockTree, Safety, SafetyError, ViewCertificate};
-use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View};
+use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View, VoteData};
 
 use super::timing::Timing;
-use crate::blocks::{BlockBody, Shards};
+use crate::blocks::{BlockBody, Shards, Slot};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::peers::Peers;
@@ -28,6 +28,8 @@ pub(crate) struct Proposer {
 
 #[derive(Debug)]
 struct Term {
+    /// It is the next view for as long as the term is early.
+    view: View,
     ends: Time,
     /// The justify until one of our own blocks is certified. A QC of an earlier view that comes late is off our
     /// branch, and may even stand higher than the block that would carry it.
@@ -109,9 +111,10 @@ impl Term {
     /// A view's first block is empty if the validity rules demand it. After a timeout it is empty in any case, because
     /// all that is uncommitted waits for its QC.
     fn next_is_empty(&self, cx: &Context, safety: &Safety, timing: &Timing) -> bool {
-        let after_timeout = matches!(safety.view_certificate(), ViewCertificate::Tc(_));
+        let after_timeout =
+            self.view == safety.view() && matches!(safety.view_certificate(), ViewCertificate::Tc(_));
         let is_hurried = after_timeout && timing.window(cx, false) > 1;
-        self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(safety.view()))
+        self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(self.view))
     }
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
@@ -153,11 +156,34 @@ impl Proposer {
         if let certificate @ ViewCertificate::Tc(_) = safety.view_certificate() {
             out.send_all(peers.connected_seats(cx), Message::Certificate(certificate.clone()));
         }
-        let base = safety.high_qc().vote_data.block;
+        self.begin(safety.view(), Qc::clone(safety.high_qc()), tree, ends);
+    }
+
+    /// Begins the next view's term on the `last` block that we have just voted for, a hop before its QC can form.
+    pub fn begin_early(&mut self, voted: VoteData, tree: &BlockTree) {
+        assert!(voted.last);
+        self.begin(voted.view.next(), Qc::expected(voted), tree, Time::NEVER);
+    }
+
+    /// The block on which an early term has begun, while its QC is awaited.
+    pub fn early_base(&self) -> Option<&Qc> {
+        self.term.as_ref().map(|term| &term.base).filter(|base| base.is_expected())
+    }
+
+    /// The QC that an early term awaited has opened its view.
+    pub fn confirm_early(&mut self, base: &Qc, ends: Time) {
+        let term = self.term.as_mut().expect("an early term has begun");
+        assert_eq!(term.base.vote_data, base.vote_data);
+        (term.base, term.ends) = (base.clone(), ends);
+    }
+
+    fn begin(&mut self, view: View, justify: Qc, tree: &BlockTree, ends: Time) {
+        let base = justify.vote_data.block;
         assert!(self.term.is_none() && tree.holds(base));
         self.term = Some(Term {
+            view,
             ends,
-            base: Qc::clone(safety.high_qc()),
+            base: justify,
             tip: base,
             tip_time: tree.time_of(base),
             justified: base.height,
@@ -189,9 +215,9 @@ impl Proposer {
         let term = self.term.as_ref().filter(|term| !term.is_over && term.unsigned.is_none())?;
         let Some(previous) = term.proposed_at else { return Some(cx.now) };
         let high_qc = &safety.high_qc().vote_data;
-        let has_own_qc = high_qc.view == safety.view();
+        let has_own_qc = high_qc.view == term.view;
         let certified = if has_own_qc { high_qc.block.height } else { term.justified };
-        let has_window = has_own_qc || term.base.opens_window(safety.view());
+        let has_window = has_own_qc || term.base.opens_window(term.view);
         let window = if has_window { timing.window(cx, supply.has_full_block) } else { 1 };
         if term.tip.height.0.saturating_sub(certified.0) >= window {
             return None;
@@ -224,9 +250,12 @@ impl Proposer {
         })
     }
 
-    /// The parent of the next block, if that block may carry requests.
-    pub fn parent_for_payload(&self, cx: &Context, safety: &Safety, timing: &Timing) -> Option<BlockRef> {
-        self.term.as_ref().filter(|term| !term.next_is_empty(cx, safety, timing)).map(|term| term.tip)
+    /// The place of the next block, if that block may carry requests.
+    pub fn slot_for_payload(&self, cx: &Context, safety: &Safety, timing: &Timing) -> Option<Slot> {
+        self.term
+            .as_ref()
+            .filter(|term| !term.next_is_empty(cx, safety, timing))
+            .map(|term| (term.view, term.tip))
     }
 
     /// Signs the next block, which is [due](Self::next_due).
@@ -239,7 +268,7 @@ impl Proposer {
         out: &mut Outbox,
     ) -> Proposed {
         let term = self.term.as_mut().expect("a block is due only in a term");
-        let (view, high_qc) = (safety.view(), safety.high_qc());
+        let (view, high_qc) = (term.view, safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
         let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
         // The first block is awaited for the sake of those that earlier leaders left uncommitted.
@@ -282,18 +311,9 @@ impl Proposer {
         Proposed { is_last: term.is_over, signed }
     }
 
-    /// Sends the block whose proposal is now on record, unless `view` has moved on, and returns it.
-    pub fn publish(
-        &mut self,
-        view: View,
-        proposal: Proposal,
-        peers: &Peers,
-        out: &mut Outbox,
-    ) -> Option<Block> {
-        if proposal.header.view != view {
-            return None;
-        }
-        let term = self.term.as_mut()?;
+    /// Sends the block whose proposal is now on record, unless its term has ended, and returns it.
+    pub fn publish(&mut self, proposal: Proposal, peers: &Peers, out: &mut Outbox) -> Option<Block> {
+        let term = self.term.as_mut().filter(|term| term.view == proposal.header.view)?;
         let BlockBody { payload, shards, relays, .. } = term.unsigned.take()?;
         term.published = Some(proposal.clone());
         let block = Block { proposal, payload };

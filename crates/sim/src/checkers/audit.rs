@@ -56,7 +56,12 @@ impl World {
                 }
                 Signed::Proposal(proposal) => {
                     let header = &proposal.header;
-                    reached >= (header.epoch, header.view) && safety.propose(header.clone()).is_err()
+                    let signed_in = if header.justify.is_expected() {
+                        header.justify.vote_data.view
+                    } else {
+                        header.view
+                    };
+                    reached >= (header.epoch, signed_in) && safety.propose(header.clone()).is_err()
                 }
                 Signed::Timeout(timeout) => {
                     is_past(timeout.epoch, timeout.view)

@@ -140,7 +140,17 @@ impl SafetyChecker {
             }
             Signed::Proposal(proposal) => {
                 let header = &proposal.header;
-                self.enter(header.epoch, header.view, signing_history, history)?;
+                if header.justify.is_expected() {
+                    let expected = header.justify.vote_data;
+                    let follows = expected.last && expected.view.next() == header.view;
+                    ensure!(
+                        follows && signing_history.vote == Some(expected),
+                        Signing,
+                        "an early block follows no vote of its leader for a last block"
+                    );
+                } else {
+                    self.enter(header.epoch, header.view, signing_history, history)?;
+                }
                 let place = (header.epoch, header.rank());
                 ensure!(
                     place > signing_history.proposal,

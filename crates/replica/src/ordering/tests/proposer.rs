@@ -59,7 +59,7 @@ impl Scene {
             let Some(Signed::Proposal(proposal)) = signed else { panic!("no proposal") };
             proposal
         });
-        self.proposer.publish(safety.view(), proposal, peers, out).unwrap()
+        self.proposer.publish(proposal, peers, out).unwrap()
     }
 
     fn propose(&mut self) -> Block {
@@ -84,7 +84,7 @@ fn after_a_timeout_the_tc_goes_first_then_an_empty_block_and_at_once_one_with_re
     let mut scene = Scene::new();
     assert!(matches!(scene.fixture.sent()[..], [(_, Message::Certificate(_))]));
     let may_carry_requests = |Scene { fixture, proposer, timing }: &Scene| {
-        proposer.parent_for_payload(&fixture.cx, &fixture.safety, timing).is_some()
+        proposer.slot_for_payload(&fixture.cx, &fixture.safety, timing).is_some()
     };
     assert_eq!((scene.wait(IDLE), may_carry_requests(&scene)), (Some(Duration::ZERO), false));
     scene.propose_with(BlockBody::empty(), None);
