@@ -48,10 +48,25 @@ Between sites a leader proposes at twice its pace unless a QC has just come, so 
 the window unused. Fifty validators on twelve machines, 80 ms apart, were offered 100,000 a second. In two pairs of runs they settled 87,000 and 88,000 with that wait, and 96,000 and
 97,000 without it. Terms of 1.4 s then gave 99,000, in one run.
 
+## What was left of the gap
+
+With terms mended, 50 validators on 16 cores without IFMA still took 15% more processor time than at ce2520c, which near saturation doubles the p99. Over half of that was in the
+API's threads, which woke for each message and each heartbeat. [086](086-resting-the-api-threads.md) rests them only when messages come fast, and here each node had few. They now also rest for half of the workers'
+mean wait for a processor, much as at ce2520c. These are three alternating runs at 12,000 a second:
+
+| Rest | Cores in the API's threads | p99, ms |
+|---|---|---|
+| ce2520c | 0.7 | 507, 367, 571 |
+| By messages alone | 1.5 to 1.8 | 1,302, 697, 1,438 |
+| **Also half of the wait** | 0.9 | 662, 890, 796 |
+| Also one and a half times the wait | 0.7 | 681, 1,006, 881 |
+
+The rest of the gap is the library's batch verifier, which takes about a sixth longer than the hand-written one that it replaced. Processors with IFMA do not use it.
+
 ## Wrong guesses
 
 - That hashing threads, the smaller first window or the SDK had cost the four validators their rate. None was shown to.
 - That short terms cost a sixth of the capacity between sites. The simulator said so, but its cache of 64 MiB let a block change only 4,600 pages, and it was that which held blocks to 1,750
   transfers. With `--cache-mib 1024`, 16 validators kept up with 110,000 a second under either term. The default is as it was, since the scenarios' limits were set with it. With the larger cache,
   `the_requests_that_miss_a_close_…` would read 550 ms against its limit of 520.
-- That the API's threads should rest longer when processors are scarce. At 20 ms, one run each, 4 validators gained a fifth, 150 a tenth, and 50 had twice the p99. It was left alone.
+

@@ -112,7 +112,7 @@ a transfer's. The files and types that they name may have moved.
 | 061 | [One queue in the SDK](061-one-queue-in-the-sdk.md) | |
 | 062 | [Fair queues at the node](062-fair-queues-at-the-node.md) | The API's threads rest again, since [086](086-resting-the-api-threads.md) |
 | 081 | [No failover into an overload](081-no-failover-into-an-overload.md) | Corrected by [086](086-resting-the-api-threads.md), and revised by [087](087-overload-in-the-sdk.md) |
-| 086 | [Resting the API's threads, again](086-resting-the-api-threads.md) | |
+| 086 | [Resting the API's threads, again](086-resting-the-api-threads.md) | A want of processors lengthens the rest, by [113](113-long-terms-under-load.md) |
 | 087 | [What an overload does to a client](087-overload-in-the-sdk.md) | |
 | 088 | [Counting the mechanisms](088-counting-the-mechanisms.md) | |
 | 049 | [Shared resources are divided by member, in bytes](049-shares-by-member.md) | |

@@ -17,6 +17,7 @@ use crate::api::reload::Reloader;
 use crate::home::chain;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
+use crate::runtime::contention::Contention;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
@@ -73,8 +74,12 @@ pub fn run_with<M: Machine>(
 
     let (inbox, metrics, network) =
         (Inbox::default(), Arc::new(Metrics::new(epoch, position, disks)), trusted.checkpoint.network);
+    let contention = Arc::new(Contention::default());
     let client_runtime = runtime("clients", config.cores().div_ceil(4))
-        .on_thread_park(moderation::rest)
+        .on_thread_park({
+            let contention = contention.clone();
+            move || moderation::rest(&contention)
+        })
         .build()
         .map_err(Error::System)?;
     // Bulk links run beside the clients, so that state sync never delays a vote.
@@ -114,7 +119,7 @@ pub fn run_with<M: Machine>(
     peer_runtime.spawn(resign(signalled, inbox.clone(), metrics.clone()));
     let verifier = config.batch_verifier();
     tracing::info!(?verifier, "chose the verifier for batches of requests");
-    let threads = Threads::start(config.cores(), verifier, store, inbox.clone())?;
+    let threads = Threads::start(config.cores(), verifier, store, inbox.clone(), contention)?;
     let (peer, api, admin) =
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");

@@ -7,6 +7,7 @@
 //! - [`moderation`] keeps the threads that serve clients from waking for every packet.
 
 pub mod clock;
+pub mod contention;
 pub mod credit;
 pub mod dispatcher;
 pub mod driver;

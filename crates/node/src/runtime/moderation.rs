@@ -6,15 +6,20 @@
 //! in proportion to the messages that it has just read, and then reads all that have come.
 //!
 //! Above one message in each [`REST_PER_MESSAGE`], each rest gathers enough for a longer one, up to [`LONGEST_REST`].
-//! Below that rate the rests die out, so a lightly loaded node adds no latency. The most that a rude client can do is
-//! to keep every rest at its longest.
+//! Below that rate the rests die out, so a lightly loaded node adds no latency. But where processors are scarce even a few
+//! messages are worth gathering, since each wake-up finds its caches cold, so the rest also follows the workers' wait for a
+//! processor. The most that a rude client can do is to keep every rest at its longest.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use super::contention::Contention;
 
 const REST_PER_MESSAGE: Duration = Duration::from_micros(400);
-/// Longer rests were measured to save nothing more.
+/// With processors to spare, longer rests were measured to save nothing more.
 const LONGEST_REST: Duration = Duration::from_millis(4);
+/// Well within the time after which a client takes silence for a failure.
+const LONGEST_STARVED_REST: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// The messages that this thread has read since it last ran out of work.
@@ -27,8 +32,13 @@ pub fn count_message() {
 }
 
 /// Blocks for the rest that this thread has earned. The runtime calls it when the thread has no task left to run.
-pub fn rest() {
-    std::thread::sleep(rest_after(MESSAGES.take()));
+pub fn rest(contention: &Contention) {
+    std::thread::sleep(rest_after(MESSAGES.take()).max(rest_under(contention.wait(Instant::now()))));
+}
+
+/// Half of what a job waits for a processor. A transfer meets several such waits, so this adds little to its latency.
+fn rest_under(wait: Duration) -> Duration {
+    if wait < LONGEST_REST { Duration::ZERO } else { (wait / 2).min(LONGEST_STARVED_REST) }
 }
 
 /// The first two messages earn nothing, since one client may send a submission and a read together.
@@ -44,6 +54,11 @@ mod tests {
     fn steady_rest(per_second: u32) -> Duration {
         let next = |rest: Duration, _| rest_after((rest * per_second).as_secs() as u32);
         (0..100).fold(rest_after(1000), next)
+    }
+
+    #[test]
+    fn a_want_of_processors_earns_a_bounded_rest() {
+        assert_eq!([3, 20, 5000].map(|ms| rest_under(Duration::from_millis(ms)).as_millis()), [0, 10, 50]);
     }
 
     #[test]

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,7 @@ use epochal_storage::{Store, StoreError};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::runtime::clock::Clock;
+use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
 use crate::{Error, Result, limits};
@@ -40,7 +40,13 @@ pub struct Threads {
 
 impl Threads {
     /// Starts the threads.
-    pub fn start(workers: usize, verifier: BatchVerifier, store: Arc<Store>, inbox: Inbox) -> Result<Self> {
+    pub fn start(
+        workers: usize,
+        verifier: BatchVerifier,
+        store: Arc<Store>,
+        inbox: Inbox,
+        contention: Arc<Contention>,
+    ) -> Result<Self> {
         let mut threads = Self {
             inbox,
             jobs: Arc::default(),
@@ -50,7 +56,6 @@ impl Threads {
             stop: Arc::default(),
             running: Vec::new(),
         };
-        let contention = Arc::new(Contention::default());
         for _ in 0..workers {
             let (jobs, contention) = (threads.jobs.clone(), contention.clone());
             threads.spawn("worker".into(), move |inbox| {
@@ -141,31 +146,6 @@ impl Threads {
     }
 }
 
-/// A moving average of how long jobs have waited for a processor, in microseconds.
-///
-/// An idle worker is not an idle core, if other threads or processes keep the machine busy. Signatures cost more in
-/// smaller batches, so sharing a block among workers would then only add to the overload.
-#[derive(Default)]
-struct Contention(AtomicU64);
-
-impl Contention {
-    /// Several times what it takes to wake a thread on an idle core.
-    const HIGH: Duration = Duration::from_micros(300);
-    /// Each job has this fraction of the weight.
-    const SMOOTHING: u64 = 16;
-
-    fn record(&self, waited: Duration) {
-        let sample = waited.as_micros() as u64;
-        _ = self.0.fetch_update(Relaxed, Relaxed, |mean| {
-            Some((mean * (Self::SMOOTHING - 1) + sample) / Self::SMOOTHING)
-        });
-    }
-
-    fn is_high(&self) -> bool {
-        Duration::from_micros(self.0.load(Relaxed)) > Self::HIGH
-    }
-}
-
 fn queue_job(jobs: &Queue<(Job, Instant)>, job: Job, given: Instant) {
     let is_urgent = job.is_urgent();
     jobs.push_past((job, given), |(queued, _)| is_urgent && !queued.is_urgent());
@@ -183,9 +163,9 @@ fn run_job(
 ) {
     let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let before = spent();
-    let step = job.step(verifier, if contention.is_high() { 0 } else { jobs.idle_takers() });
+    let step = job.step(verifier, if contention.is_high(Instant::now()) { 0 } else { jobs.idle_takers() });
     let waiting_since = given + spent().saturating_sub(before);
-    contention.record(waiting_since.elapsed());
+    contention.record(waiting_since.elapsed(), Instant::now());
     match step {
         JobStep::Done(mut job_result) => {
             job_result.waited = waiting_since.elapsed();
@@ -270,20 +250,5 @@ impl Drop for Threads {
         self.stop.close();
         self.lanes.values().for_each(|tasks| tasks.close());
         self.running.drain(..).for_each(|thread| _ = thread.join());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn contention_is_high_while_jobs_wait_for_a_processor_and_falls_when_they_do_not() {
-        let contention = Contention::default();
-        let is_high_after = |micros| {
-            (0..64).for_each(|_| contention.record(Duration::from_micros(micros)));
-            contention.is_high()
-        };
-        assert_eq!([60, 2000, 60].map(is_high_after), [false, true, false]);
     }
 }
