@@ -21,6 +21,10 @@ const LARGE_BLOCK_BYTES: usize = 192 << 10;
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
 /// A leader has a backlog if what is waiting would take it longer than this to place.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+/// What other nodes held for a leader has reached it by this time into its term.
+const OPENING: Duration = Duration::from_millis(250);
+/// Its checks are waited for only if they have had this much of the term, so a short term waits for no check but its first.
+const SLOW_CHECK: Duration = Duration::from_millis(750);
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -72,6 +76,8 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
+    /// When the oldest unfinished check was first waited for.
+    pub checking_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -109,9 +115,15 @@ impl Supply {
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
     /// timed out, which makes the next leader's batches smaller.
     ///
+    /// Any peer can make the first batch a trivial one. A short term then ends with a backlog, and so leads to long ones. A long
+    /// term has nothing to lead to, so it also stays for the checks of its opening. A leader that is merely overloaded has long
+    /// finished those.
+    ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
-    fn lets_term_end(self) -> bool {
-        !self.awaits_first_check && !self.is_closed
+    fn lets_term_end(self, term: &Term) -> bool {
+        let is_stuck =
+            |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
+        !self.awaits_first_check && !self.checking_since.is_some_and(is_stuck) && !self.is_closed
     }
 }
 
@@ -259,7 +271,7 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc && supply.lets_term_end() {
+        Some(if has_own_qc && supply.lets_term_end(term) {
             term.ends.min(previous + wait)
         } else {
             previous + wait
@@ -283,7 +295,7 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
-        let last = cx.now >= term.ends && content.left.lets_term_end() && has_own_qc;
+        let last = cx.now >= term.ends && content.left.lets_term_end(term) && has_own_qc;
         let has_requests = !content.body.payload.requests().is_empty();
         term.is_idle &= !has_requests;
         term.placed += content.body.payload.requests().len();

@@ -138,3 +138,46 @@ fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an
 fn nor_do_they_once_they_have_used_up_the_terms() -> Verdict {
     pay_behind_forgeries(2)
 }
+
+/// A worthless request is each leader's first batch, and forgeries then fill every job before the honest request comes. Terms
+/// grow long, but that is enough only on the quickest of these machines. On the others views must fail, so that batches shrink.
+#[test]
+fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
+    const HOLDER: MachineId = 0;
+    const BYZANTINE: MachineId = 12;
+    const JOB: usize = 1024;
+    for job_time in [ms(250), ms(400), ms(900), ms(2500)] {
+        let stakes = [vec![1], vec![100; 12]].concat();
+        let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+        let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+        let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+        let forgery = forgery.expect("a client may void a sequence");
+        let [first, flood] = [1, 6 * JOB].map(|count| Payload::new(std::iter::repeat_n(&forgery, count)));
+        let delay = job_time / (JOB * forgery.bytes().len()) as u32;
+        world.machines().for_each(|id| world.delay_checking(id, delay));
+        world.lose_messages(Box::new(|_, to, message| {
+            to == BYZANTINE && matches!(message, Message::Forward { .. })
+        }));
+
+        let view = |world: &World| world.status(HOLDER).expect("running").view;
+        let attack = |world: &mut World| {
+            let (present, next) = (view(world), world.next_leaders(HOLDER).next().expect("endless"));
+            let term = Duration::from_micros(world.status(HOLDER).expect("running").term_us);
+            world.run_for(term.saturating_sub(ms(50)))?;
+            for requests in [first.clone(), flood.clone()] {
+                world.slip(BYZANTINE, next, Message::Forward { requests, light: 0 });
+            }
+            wait(world, "the view ends", |world| view(world) != present)
+        };
+        (0..8).try_for_each(|_| attack(&mut world))?;
+        let (began, payment) = (world.elapsed(), world.pay(Some(HOLDER)));
+        while world.saved(payment).is_none() {
+            assert!(
+                world.elapsed() - began < seconds(15),
+                "the transfer is passed over at {job_time:?} a job"
+            );
+            attack(&mut world)?;
+        }
+    }
+    Ok(())
+}

@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Verified};
+use epochal_protocol::{
+    BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
+};
 
 use super::unchecked::Slice;
 
@@ -69,6 +71,7 @@ impl VerifiedNames {
 pub(crate) struct BatchCheck {
     pub(super) slices: Vec<Slice>,
     pub(super) names: VerifiedNames,
+    pub(super) due: Time,
 }
 
 /// Requests with valid signatures, none of them costly, and none with a name that was seen before in its term.
@@ -79,6 +82,8 @@ pub(crate) struct CheckedBatch {
     pub(super) bytes: usize,
     /// How many requests its job was given.
     pub(super) given: usize,
+    /// Since when requests had been waiting for its job to begin.
+    pub(super) due: Time,
     names: VerifiedNames,
 }
 
@@ -103,7 +108,7 @@ impl BatchCheck {
 
         let bytes = fresh.iter().map(Request::weight).sum();
         let given = self.requests().count();
-        CheckedBatch { requests: Request::copy_all(&fresh), bytes, given, names: self.names }
+        CheckedBatch { requests: Request::copy_all(&fresh), bytes, given, due: self.due, names: self.names }
     }
 
     pub(super) fn requests(&self) -> impl Iterator<Item = &Request> {

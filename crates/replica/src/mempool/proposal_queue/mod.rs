@@ -47,6 +47,9 @@ pub(crate) struct ProposalQueue {
     jobs: usize,
     /// The requests in those of the jobs that began after the queue was last cleared.
     checking: usize,
+    /// Since when requests had been waiting for each of those jobs to begin, and have been for the next.
+    running_due: Vec<Time>,
+    next_due: Time,
     next_check: Time,
     /// Whether a job has come back since the queue was cleared.
     has_checked: bool,
@@ -80,6 +83,9 @@ impl ProposalQueue {
             if waiting.len() < limits::COSTLY_PER_BLOCK && !waiting.contains(request) {
                 waiting.push_back(request.copy());
             }
+        }
+        if self.unchecked.len() == 0 {
+            self.next_due = now;
         }
         if !batch.requests().iter().all(Request::is_costly) {
             self.unchecked.push(flow, batch.into_requests(), light);
@@ -122,6 +128,11 @@ impl ProposalQueue {
     /// Whether requests have come, and the first of them have yet to be checked.
     pub fn awaits_first_check(&self) -> bool {
         !self.has_checked && self.unchecked.len() + self.checking > 0
+    }
+
+    /// When the oldest job that has yet to end was first waited for. It may not even have begun.
+    pub fn checking_since(&self) -> Option<Time> {
+        self.running_due.iter().copied().chain((self.unchecked.len() > 0).then_some(self.next_due)).min()
     }
 
     /// How many requests are waiting for a block, whether checked or not.
@@ -167,6 +178,8 @@ impl ProposalQueue {
     pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
         self.jobs -= 1;
         if self.names.as_ref().is_some_and(|names| batch.is_from(names)) {
+            let job = self.running_due.iter().position(|&due| due == batch.due);
+            self.running_due.remove(job.expect("each job of this term is listed"));
             self.has_checked = true;
             self.checking -= batch.given;
             self.ready_bytes += batch.bytes;
@@ -214,15 +227,17 @@ impl ProposalQueue {
             && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
         {
             self.next_check = now + pace / 8;
-            let check = self.next_job(block_bytes, &mut out.rng);
+            let check = self.next_job(now, block_bytes, &mut out.rng);
             out.work(Work::Batch(check));
         }
     }
 
-    fn next_job(&mut self, room: usize, rng: &mut SeededRng) -> BatchCheck {
+    fn next_job(&mut self, now: Time, room: usize, rng: &mut SeededRng) -> BatchCheck {
         self.jobs += 1;
         let names = self.names(rng).clone();
-        let check = BatchCheck { slices: self.unchecked.take(room), names };
+        let due = std::mem::replace(&mut self.next_due, now);
+        self.running_due.push(due);
+        let check = BatchCheck { slices: self.unchecked.take(room), names, due };
         self.checking += check.requests().count();
         check
     }

@@ -40,7 +40,7 @@ fn take_batches(queue: &mut ProposalQueue, count: usize) -> Vec<Request> {
 }
 
 fn next_job(queue: &mut ProposalQueue) -> BatchCheck {
-    queue.next_job(FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
+    queue.next_job(Time(0), FULL_BLOCK_BYTES, &mut SeededRng::seed_from_u64(0))
 }
 
 fn run(job: BatchCheck) -> CheckedBatch {
@@ -54,6 +54,19 @@ fn fill_block(queue: &mut ProposalQueue) -> Vec<Request> {
         queue.on_batch_checked(checked);
     }
     queue.take_ready(usize::MAX, |_| false)
+}
+
+#[test]
+fn a_job_counts_from_when_requests_came_or_from_the_start_of_the_job_before_it() {
+    let (mut queue, rng) = (ProposalQueue::default(), &mut SeededRng::seed_from_u64(0));
+    queue.push(member(1), Payload::new(&transfers(1, 0..2, 1)), 0, Time(10));
+    for (now, since) in [(20, 10), (30, 20)] {
+        assert_eq!(queue.checking_since(), Some(Time(since)));
+        let job = queue.next_job(Time(now), 1, rng);
+        assert_eq!(queue.checking_since(), Some(Time(since)));
+        queue.on_batch_checked(run(job));
+    }
+    assert_eq!(queue.checking_since(), None);
 }
 
 #[test]
