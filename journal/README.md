@@ -47,7 +47,8 @@ a transfer's. The files and types that they name may have moved.
 | 103 | [A slow node stays on its blocks](103-staying-on-the-blocks.md) | |
 | 107 | [An attack on short terms, relays and slow nodes](107-an-attack-on-short-terms.md) | One of its fixes was not enough, as [110](110-what-assumed-a-long-term.md) shows |
 | 110 | [What still assumed a long term](110-what-assumed-a-long-term.md) | Waiting for slow checks is replaced by [113](113-long-terms-under-load.md) |
-| 113 | [Long terms under load](113-long-terms-under-load.md) | |
+| 113 | [Long terms under load](113-long-terms-under-load.md) | Long terms still need a wait for checks, as [114](114-an-attack-on-backlog-reports.md) shows |
+| 114 | [An attack on backlog reports](114-an-attack-on-backlog-reports.md) | |
 
 ## Handover, keys and membership
 

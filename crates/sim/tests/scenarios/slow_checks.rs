@@ -139,8 +139,8 @@ fn nor_do_they_once_they_have_used_up_the_terms() -> Verdict {
     pay_behind_forgeries(2)
 }
 
-/// A worthless request is each leader's first batch, and forgeries then fill every job before the honest request comes. Terms
-/// grow long, but that is enough only on the quickest of these machines. On the others views must fail, so that batches shrink.
+/// Forgeries fill every job before the honest request comes. Terms grow long, but that is enough only on the quickest of
+/// these machines. On the others views must fail, so that batches shrink.
 #[test]
 fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
     const HOLDER: MachineId = 0;
@@ -152,7 +152,7 @@ fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
         let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
         let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
         let forgery = forgery.expect("a client may void a sequence");
-        let [first, flood] = [1, 6 * JOB].map(|count| Payload::new(std::iter::repeat_n(&forgery, count)));
+        let requests = Payload::new(std::iter::repeat_n(&forgery, 6 * JOB));
         let delay = job_time / (JOB * forgery.bytes().len()) as u32;
         world.machines().for_each(|id| world.delay_checking(id, delay));
         world.lose_messages(Box::new(|_, to, message| {
@@ -164,9 +164,7 @@ fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
             let (present, next) = (view(world), world.next_leaders(HOLDER).next().expect("endless"));
             let term = Duration::from_micros(world.status(HOLDER).expect("running").term_us);
             world.run_for(term.saturating_sub(ms(50)))?;
-            for requests in [first.clone(), flood.clone()] {
-                world.slip(BYZANTINE, next, Message::Forward { requests, light: 0 });
-            }
+            world.slip(BYZANTINE, next, Message::Forward { requests: requests.clone(), light: 0 });
             wait(world, "the view ends", |world| view(world) != present)
         };
         (0..8).try_for_each(|_| attack(&mut world))?;
