@@ -18,13 +18,13 @@ Long terms only moved the threshold. A peer that forwards forgeries early fills 
 A job is due when requests come, or when the one before it begins, so the wait covers the first job that begins after a request has come. If that outlasts the turn, the view fails and
 batches shrink. The transfer took 5.7 to 8.6 s with the first form of the wait, and the scenario allows 15. That form also left the figures of 10, 50 and 150 validators on scarce processors unchanged.
 
-**Left, and only argued.** One job has room for the turns of about 18 members. With more Byzantine members than that ahead of it in the fair queue, an honest request is in a later job, which
+**Left, and [since measured](#many-members-ahead-in-the-queue).** One job has room for the turns of about 18 members. With more Byzantine members than that ahead of it in the fair queue, an honest request is in a later job, which
 is not waited for. That matters only where those jobs outlast a long term and the first four end within the turn.
 
 ## What costs only latency
 
 - **Terms that are left no time report nothing.** A leader with a third of the stake held its `last` block back, so that its successors' terms were too short to judge. It also sent
-  forgeries, at 80 ms a job. Five transfers took 1.4 to 10.8 s. Keeping such a term open until it is judged gave 1.4 to 4.8 s in a trial, and was not tested under load or kept.
+  forgeries, at 80 ms a job. Five transfers took 1.4 to 10.8 s. Keeping such a term open until it is judged gave 1.4 to 4.8 s in a trial, and was not tested under load or kept. A better attacker [makes this a halt](#terms-that-are-kept-short).
 - **Selective reports.** Two of seven leaders reported to only some validators, while a third of the terms had reports that all heard. Up to 38 of 132 views then ended in a timeout, for as long as the
   attack lasted. The leader commits until then, and no transfer took over 0.3 s. Without true reports, four of thirteen caused no timeout.
 - **A restarted validator** has heard no reports, and times out leaders that take long terms. In a bare quorum of three under a flood, that failed views for three or four seconds, until all had returned to short terms
@@ -40,3 +40,53 @@ only when the ledger can judge its key.
 
 Long terms now mask three planted bugs from the scenarios that were named for them. A term that does not grow with the rounds, and one that ends before its first check, are held to their unit tests. A term that was left
 no time and reports nothing is caught by the new scenario.
+
+## A fourth reading
+
+A fourth reader attacked the fix above, with the script in `sieges.rs`. Just under a third of the stake censors in its own terms, and forwards forgeries to each
+honest leader. The victim has too little stake to lead. Every machine has one worker, and the time of a signature is that of rejecting a forgery, which fails its batch
+and is then checked alone. Each figure is one run.
+
+### Terms that are kept short
+
+A Byzantine leader goes on making empty blocks until it is timed out. That leaves its successor no time, whatever the leeway. The successor's first batch is one
+forgery, so its term ends within 100 ms and is not judged. Only a third of the terms then report a backlog, so terms stay short, and the victim's request is
+in a job that ends after each of them. This is how long a transfer took:
+
+| A signature takes | 40 µs | 60 µs | 80 µs | 200 µs | 400 µs |
+|---|---|---|---|---|---|
+| One Byzantine seat of 5 | 0.3 s | 0.9 s | 112 s | Not in 120 s | Not in 120 s |
+| Four of 14 | 0.3 s | 0.9 s | Not in 120 s | Not in 120 s | Not in 120 s |
+
+**Left.** A term with unfinished checks should stay open until it can be judged.
+
+### Many members ahead in the queue
+
+The order of a leader's queue follows from its public key. So one member can fill the first three jobs and leave the turn just past the victim, and all the other Byzantine
+members then come first. Terms are long in these runs. They had the cure for short terms switched on, and two that were repeated without it gave the same figures.
+
+| Seats | Byzantine | The victim's job | Placed in 1.4 s at | Not placed in 30 s at |
+|---|---|---|---|---|
+| 41 | 13 | Fourth | 300 µs. It took 6.6 s at 450 | None that was tried |
+| 60 | 19 | Fifth | 240 µs | 300 µs. At 450, views fail and it took 21 s |
+| 150 | 49 | Sixth | 200 µs | 300 µs |
+| 150 | 100 small ones | Seventh | Not run | 200 µs |
+
+Every honest leader hands over in good order in those runs, so nothing adapts, and the transfer is kept out for as long as the attack lasts.
+
+**Left, as an assumption.** Within a long term, a leader must be able to check three jobs and one round of its queue, in whole jobs of 1,024. A round has about 56 of the smallest
+requests for each seat's worth of [weight](../crates/replica/src/peers/weights.rs), and Byzantine members have under half of the weight. With 150 seats that is at most eight jobs, or 170 µs a
+signature on one worker. Every member without a seat also gets at least one request into a round, so each thousand Byzantine ones add up to a job. Three workers run
+three jobs at once, and by the same arithmetic may be over twice as slow. That was not simulated.
+
+### Corrections
+
+- **Batches do not shrink** under forgeries alone. A node shrinks them only if it holds requests or has seen a payload that was not certified. With shrinking switched off, every scenario in
+  `slow_checks.rs` still passed, so it is presumably the timeouts' back-off that lets those leaders finish.
+- **Two masked bugs have scenarios again.** Each loses the reports of a backlog, so that terms stay short. One fails if terms do not grow with the rounds, and the other if a term ends before its first check.
+
+### The API's rests, by reading only
+
+A peer or a client that keeps a node's workers busy can hold each rest at its limit of 50 ms. A thread rests once each time that it runs out of work, so that adds up to 50 ms
+each time that a call, a heartbeat or a frame of state sync has to wake it. Clients wait at least 500 ms and a state sync at least a second, and consensus links run on
+other threads. No way to starve any of them was found. An idle stream's heartbeat is due every 900 ms, and two such rests would use up the rest of its second.

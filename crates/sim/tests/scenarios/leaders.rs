@@ -83,7 +83,18 @@ fn a_leader_that_turns_slow_hands_over_on_time_and_in_good_order() -> Verdict {
 
 #[test]
 fn when_all_turn_slow_at_once_nobody_is_timed_out_and_terms_stay_whole() -> Verdict {
+    turn_all_links_slow(in_their_stride()?)
+}
+
+/// Terms must then grow with the rounds alone.
+#[test]
+fn terms_stay_whole_though_no_report_of_a_backlog_arrives() -> Verdict {
     let mut world = in_their_stride()?;
+    lose_backlog_reports(&mut world);
+    turn_all_links_slow(world)
+}
+
+fn turn_all_links_slow(mut world: World) -> Verdict {
     let (timeouts, before) = (world.coverage.count("TimedOut"), view(&world));
     world.machines().for_each(|id| world.delay_link(id, ms(30)));
     world.run_for(seconds(20))?;

@@ -29,5 +29,6 @@ mod script;
 mod search;
 mod seeds;
 mod short_terms;
+mod sieges;
 mod slow_checks;
 mod withholding;

@@ -66,6 +66,11 @@ pub fn newcomers(world: &mut World, stakes: &[u64]) -> Verdict<Vec<MachineId>> {
     Ok(ids)
 }
 
+/// Keeps a backlog from lengthening terms.
+pub fn lose_backlog_reports(world: &mut World) {
+    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Backlog { .. })));
+}
+
 pub fn start_everyone(world: &mut World) -> Verdict {
     world.machines().try_for_each(|id| world.start(id))
 }

@@ -57,19 +57,13 @@ fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_i
     Ok(())
 }
 
-/// A full batch takes longer than a term to check, so a leader that handed over on time would have placed none of it. A
-/// Byzantine peer makes sure that each leader's first batch is one worthless request, which is checked at once.
-#[test]
-fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verdict {
+/// A full batch takes longer than a term to check, so a leader that handed over on time would have placed none of it. The
+/// backlog is held by a node that seldom leads, and the network is disturbed every 20 ms.
+fn clear_a_backlog(disturb: impl Fn(&mut World)) -> Verdict {
     const HOLDER: MachineId = 0;
-    const BYZANTINE: MachineId = 12;
     const BACKLOG: u64 = 2000;
     let stakes = [vec![1], vec![100; 12]].concat();
     let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
-    let network = world.status(HOLDER).expect("running").network;
-    let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
-    let worthless = Request::sign(network, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
-    let requests = Payload::new([&worthless.expect("a client may void a sequence")]);
 
     // The backlog reaches no leader until the machines have turned slow.
     let all = world.history.position().0 + BACKLOG;
@@ -82,9 +76,7 @@ fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verd
 
     let (mut position, mut moved) = (world.history.position(), world.elapsed());
     while position.0 < all {
-        for to in world.machines() {
-            world.slip(BYZANTINE, to, Message::Forward { requests: requests.clone(), light: 0 });
-        }
+        disturb(&mut world);
         world.run_for(ms(20))?;
         if world.history.position() > position {
             (position, moved) = (world.history.position(), world.elapsed());
@@ -92,6 +84,27 @@ fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verd
         assert!(world.elapsed() - moved < seconds(5), "nothing commits after {position:?}");
     }
     Ok(())
+}
+
+/// A Byzantine peer makes sure that each leader's first batch is one worthless request, which is checked at once.
+#[test]
+fn a_worthless_first_batch_does_not_make_each_leader_abandon_a_backlog() -> Verdict {
+    const BYZANTINE: MachineId = 12;
+    clear_a_backlog(|world| {
+        let network = world.status(BYZANTINE).expect("running").network;
+        let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+        let worthless = Request::sign(network, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+        let requests = Payload::new([&worthless.expect("a client may void a sequence")]);
+        for to in world.machines() {
+            world.slip(BYZANTINE, to, Message::Forward { requests: requests.clone(), light: 0 });
+        }
+    })
+}
+
+/// Terms then stay short, and only the wait for a term's first check lets anything be placed.
+#[test]
+fn a_backlog_is_cleared_though_no_report_of_it_arrives() -> Verdict {
+    clear_a_backlog(lose_backlog_reports)
 }
 
 /// Before each term a Byzantine peer sends its leader enough forgeries to fill every job. The first of those jobs takes most

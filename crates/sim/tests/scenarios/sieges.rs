@@ -1,0 +1,106 @@
+//! Just under a third of the stake censors in its own terms, and tries to have every honest leader spend its term on
+//! forgeries. The victim has too little stake to lead. Each machine has one worker.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use epochal_protocol::{
+    ClientId, NetworkId, Operation, Payload, Request, RequestId, SecretKey, Sender, Sequence,
+};
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+const VICTIM: MachineId = 0;
+const WITNESS: MachineId = 1;
+/// The requests in a full job of checks.
+const JOB: usize = 1024;
+/// More requests than a member's turn in a leader's queue has room for.
+const TURN: usize = 256;
+
+struct Siege {
+    world: World,
+    byzantine: Range<MachineId>,
+    forgery: Request,
+}
+
+impl Siege {
+    /// The Byzantine validators run with this `tuning`, and checking any request takes as long as `signature`.
+    fn new(honest: usize, byzantine: usize, tuning: Tuning, signature: Duration) -> Verdict<Self> {
+        let each = (500 * honest as u64 - 1) / byzantine as u64;
+        let stakes = [vec![1], vec![1000; honest], vec![each; byzantine]].concat();
+        let plan = Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&stakes) };
+        let (mut world, byzantine) = (running(plan)?, 1 + honest..stakes.len());
+        for id in byzantine.clone() {
+            world.retune(id, tuning.clone())?;
+        }
+        world.run_for(seconds(2))?;
+
+        let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+        let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+        let forgery = forgery.expect("a client may void a sequence");
+        world.machines().for_each(|id| world.delay_checking(id, signature / forgery.bytes().len() as u32));
+        world.delay_link(VICTIM, ms(2));
+        let censors = byzantine.clone();
+        world.lose_messages(Box::new(move |_, to, message| {
+            censors.contains(&to) && matches!(message, Message::Forward { .. })
+        }));
+        Ok(Self { world, byzantine, forgery })
+    }
+
+    fn forge(&mut self, from: MachineId, to: MachineId, count: usize) {
+        let requests = Payload::new(std::iter::repeat_n(&self.forgery, count));
+        self.world.slip(from, to, Message::Forward { requests, light: 0 });
+    }
+
+    /// The Byzantine member whose turn in this leader's queue follows the victim's. The order is no secret.
+    fn after_the_victim(&self, leader: MachineId) -> MachineId {
+        let key = self.world.status(leader).expect("running").node_key;
+        let shuffle = u64::from_le_bytes(*key.0.first_chunk().expect("a key")) | 1;
+        let place = |id| (u64::from(self.world.member(id).expect("seated").0) + 1).wrapping_mul(shuffle);
+        self.byzantine.clone().min_by_key(|&id| place(id).wrapping_sub(place(VICTIM))).expect("there is one")
+    }
+
+    /// Runs until the next term has begun. If its leader is honest, its first job is one forgery. One member then fills the
+    /// next three, and all the other Byzantine members have their turns before the victim.
+    fn attack_the_next_term(&mut self) -> Verdict {
+        let view = |world: &World, id| world.status(id).expect("running").view;
+        let (present, next) = (view(&self.world, WITNESS), self.world.next_leaders(WITNESS).next());
+        let leader = next.filter(|id| !self.byzantine.contains(id));
+        let watched = leader.unwrap_or(WITNESS);
+        while view(&self.world, watched) <= present {
+            leader.into_iter().for_each(|leader| self.forge(self.byzantine.start, leader, 1));
+            let again = self.world.elapsed() + ms(100);
+            wait(&mut self.world, "time passes", |world| {
+                view(world, watched) > present || world.elapsed() > again
+            })?;
+        }
+        if let Some(leader) = leader {
+            self.world.run_for(ms(1))?;
+            self.forge(self.after_the_victim(leader), leader, 8 * JOB);
+            self.world.run_for(ms(1))?;
+            self.byzantine.clone().for_each(|id| self.forge(id, leader, TURN));
+        }
+        wait(&mut self.world, "the view begins", |world| view(world, WITNESS) > present)
+    }
+
+    /// How long a transfer takes once the attack is under way, unless that is longer than `limit`.
+    fn pay(&mut self, limit: Duration) -> Verdict<Option<Duration>> {
+        (0..12).try_for_each(|_| self.attack_the_next_term())?;
+        let (began, payment) = (self.world.elapsed(), self.world.pay(Some(VICTIM)));
+        while self.world.saved(payment).is_none() && self.world.elapsed() - began < limit {
+            self.attack_the_next_term()?;
+        }
+        Ok(self.world.saved(payment).map(|_| self.world.elapsed() - began))
+    }
+}
+
+/// Their turns fill a job, so the victim's request is in the next. On much slower machines a long term is too short for that.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -> Verdict {
+    let took = Siege::new(40, 19, Tuning::default(), Duration::from_micros(200))?.pay(seconds(5))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
