@@ -57,8 +57,11 @@ in a job that ends after each of them. This is how long a transfer took:
 |---|---|---|---|---|---|
 | One Byzantine seat of 5 | 0.3 s | 0.9 s | 112 s | Not in 120 s | Not in 120 s |
 | Four of 14 | 0.3 s | 0.9 s | Not in 120 s | Not in 120 s | Not in 120 s |
+| Either, after the cure | 0.4 s | 2.2 s | 7.2 s | 1.0 s | 3.1 and 4.5 s |
 
-**Left.** A term with unfinished checks should stay open until it can be judged.
+**The cure.** A term with unfinished checks now stays open until it can be judged, which is at most 100 ms after it began. Two thirds of the terms then report.
+It applies only after a leader has overstayed by over 150 ms, or resigns at once. Five runs of load without attackers gave the same figures with and without it. They included a handover,
+a killed leader, and an overload with 69 timeouts.
 
 ### Many members ahead in the queue
 

@@ -119,11 +119,15 @@ impl Supply {
     /// term has nothing to lead to, so it also stays for the checks of its opening. A leader that is merely overloaded has long
     /// finished those.
     ///
+    /// A leader that overstays leaves the next no time, and a third of the stake could so keep two thirds of the terms from
+    /// reporting a backlog. A term with unfinished checks therefore stays until it can be judged.
+    ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self, term: &Term) -> bool {
         let is_stuck =
             |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
-        !self.awaits_first_check && !self.checking_since.is_some_and(is_stuck) && !self.is_closed
+        let is_held = self.checking_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
+        !self.awaits_first_check && !is_held && !self.is_closed
     }
 }
 

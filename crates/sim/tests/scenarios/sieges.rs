@@ -96,6 +96,18 @@ impl Siege {
     }
 }
 
+/// A leader that never hands over leaves the next one no time. If neither reported a backlog, only a third of the terms would,
+/// and terms would stay too short for the victim's request to be checked.
+#[test]
+fn leaders_that_overstay_do_not_keep_terms_short_under_a_flood() -> Verdict {
+    for micros in [80, 200] {
+        let tuning = Tuning { term_ms: 60_000, heartbeat_ms: 100, ..Tuning::default() };
+        let took = Siege::new(3, 1, tuning, Duration::from_micros(micros))?.pay(seconds(15))?;
+        assert!(took.is_some(), "the transfer is passed over at {micros} µs a signature");
+    }
+    Ok(())
+}
+
 /// Their turns fill a job, so the victim's request is in the next. On much slower machines a long term is too short for that.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]

@@ -139,6 +139,8 @@ fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
         scene.fixture.advance(millis(term_ms - 1));
         scene.propose_with(BlockBody::empty(), None);
         scene.fixture.advance(millis(1));
+        let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
+        scene.proposer.poll_backlog(cx, safety.view(), 0, peers, out);
         scene.wait(Supply { checking_since: Some(began + millis(since_ms)), ..IDLE }) > Some(Duration::ZERO)
     });
     assert_eq!(waits, [true, false, false]);
