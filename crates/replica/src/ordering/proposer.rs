@@ -113,7 +113,7 @@ pub(crate) struct Proposed {
 impl Supply {
     /// A leader that is short of processors may need longer than a term to check its first requests. If it handed over in
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
-    /// timed out, which makes the next leader's batches smaller.
+    /// timed out, which makes the timeouts back off.
     ///
     /// Any peer can make the first batch a trivial one. A short term then ends with a backlog, and so leads to long ones. A long
     /// term has nothing to lead to, so it also stays for the checks of its opening. A leader that is merely overloaded has long

@@ -153,7 +153,7 @@ fn nor_do_they_once_they_have_used_up_the_terms() -> Verdict {
 }
 
 /// Forgeries fill every job before the honest request comes. Terms grow long, but that is enough only on the quickest of
-/// these machines. On the others views must fail, so that batches shrink.
+/// these machines. On the others views must fail, so that the timeouts back off.
 #[test]
 fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
     const HOLDER: MachineId = 0;

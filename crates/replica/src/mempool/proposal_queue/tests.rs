@@ -191,3 +191,15 @@ fn the_largest_block_can_be_parsed() {
     assert!(block.len() > 40 && queue.has_ready());
     assert_eq!(Payload::parse(Payload::new(&block).bytes().clone()).unwrap().requests(), block);
 }
+
+#[test]
+fn while_blocks_are_small_only_one_is_checked_ahead() {
+    let requests = transfers(1, 0..1, 1);
+    let jobs_for = |block_bytes| {
+        let (mut queue, mut fixture) = (ProposalQueue::default(), crate::testing::Fixture::new());
+        push(&mut queue, member(1), &vec![requests[0].clone(); 4 * limits::CHECK_BATCH]);
+        queue.check_signatures(fixture.cx.now, Duration::ZERO, block_bytes, &mut fixture.out);
+        fixture.out.take_actions().len()
+    };
+    assert_eq!([FULL_BLOCK_BYTES / 2, FULL_BLOCK_BYTES].map(jobs_for), [1, MAX_JOBS]);
+}

@@ -153,3 +153,32 @@ fn a_validator_that_waits_for_processors_allows_a_longer_turn_and_takes_no_longe
     assert_eq!(scene.term(), millis(250));
     assert!(scene.overstay() > 1200);
 }
+
+#[test]
+fn a_leader_that_has_proposed_gets_its_whole_turn_for_a_first_qc() {
+    let lasts = |has_proposed| {
+        let mut scene = Scene::new();
+        if has_proposed {
+            let fixture = &mut scene.fixture;
+            let block = fixture.block(1, fixture.tree.root(), &fixture.root_qc_after_timeout());
+            scene.timer.on_header(block.header(), fixture.cx.now);
+        }
+        while scene.poll(None).is_none() {
+            scene.fixture.advance(millis(1));
+        }
+        (scene.fixture.cx.now - scene.timer.entered()).as_millis()
+    };
+    assert_eq!([false, true].map(lasts), [400, 650]);
+}
+
+#[test]
+fn the_commits_of_one_view_undo_only_one_failed_view() {
+    let timeout_after = |failures, commits| {
+        let mut scene = Scene::new();
+        (0..failures).for_each(|_| _ = scene.overstay());
+        (0..commits).for_each(|_| scene.timer.on_commit(scene.timer.view(), scene.fixture.cx.now));
+        scene.timer.peer_timeout(&scene.fixture.cx, &scene.timing)
+    };
+    assert!(timeout_after(6, 0) > timeout_after(0, 0));
+    assert_eq!(timeout_after(7, 100), timeout_after(6, 0));
+}
