@@ -1,7 +1,70 @@
-# Assurance, up to commit 2dbfa29
+# Assurance: earlier results
 
-The results that [the assurance page](../docs/assurance.md) once gave in full. "Final" means as of that commit.
+The results that [the assurance page](../docs/assurance.md) once gave in full, and details that it has no room for, newest first.
 [Journal 020](020-the-audit.md) has the audits before these.
+
+## Each lie at b662b0e
+
+One run each of `bench/liars/run`, on 16 cores of a 32-core EPYC with IFMA, while the other cores did other work. All passed.
+
+| Lie | p50, ms | Maximum latency, ms | Most memory, MiB |
+|---|---|---|---|
+| `long-chain` | 27 | 1,623 | 142 |
+| `amplify` | 126 | 1,947 | 174 |
+| `stuff` | 44 | 606 | 434 |
+| `whisper` | 31 | 92 | 125 |
+| `crowd` | 315 | 1,997 | 496 |
+| `equivocate` | 26 | 136 | 124 |
+| `withhold` | 26 | 1,664 | 136 |
+| `censor` | 34 | 616 | 146 |
+| `forge-reads` | 28 | 136 | 125 |
+| `corrupt-chunks` | 29 | 159 | 133 |
+| `stale-keys` | 66 | 1,646 | 146 |
+| `slow` | 175 | 1,950 | 152 |
+| `slow+censor` | 186 | 2,002 | 151 |
+| `bad-stripes` | 39 | 993 | 149 |
+| `bad-requests` | 28 | 117 | 126 |
+| `wrong-statements` | 32 | 996 | 149 |
+| `wrong-times` | 30 | 974 | 148 |
+| `silent-relay` | 163 | 488 | 140 |
+| `spoil-votes` | 28 | 177 | 132 |
+| `rogue-keys` | 27 | 69 | 128 |
+| `answer-and-vanish` | 29 | 1,553 | 128 |
+| `flood` | 33 | 114 | 134 |
+| `drop-requests` | 29 | 1,553 | 130 |
+| `early-blocks` | 31 | 105 | 123 |
+| `late-qc` | 149 | 1,998 | 146 |
+| `false-confirmations` | 38 | 151 | 137 |
+| `hide-commits` | 64 | 1,546 | 144 |
+| `false-age` | 29 | 120 | 125 |
+| `stuff+censor` | 131 | 3,582 | 454 |
+
+Under `whisper` and `rogue-keys` the attackers miss the roll call, so the leave waited, as the rules demand. Seven attackers were evicted under `equivocate`, six under
+`long-chain`, five under `bad-stripes` and two under `wrong-times`. The memory is that of the largest process, which may be an attacker's.
+
+## At 692ff42
+
+| Check | Result |
+|---|---|
+| The audit | Seeds 1, 5, 6, 7, 17, 84, 16509 and 59449 passed: 513,000 transfers, through 45 kills, 18 pauses, 12 cuts, 10 wipes, 14 restores, 39 handovers and 11 attacks |
+| The audit with `--settlement` | Seeds 209, 210, 253, 294, 313, 320, 352, 415, 419, 480, 570 and 628 passed: 1.1 million entries and 17,000 certificates, through 80 kills, 23 wipes, 48 handovers, all 27 lies and all seven rude clients |
+| The audit with `--overload` | Seeds 951 to 954 passed: 1.8 million transfers and 13 handovers |
+| `bench/liars/run` | `long-chain`, `amplify`, `whisper`, `stuff`, `crowd` and `equivocate` passed, one run each; the maximum latency was 1.3 s. The others ran only within the audit |
+
+The longest silence between faults was 1.3 s. The maximum latency was 6.5 s, and 16 s with `--overload`.
+
+With short terms, five attackers among twenty that never handed over held a transfer for 2.3 s at any seats or with four in a row, and for 3.2 s with five in a row.
+At 756ea0e, when all terms were long, those figures were 6.0, 6.0 and 7.9 s.
+
+Two limits have since left the page.
+
+- Four starved validators left transfers without a receipt or a reason. [Journal 087](087-overload-in-the-sdk.md#calls-that-expired-without-a-reason) found that nothing had been dropped,
+  and mended the reasons. At b662b0e, one run of four validators and their clients on two cores, offered 50,000 a second for 8 s, settled all 499,000 transfers.
+- A node took peers that were only behind for peers that had pruned its entries. It now tells them apart.
+
+## Up to 2dbfa29
+
+"Final" means as of that commit.
 
 All ran at ed5158b, but for the last two rows. The final code is 2dbfa29, which only rearranges how balances are proved.
 
