@@ -17,8 +17,9 @@ use crate::{Action, CallError, CallId, Command, Message, Milestone, Reply, Respo
 #[derive(Debug)]
 pub(crate) struct Outbox {
     pub rng: SeededRng,
-    /// For the numbers of pings. It is another stream of the same seed, so that pinging moves no other random choice.
-    pub nonces: SeededRng,
+    /// For the numbers of pings and the order of a leader's queue. It is another stream of the same seed, so that those
+    /// move no other random choice.
+    pub secrets: SeededRng,
     network: NetworkId,
     now: Time,
     deadline: Time,
@@ -40,11 +41,11 @@ impl Outbox {
     /// The log is on disk up to `logged`.
     pub fn new(network: NetworkId, rng: SeededRng, logged: Position, now: Time) -> Self {
         let log = LogWatermarks::new(logged);
-        let mut nonces = rng.clone();
-        nonces.set_stream(!rng.get_stream());
+        let mut secrets = rng.clone();
+        secrets.set_stream(!rng.get_stream());
         Self {
             rng,
-            nonces,
+            secrets,
             network,
             now,
             deadline: now,

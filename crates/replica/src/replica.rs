@@ -311,7 +311,7 @@ impl Replica {
         let flow = || self.peers.flow(&from);
         match message {
             Message::Forward { requests, light } => {
-                self.proposal_queue.push(flow(), requests, light as usize, self.cx.now)
+                self.proposal_queue.push(flow(), requests, light as usize, self.cx.now, &mut self.out.secrets)
             }
             Message::Block(block) => self.on_block(from, block)?,
             Message::Shard(shard) => self.on_shard(from, shard)?,

@@ -175,7 +175,7 @@ impl Peers {
 
     /// Pings these peers, which count as silent from now until they send anything.
     pub fn ping(&mut self, to: Vec<PublicKey>, status: PeerStatus, now: Time, out: &mut Outbox) {
-        let nonce = out.nonces.random();
+        let nonce = out.secrets.random();
         for peer in &to {
             self.update(peer, |known| {
                 known.silent_since = known.silent_since.or(Some(now));

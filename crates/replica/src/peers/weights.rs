@@ -18,7 +18,7 @@ const FIXED_WEIGHT: u32 = MEAN_WEIGHT / 8;
 const STRANGERS: Flow = Flow { key: FlowKey(0), weight: FIXED_WEIGHT };
 
 /// Stands for a member. Each node orders them differently, so that no group of members comes first everywhere.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct FlowKey(u64);
 
 /// A member's place in a fair queue.

@@ -54,7 +54,8 @@ impl Siege {
         self.world.slip(from, to, Message::Forward { requests, light: 0 });
     }
 
-    /// The Byzantine member whose turn in this leader's queue follows the victim's. The order is no secret.
+    /// The Byzantine member whose turn in this leader's queue would follow the victim's, if the order followed from the
+    /// leader's public key, as it does in the other fair queues.
     fn after_the_victim(&self, leader: MachineId) -> MachineId {
         let key = self.world.status(leader).expect("running").node_key;
         let shuffle = u64::from_le_bytes(*key.0.first_chunk().expect("a key")) | 1;
@@ -63,7 +64,7 @@ impl Siege {
     }
 
     /// Runs until the next term has begun. If its leader is honest, its first job is one forgery. One member then fills the
-    /// next three, and all the other Byzantine members have their turns before the victim.
+    /// next three, and all the other Byzantine members try to have their turns before the victim.
     fn attack_the_next_term(&mut self) -> Verdict {
         let view = |world: &World, id| world.status(id).expect("running").view;
         let (present, next) = (view(&self.world, WITNESS), self.world.next_leaders(WITNESS).next());
@@ -108,11 +109,20 @@ fn leaders_that_overstay_do_not_keep_terms_short_under_a_flood() -> Verdict {
     Ok(())
 }
 
-/// Their turns fill a job, so the victim's request is in the next. On much slower machines a long term is too short for that.
+/// Their turns fill a job, so the victim's request is in the next.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -> Verdict {
     let took = Siege::new(40, 19, Tuning::default(), Duration::from_micros(200))?.pay(seconds(5))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// Here a long term ends before the job that follows their turns. So the victim must sometimes have its turn before theirs.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_do_they_where_no_leader_gets_through_a_round_of_its_queue() -> Verdict {
+    let took = Siege::new(40, 19, Tuning::default(), Duration::from_micros(300))?.pay(seconds(30))?;
     assert!(took.is_some(), "the transfer is passed over");
     Ok(())
 }

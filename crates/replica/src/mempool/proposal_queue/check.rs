@@ -4,13 +4,13 @@
 //! a block would cost every validator a signature check.
 
 use std::collections::HashSet;
-use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use epochal_protocol::{
     BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
 };
 
+use super::SecretSeed;
 use super::unchecked::Slice;
 
 /// Of requests with one name, at most one can get an entry.
@@ -30,20 +30,6 @@ pub(super) fn name(request: &Request) -> Name {
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.
 #[derive(Clone, Debug)]
 pub(super) struct VerifiedNames(Arc<Mutex<HashSet<Name, SecretSeed>>>);
-
-/// Keys the hash of the set, so that nobody can choose names that collide.
-#[derive(Debug)]
-struct SecretSeed(u64);
-
-impl BuildHasher for SecretSeed {
-    type Hasher = DefaultHasher;
-
-    fn build_hasher(&self) -> DefaultHasher {
-        let mut hasher = DefaultHasher::new();
-        hasher.write_u64(self.0);
-        hasher
-    }
-}
 
 impl VerifiedNames {
     pub fn new(seed: u64) -> Self {

@@ -9,6 +9,7 @@ mod check;
 mod unchecked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::time::Duration;
 
 use epochal_ledger::Directory;
@@ -37,6 +38,20 @@ const BYTES_PER_PAGE: usize = 64;
 const MAX_JOBS: usize = 3;
 /// What is checked further ahead than this is wasted if the view fails.
 const BLOCKS_AHEAD: usize = 4;
+
+/// Keys a hash, so that no peer can choose names that collide, or foresee its place in the queue.
+#[derive(Debug)]
+struct SecretSeed(u64);
+
+impl BuildHasher for SecretSeed {
+    type Hasher = DefaultHasher;
+
+    fn build_hasher(&self) -> DefaultHasher {
+        let mut hasher = DefaultHasher::new();
+        hasher.write_u64(self.0);
+        hasher
+    }
+}
 
 /// Owns all that has been forwarded to this node, from its arrival until it is in a block.
 #[derive(Debug, Default)]
@@ -76,7 +91,7 @@ pub(crate) struct ProposalQueue {
 
 impl ProposalQueue {
     /// Queues what a peer has forwarded, under its member's flow. The first `light` go ahead of the rest of that flow.
-    pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time) {
+    pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time, secrets: &mut SeededRng) {
         self.since = self.since.or(Some(now));
         for request in batch.requests().iter().filter(|request| request.is_costly()) {
             let waiting = self.costly.entry(flow.key).or_default();
@@ -88,7 +103,7 @@ impl ProposalQueue {
             self.next_due = now;
         }
         if !batch.requests().iter().all(Request::is_costly) {
-            self.unchecked.push(flow, batch.into_requests(), light);
+            self.unchecked.push(flow, batch.into_requests(), light, secrets);
         }
     }
 

@@ -30,8 +30,12 @@ fn bytes_of(client: u8, requests: &[Request]) -> usize {
     own.map(|request| request.bytes().len()).sum()
 }
 
+fn secrets(seed: u64) -> SeededRng {
+    SeededRng::seed_from_u64(seed)
+}
+
 fn push(queue: &mut ProposalQueue, flow: Flow, requests: &[Request]) {
-    queue.push(flow, Payload::new(requests), 0, Time(0));
+    queue.push(flow, Payload::new(requests), 0, Time(0), &mut secrets(0));
 }
 
 fn take_batches(queue: &mut ProposalQueue, count: usize) -> Vec<Request> {
@@ -59,7 +63,7 @@ fn fill_block(queue: &mut ProposalQueue) -> Vec<Request> {
 #[test]
 fn a_job_counts_from_when_requests_came_or_from_the_start_of_the_job_before_it() {
     let (mut queue, rng) = (ProposalQueue::default(), &mut SeededRng::seed_from_u64(0));
-    queue.push(member(1), Payload::new(&transfers(1, 0..2, 1)), 0, Time(10));
+    queue.push(member(1), Payload::new(&transfers(1, 0..2, 1)), 0, Time(10), &mut secrets(0));
     for (now, since) in [(20, 10), (30, 20)] {
         assert_eq!(queue.checking_since(), Some(Time(since)));
         let job = queue.next_job(Time(now), 1, rng);
@@ -168,7 +172,7 @@ fn a_job_from_before_the_queue_was_cleared_neither_repeats_a_request_nor_keeps_i
 fn light_requests_pass_the_others_of_their_member_in_their_own_order() {
     let (mut queue, requests) = (ProposalQueue::default(), transfers(0, 0..6, 1));
     for (batch, light) in requests.chunks(2).zip([0, 1, usize::MAX]) {
-        queue.push(member(0), Payload::new(batch), light, Time(0));
+        queue.push(member(0), Payload::new(batch), light, Time(0), &mut secrets(0));
     }
     assert_eq!(fill_block(&mut queue), [2, 4, 5, 0, 1, 3].map(|nth| requests[nth].clone()));
 }
@@ -177,7 +181,7 @@ fn light_requests_pass_the_others_of_their_member_in_their_own_order() {
 fn a_checked_request_does_not_hold_on_to_the_message_that_brought_it() {
     let message = Payload::parse(Payload::new(&transfers(0, 0..3, 1)).bytes().clone()).unwrap();
     let mut queue = ProposalQueue::default();
-    queue.push(member(0), message.clone(), 0, Time(0));
+    queue.push(member(0), message.clone(), 0, Time(0), &mut secrets(0));
     let block = fill_block(&mut queue);
     assert_eq!(block, message.requests());
     assert_ne!(block[0].bytes().as_ptr(), message.requests()[0].bytes().as_ptr());
@@ -202,4 +206,21 @@ fn while_blocks_are_small_only_one_is_checked_ahead() {
         fixture.out.take_actions().len()
     };
     assert_eq!([FULL_BLOCK_BYTES / 2, FULL_BLOCK_BYTES].map(jobs_for), [1, MAX_JOBS]);
+}
+
+#[test]
+fn in_some_term_each_member_comes_first_and_in_another_last() {
+    let (mut queue, secrets) = (ProposalQueue::default(), &mut secrets(1));
+    let batches = [0, 1, 2, 3, 4].map(|client| Payload::new(&transfers(client, 0..1, 1)));
+    let (mut first, mut last) = (BTreeSet::new(), BTreeSet::new());
+    for _term in 0..60 {
+        queue.clear();
+        for (number, batch) in (0..).zip(&batches) {
+            queue.push(member(number), batch.clone(), 0, Time(0), secrets);
+        }
+        let served = take_batches(&mut queue, 1);
+        first.insert(served[0].id());
+        last.insert(served[4].id());
+    }
+    assert_eq!((first.len(), last.len()), (5, 5));
 }

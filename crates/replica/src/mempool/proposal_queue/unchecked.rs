@@ -2,13 +2,19 @@
 //!
 //! Members take turns by weight, counted in bytes, so none can starve the rest, and one alone may use all that is idle.
 //! The same holds for memory. A batch stays in the buffer that it came in, and nothing here reads a request's bytes.
+//!
+//! A slow leader may not get through one round in its term. The order of the turns is therefore secret, and new in each
+//! term. If it were known, Byzantine members could come before an honest one in every leader's queue, for ever.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_flow::FairQueue;
-use epochal_protocol::Request;
+use epochal_protocol::{Request, SeededRng};
+use rand::Rng;
 
+use super::SecretSeed;
 use crate::limits;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
 
@@ -45,13 +51,17 @@ impl Slice {
 /// A fair queue of batches, by the member that forwarded them.
 #[derive(Debug)]
 pub(super) struct Unchecked {
-    queue: FairQueue<FlowKey, Slice>,
+    /// Each member is under its rank in `order`.
+    queue: FairQueue<(u64, FlowKey), Slice>,
+    /// Drawn when the first batch comes.
+    order: Option<SecretSeed>,
     requests: usize,
 }
 
 impl Default for Unchecked {
     fn default() -> Self {
-        Self { queue: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES), requests: 0 }
+        let queue = FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES);
+        Self { queue, order: None, requests: 0 }
     }
 }
 
@@ -63,7 +73,9 @@ impl Unchecked {
 
     /// Queues a batch, whose first `light` requests pass the member's others. If memory is short, the member that holds
     /// the most for its weight loses its newest batches.
-    pub fn push(&mut self, flow: Flow, batch: Arc<[Request]>, light: usize) {
+    pub fn push(&mut self, flow: Flow, batch: Arc<[Request]>, light: usize, secrets: &mut SeededRng) {
+        let rank = self.order.get_or_insert_with(|| SecretSeed(secrets.next_u64())).hash_one(flow.key);
+        let flow = epochal_flow::Flow { key: (rank, flow.key), weight: flow.weight };
         // Any part of a batch holds on to all its memory, and is counted so until the last of it has left.
         let size = batch.iter().map(Request::weight).sum();
         let light = light.min(batch.len());
