@@ -148,6 +148,11 @@ impl World {
         id
     }
 
+    /// Signs one transfer of another client than [`Self::pay`]'s, and submits it nowhere.
+    pub fn sign_payment(&mut self) -> Request {
+        self.draw_payment(1, 1)
+    }
+
     /// Submits one request with as many transfers as it may have.
     pub fn pay_in_bulk(&mut self, at: MachineId) -> RequestId {
         let request = self.draw_payment(0, epochal_protocol::limits::MAX_TRANSFERS);

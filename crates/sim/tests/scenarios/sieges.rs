@@ -2,13 +2,14 @@
 //! forgeries. The victim has too little stake to lead. Each machine has one worker.
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use epochal_protocol::{
     ClientId, NetworkId, Operation, Payload, Request, RequestId, SecretKey, Sender, Sequence,
 };
 use epochal_replica::{Message, Tuning};
-use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_sim::{Hardware, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -23,14 +24,29 @@ struct Siege {
     world: World,
     byzantine: Range<MachineId>,
     forgery: Request,
+    /// What is sent to an honest leader once its term has begun.
+    opening: Rc<Opening>,
 }
+
+type Opening = dyn Fn(&mut Siege, MachineId) -> Verdict;
 
 impl Siege {
     /// The Byzantine validators run with this `tuning`, and checking any request takes as long as `signature`.
     fn new(honest: usize, byzantine: usize, tuning: Tuning, signature: Duration) -> Verdict<Self> {
+        Self::on(None, honest, byzantine, tuning, signature)
+    }
+
+    /// On `hardware`, its own costs apply instead of `signature`, and urgent jobs pass the others as they do in a node.
+    fn on(
+        hardware: Option<Hardware>,
+        honest: usize,
+        byzantine: usize,
+        tuning: Tuning,
+        signature: Duration,
+    ) -> Verdict<Self> {
         let each = (500 * honest as u64 - 1) / byzantine as u64;
         let stakes = [vec![1], vec![1000; honest], vec![each; byzantine]].concat();
-        let plan = Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&stakes) };
+        let plan = Plan { hardware, tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&stakes) };
         let (mut world, byzantine) = (running(plan)?, 1 + honest..stakes.len());
         for id in byzantine.clone() {
             world.retune(id, tuning.clone())?;
@@ -46,7 +62,7 @@ impl Siege {
         world.lose_messages(Box::new(move |_, to, message| {
             censors.contains(&to) && matches!(message, Message::Forward { .. })
         }));
-        Ok(Self { world, byzantine, forgery })
+        Ok(Self { world, byzantine, forgery, opening: Rc::new(Self::crowd_the_queue) })
     }
 
     fn forge(&mut self, from: MachineId, to: MachineId, count: usize) {
@@ -63,8 +79,36 @@ impl Siege {
         self.byzantine.clone().min_by_key(|&id| place(id).wrapping_sub(place(VICTIM))).expect("there is one")
     }
 
-    /// Runs until the next term has begun. If its leader is honest, its first job is one forgery. One member then fills the
-    /// next three, and all the other Byzantine members try to have their turns before the victim.
+    /// One member fills three jobs, and all the other Byzantine members try to have their turns before the victim.
+    fn crowd_the_queue(&mut self, leader: MachineId) -> Verdict {
+        self.world.run_for(ms(1))?;
+        self.forge(self.after_the_victim(leader), leader, 8 * JOB);
+        self.world.run_for(ms(1))?;
+        self.byzantine.clone().for_each(|id| self.forge(id, leader, TURN));
+        Ok(())
+    }
+
+    /// One member forwards so many valid transfers of its own, followed by so many forgeries.
+    fn mix(&mut self, to: MachineId, valid: usize, forged: usize) {
+        let mut requests = Vec::from_iter((0..valid).map(|_| self.world.sign_payment()));
+        requests.extend(std::iter::repeat_n(self.forgery.clone(), forged));
+        let requests = Payload::new(&requests);
+        self.world.slip(self.byzantine.start, to, Message::Forward { requests, light: 0 });
+    }
+
+    /// Has each term open with these batches of valid transfers and forgeries, each after a pause in microseconds.
+    fn opening_with(self, batches: &'static [(u64, usize, usize)]) -> Self {
+        let opening = move |siege: &mut Self, leader| {
+            for &(pause, valid, forged) in batches {
+                siege.world.run_for(Duration::from_micros(pause))?;
+                siege.mix(leader, valid, forged);
+            }
+            Ok(())
+        };
+        Self { opening: Rc::new(opening), ..self }
+    }
+
+    /// Runs until the next term has begun. If its leader is honest, its first job is one forgery, and the opening follows.
     fn attack_the_next_term(&mut self) -> Verdict {
         let view = |world: &World, id| world.status(id).expect("running").view;
         let (present, next) = (view(&self.world, WITNESS), self.world.next_leaders(WITNESS).next());
@@ -78,10 +122,7 @@ impl Siege {
             })?;
         }
         if let Some(leader) = leader {
-            self.world.run_for(ms(1))?;
-            self.forge(self.after_the_victim(leader), leader, 8 * JOB);
-            self.world.run_for(ms(1))?;
-            self.byzantine.clone().for_each(|id| self.forge(id, leader, TURN));
+            self.opening.clone()(self, leader)?;
         }
         wait(&mut self.world, "the view begins", |world| view(world, WITNESS) > present)
     }
@@ -123,6 +164,38 @@ fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nor_do_they_where_no_leader_gets_through_a_round_of_its_queue() -> Verdict {
     let took = Siege::new(40, 19, Tuning::default(), Duration::from_micros(300))?.pay(seconds(30))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// Four jobs outlast a turn, so the timeouts must back off. One valid transfer in each job makes every failing view commit.
+#[test]
+fn a_trickle_of_commits_does_not_keep_turns_too_short_for_an_honest_request() -> Verdict {
+    let siege = Siege::new(3, 1, Tuning::default(), Duration::from_micros(500))?;
+    let took = siege.opening_with(&[(500, 1, JOB - 1), (0, 1, JOB - 1), (0, 1, 6000)]).pay(seconds(60))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// Three jobs end just within a short term, and the victim's ends just after it. That one holds under a fifth as many
+/// requests as the term has placed, so by their number there is no backlog.
+#[test]
+fn a_small_last_job_does_not_keep_terms_short() -> Verdict {
+    let siege = Siege::new(9, 4, Tuning::default(), Duration::from_micros(200))?;
+    let mut siege = siege.opening_with(&[(500, 80, 176), (100, 0, 512), (100, 0, 437), (5000, 0, 14)]);
+    assert!(siege.pay(seconds(30))?.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// The first job has enough valid transfers for their block to be built by the worker, which has by then begun the next.
+/// A forgery takes 400 µs, since it fails its batch and is then checked alone.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_block_that_waits_for_the_worker_does_not_fail_every_view() -> Verdict {
+    let mut hardware = Hardware { threads: Some(1), ..Hardware::default() };
+    hardware.costs.ed25519_verify.iter_mut().for_each(|(_, cost)| *cost = Duration::from_micros(200));
+    let siege = Siege::on(Some(hardware), 9, 4, Tuning::default(), Duration::ZERO)?;
+    let took = siege.opening_with(&[(500, 600, 424), (0, 600, 424), (0, 600, 6000)]).pay(seconds(40))?;
     assert!(took.is_some(), "the transfer is passed over");
     Ok(())
 }
