@@ -50,6 +50,8 @@ pub struct Pacemaker {
     stage: Stage,
     /// How many views have failed lately, in units of [`WHOLE`].
     backoff: u32,
+    /// What the commits of this view have taken off that.
+    decayed: u32,
     /// When we gave up on this view, if we have, and the wait that applied.
     failing: Option<(Time, Duration)>,
     timeouts: BTreeMap<View, BTreeMap<SeatIndex, Verified<Timeout>>>,
@@ -72,6 +74,7 @@ impl Pacemaker {
             progressed: now,
             stage: Stage::Entered,
             backoff: 0,
+            decayed: 0,
             failing: None,
             timeouts: BTreeMap::new(),
         }
@@ -87,15 +90,17 @@ impl Pacemaker {
         self.entered
     }
 
-    /// Enters a later view. If we had given up on the previous one, the back-off grows.
+    /// Enters a later view. If we had given up on the previous one, the back-off grows, and its commits no longer count.
+    /// Otherwise any client could keep turns too short for the other requests, with a trickle of its own.
     pub fn enter(&mut self, view: View, now: Time) {
+        let decayed = std::mem::take(&mut self.decayed);
         if let Some((gave_up, wait)) = self.failing.take() {
             let backoff = |span: Duration, most: u32| {
                 (span.div_duration_f64(wait).min(most.into()) * f64::from(WHOLE)) as u32
             };
             // Forming a TC takes one hop and no leader. If that was slow, the network is to blame, so it counts more.
             let more = backoff(gave_up - self.entered, 1) + backoff(now - gave_up, BAD_LUCK);
-            self.backoff = (self.backoff + more).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
+            self.backoff = (self.backoff + decayed + more).min((BAD_LUCK + MAX_BACK_OFF) * WHOLE);
         }
         (self.view, self.entered, self.progressed, self.stage) = (view, now, now, Stage::Entered);
         self.timeouts = self.timeouts.split_off(&view);
@@ -114,7 +119,8 @@ impl Pacemaker {
     /// Reduces the back-off by half a view, after entries were committed or an idle term ended normally.
     /// Steady progress soon undoes a back-off, but one lucky commit does not.
     pub fn decay(&mut self) {
-        self.backoff = self.backoff.saturating_sub(WHOLE / 2);
+        let less = self.backoff.min(WHOLE / 2);
+        (self.backoff, self.decayed) = (self.backoff - less, self.decayed + less);
     }
 
     /// Notes that we have timed out on a leader that may be honest. The view will add to the back-off in
