@@ -619,7 +619,8 @@ impl Replica {
             self.begin_term();
         }
         let (view, waiting) = (self.safety.view(), self.proposal_queue.backlog());
-        if self.epoch.proposer.poll_backlog(&self.cx, view, waiting, &self.peers, &mut self.out) {
+        let since = self.proposal_queue.checking_since();
+        if self.epoch.proposer.poll_backlog(&self.cx, view, waiting, since, &self.peers, &mut self.out) {
             self.timing.on_backlog();
         }
         let due = self.epoch.proposer.next_due(&self.cx, &self.safety, &self.timing, self.supply());

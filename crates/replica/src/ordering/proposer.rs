@@ -218,7 +218,8 @@ impl Proposer {
     }
 
     /// At the end of the term, tells the others if the requests that are `waiting` amount to a backlog, and returns whether
-    /// they do. By Little's law, their wait is their number over the rate of this term.
+    /// they do. By Little's law, their wait is their number over the rate of this term. A peer can make that
+    /// number small and the rate high, so a check that has been waited for during most of the term counts as well.
     ///
     /// Every term begins with what the last one left, so one that is cut very short is not judged.
     pub fn poll_backlog(
@@ -226,6 +227,7 @@ impl Proposer {
         cx: &Context,
         view: View,
         waiting: usize,
+        checking_since: Option<Time>,
         peers: &Peers,
         out: &mut Outbox,
     ) -> bool {
@@ -234,8 +236,10 @@ impl Proposer {
         };
         term.is_unjudged = !out.poll(term.ends.max(term.began + 2 * BACKLOG_DELAY));
         let work = |requests: usize, span: Duration| requests as u128 * span.as_micros();
+        let lasted = cx.now - term.began;
+        let is_slow = checking_since.is_some_and(|since| since < term.began + lasted / 2);
         let has_backlog =
-            !term.is_unjudged && work(waiting, cx.now - term.began) > work(term.placed, BACKLOG_DELAY);
+            !term.is_unjudged && (is_slow || work(waiting, lasted) > work(term.placed, BACKLOG_DELAY));
         if has_backlog {
             out.send_all(peers.connected(), Message::Backlog { epoch: cx.epoch(), view });
         }

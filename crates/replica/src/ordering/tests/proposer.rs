@@ -140,7 +140,7 @@ fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
         scene.propose_with(BlockBody::empty(), None);
         scene.fixture.advance(millis(1));
         let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
-        scene.proposer.poll_backlog(cx, safety.view(), 0, peers, out);
+        scene.proposer.poll_backlog(cx, safety.view(), 0, None, peers, out);
         scene.wait(Supply { checking_since: Some(began + millis(since_ms)), ..IDLE }) > Some(Duration::ZERO)
     });
     assert_eq!(waits, [true, false, false]);
@@ -154,7 +154,7 @@ fn reports_backlog(waiting: usize) -> bool {
         scene.fixture.advance(after);
         let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
         out.take_actions();
-        let has_backlog = scene.proposer.poll_backlog(cx, safety.view(), waiting, peers, out);
+        let has_backlog = scene.proposer.poll_backlog(cx, safety.view(), waiting, None, peers, out);
         let is_report =
             |action: &Action| matches!(action, Action::Send { message: Message::Backlog { .. }, .. });
         assert_eq!(out.take_actions().iter().any(is_report), has_backlog);
