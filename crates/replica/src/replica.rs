@@ -664,6 +664,7 @@ impl Replica {
     fn next_body(&mut self, due: Time) -> Option<BlockBody> {
         let slot = self.open_slot();
         if let Some(slot) = slot.filter(|&slot| self.epoch.builder.has_begun(slot)) {
+            self.epoch.builder.hurry(slot, &mut self.out);
             return self.epoch.builder.take(slot);
         }
         if !self.out.poll(due) {
@@ -687,7 +688,14 @@ impl Replica {
             is_backlogged,
             &mut self.out.rng,
         );
-        self.epoch.builder.build(slot, requests, relays, self.timing.pace(&self.cx), &mut self.out)
+        self.epoch.builder.build(
+            slot,
+            requests,
+            relays,
+            self.cx.now,
+            self.timing.pace(&self.cx),
+            &mut self.out,
+        )
     }
 
     fn propose(&mut self, body: BlockBody) {

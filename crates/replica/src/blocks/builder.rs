@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{PublicKey, Request};
+use epochal_protocol::{PublicKey, Request, Time};
 
 use super::body::{BlockBody, Slot};
 use crate::job::Work;
@@ -14,6 +14,8 @@ use crate::outbox::Outbox;
 /// The ordering thread builds blocks up to this many bytes for each millisecond between them. That is 50,000 transfers
 /// a second, and takes about 2% of its time.
 const INLINE_BYTES_PER_MS: u128 = 8 << 10;
+/// Every worker may be in the middle of a slow check. A leader that waited for one would fall silent, and be timed out.
+const WORKER_PATIENCE: Duration = Duration::from_millis(50);
 
 /// Builds one block at a time. A body is good only for the slot that it was built for, since its requests were chosen
 /// on that branch. If the leader moves on meanwhile it is dropped, and those who forwarded its requests send them again.
@@ -21,6 +23,8 @@ const INLINE_BYTES_PER_MS: u128 = 8 << 10;
 pub(crate) struct BlockBuilder {
     /// The latest slot that was given to a worker, and its body once that is back.
     handed_over: Option<(Slot, Option<BlockBody>)>,
+    /// Until it is back: when to give up on the worker, and what to build it from.
+    fallback: Option<(Time, Vec<Request>, Vec<PublicKey>)>,
 }
 
 impl BlockBuilder {
@@ -30,6 +34,7 @@ impl BlockBuilder {
         slot: Slot,
         requests: Vec<Request>,
         relays: Vec<PublicKey>,
+        now: Time,
         pace: Duration,
         out: &mut Outbox,
     ) -> Option<BlockBody> {
@@ -38,6 +43,8 @@ impl BlockBuilder {
             return Some(BlockBody::new(requests, relays));
         }
         self.handed_over = Some((slot, None));
+        self.fallback = Some((now + WORKER_PATIENCE, requests.clone(), relays.clone()));
+        out.wake_at(now + WORKER_PATIENCE);
         out.work(Work::Build(slot, requests, relays));
         None
     }
@@ -45,7 +52,16 @@ impl BlockBuilder {
     /// Takes a worker's result.
     pub fn on_built(&mut self, slot: Slot, body: BlockBody) {
         if self.has_begun(slot) {
-            self.handed_over = Some((slot, Some(body)));
+            (self.handed_over, self.fallback) = (Some((slot, Some(body))), None);
+        }
+    }
+
+    /// Builds the body for this slot here, if its worker is late.
+    pub fn hurry(&mut self, slot: Slot, out: &mut Outbox) {
+        if self.has_begun(slot)
+            && let Some((_, requests, relays)) = self.fallback.take_if(|(due, ..)| out.poll(*due))
+        {
+            self.on_built(slot, BlockBody::new(requests, relays));
         }
     }
 
@@ -78,7 +94,9 @@ mod tests {
     fn build(builder: &mut BlockBuilder, slot: Slot, pace_ms: u64) -> (BlockBody, bool) {
         let mut out = Outbox::new(NetworkId::ZERO, SeededRng::seed_from_u64(0), Position(0), Time(0));
         let (requests, relays) = (transfers(0, 0..4, 1000), vec![PublicKey::ZERO; 6]);
-        if let Some(body) = builder.build(slot, requests, relays, Duration::from_millis(pace_ms), &mut out) {
+        if let Some(body) =
+            builder.build(slot, requests, relays, Time(0), Duration::from_millis(pace_ms), &mut out)
+        {
             return (body, false);
         }
         let Some(Action::Work(job)) = out.take_actions().pop() else { panic!("no job") };
