@@ -199,3 +199,14 @@ fn a_block_that_waits_for_the_worker_does_not_fail_every_view() -> Verdict {
     assert!(took.is_some(), "the transfer is passed over");
     Ok(())
 }
+
+/// One member with a third of the stake in 88 seats had a turn of nearly half of three jobs. It began its third turn at the
+/// end of the third job, and so filled the fourth as well, whatever the order.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn one_large_members_turn_does_not_fill_the_job_that_a_term_waits_for() -> Verdict {
+    let siege = Siege::new(86, 1, Tuning::default(), Duration::from_micros(300))?;
+    let took = siege.opening_with(&[(500, 0, 8 * JOB)]).pay(seconds(30))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
