@@ -18,8 +18,9 @@ use super::SecretSeed;
 use crate::limits;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
 
-/// What a member of mean weight gets in each round, which is about 36 single transfers.
-const QUANTUM_BYTES: u32 = 6 << 10;
+/// What a member of mean weight gets in each round, which is about six single transfers. With 150 seats, the turns of all
+/// Byzantine members then fit into one job. A turn that could fill a job would keep out all the others, whatever their order.
+const QUANTUM_BYTES: u32 = 1 << 10;
 
 /// Consecutive requests of one forwarded batch.
 #[derive(Debug)]
