@@ -40,7 +40,14 @@ waits for slow checks of 107 and 110, with their two constants and their record 
 
 **What it costs.** A member that floods the leaders keeps terms long, and a censor's turn is then what it was at ce2520c. A sudden load still meets five short terms.
 
-RESULTS
+**Result.** Three alternating runs of 8 s, after 4 s of warming up, on a 32-core EPYC without IFMA. The figures include the two changes below.
+
+| Validators, and rate offered | ce2520c | b662b0e |
+|---|---|---|
+| 4 at 180,000 | 134, 142, 136 | 125, 124, 126 |
+| 16 at 80,000 | 67, 72, 72 | 70, 70, 69 |
+| 50 at 25,000 | 24.2, 24.5, 24.7 | 25.8, 24.6, 24.9 |
+| 150 at 9,000 | 8.3, 8.7, 8.8 | 8.0, 7.6, 8.2 |
 
 ## Full blocks waited for a QC
 

@@ -77,10 +77,16 @@ members then come first. Terms are long in these runs. They had the cure for sho
 
 Every honest leader hands over in good order in those runs, so nothing adapts, and the transfer is kept out for as long as the attack lasts.
 
-**Left, as an assumption.** Within a long term, a leader must be able to check three jobs and one round of its queue, in whole jobs of 1,024. A round has about 56 of the smallest
-requests for each seat's worth of [weight](../crates/replica/src/peers/weights.rs), and Byzantine members have under half of the weight. With 150 seats that is at most eight jobs, or 170 µs a
-signature on one worker. Every member without a seat also gets at least one request into a round, so each thousand Byzantine ones add up to a job. Three workers run
-three jobs at once, and by the same arithmetic may be over twice as slow. That was not simulated.
+**The cure is a secret order**, drawn afresh in each term. A long term already waits for the first job that begins after a request has come. That job has room for the turns of about 18 members, and
+the victim is now as likely as any other to be among them. With 49 Byzantine members of 150, that is over one honest term in three. It costs one hash for each forwarded batch, and adds no constant.
+
+| Option | |
+|---|---|
+| Assume that a leader can check a whole round within a term | It was written down so at first. That is 170 µs a signature with 150 seats, and less with each member that has no seat. A promise of progress should not need it |
+| Wait for each member's turn | It made every leader of a large committee overstay ([113](113-long-terms-under-load.md)) |
+| Demote a member that forwards a forgery | Valid requests that the ledger then skips would serve the attacker almost as well. Not built |
+| Start each job at a random member | It disturbs the shares within a term. Not built |
+| **A secret order for each term** | Chosen. Shares are as they were. Progress is now certain only in the sense that its probability tends to one |
 
 ### Corrections
 

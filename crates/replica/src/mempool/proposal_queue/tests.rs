@@ -82,11 +82,17 @@ fn a_request_that_came_through_two_peers_goes_in_once_and_no_lookalike_keeps_it_
     *forged.last_mut().unwrap() ^= 1;
     let forged = Request::parse(forged.into()).unwrap();
 
-    let mut queue = ProposalQueue::default();
-    for (peer, sent) in (0..).zip([&forged, &by_another, &request, &request]) {
-        push(&mut queue, member(peer), std::slice::from_ref(sent));
-    }
-    assert_eq!(fill_block(&mut queue), [by_another, request]);
+    let block_from = |peers: [u8; 4]| {
+        let mut queue = ProposalQueue::default();
+        for (peer, sent) in peers.into_iter().zip([&forged, &by_another, &request, &request]) {
+            push(&mut queue, member(peer), std::slice::from_ref(sent));
+        }
+        fill_block(&mut queue)
+    };
+    // Only one member's batches are sure to be served in order, with the lookalikes first.
+    assert_eq!(block_from([0; 4]), [by_another.clone(), request.clone()]);
+    let block = block_from([0, 1, 2, 3]);
+    assert!(block.len() == 2 && block.contains(&by_another) && block.contains(&request));
 }
 
 #[test]
