@@ -1,11 +1,11 @@
-# Performance, up to commit 2dbfa29
+# Performance: earlier results
 
-Every run that the performance page once listed, as it listed them. "Final" and "latest" mean as of that commit.
+Every run that the performance page once listed, as it listed them. "Now", "final" and "latest" mean as of the commit that is named.
 [The page itself](../docs/performance.md) now gives only the latest figure for each measurement.
 
 Every figure is from [the lab](../docs/lab.md): open-loop load from 2,000 clients, one signature for each transfer, fsync and the
 state root on, and a latency that ends when the client holds a verified receipt. The checker passed every run unless it
-says otherwise. **Bold** marks a missed target. Each figure names its commit. The latest code is 2dbfa29. Since 756ea0e, which differs from f72196d by one log line, only reads and the SDK have changed.
+says otherwise. **Bold** marks a missed target. Each figure names its commit. The latest code, except in [the last section](#at-692ff42), is 2dbfa29. Since 756ea0e, which differs from f72196d by one log line, only reads and the SDK have changed.
 Older figures are kept where they compare two things, or were not measured again.
 
 ## 150 validators on separate machines
@@ -250,3 +250,91 @@ The Xeon and three runs, at 756ea0e. Each file in `bench/events` gives its flags
 | `faults-20`: kill, pause, cut, close, restart of all, 5,000/s | 1,780, 1,761, 1,838 | 1,592, 1,573, 1,670 | 1,978, 1,941, 2,051 | |
 
 With 2 GB, fifteen nodes share one disk. On an EPYC that was what [limited a copy](036-ending-a-copy.md), at 75 to 100 MB/s.
+
+## At 692ff42
+
+150 validators, 2,000 clients, 30,000 transfers a second and 2 GB of state, while 30 validators join and 30 leave. Times are in
+milliseconds, and **bold** marks a missed target. A cell gives each run, at 692ff42. "Before" is ce2520c, run in between on the same machines.
+
+| | Now | Before | Target |
+|---|---|---|---|
+| Three sites, 80 ms apart: p50 | **322, 320** | 388 | 300 |
+| The same: p99 in the worst 10-second window | **702, 702** | 758 | 550 |
+| The same: maximum latency | 1,200, 1,876 | 1,171 | |
+| One site: p50 | **101** | 108 | 80 |
+| The same: worst-window p99; maximum latency | **293**; 937 | 310; 748 | 250 |
+| One site, when the leader and 29% of the stake crash in the handover: worst-window p99; longest gap | 484; 341 | | 2,500; 2,000 |
+| Three sites at 60,000 a second, with the leader and 29% of the stake frozen in the roll call: longest gap between receipts | 241 | | 1,200 |
+| The same: worst-window p99; maximum latency | 2,175; **5,086** | | 2,500 for the maximum |
+| Three sites, 100,000 a second for 30 s: p50; maximum latency | 913; **24,653** | | 2,000 for the maximum |
+
+These are too few runs to show a small difference, and sets of machines differ. On another set, a build of half an hour earlier had a p50
+of 279 and a worst window of 547 in three sites, and a maximum of 3,941 with the stake frozen. Whether the machines or the code made that difference
+is not known.
+
+### Between sites, when validators fail
+
+The handover's overlap and short terms, from `bench/latency --accounts 200000` on a 32-core EPYC, with sites 80 ms apart. These are three alternating
+runs of a93201a and 840aa70, of 14 s each (18 for `censors`), with the same seed for each pair. `handover` and `censors` ran side by side.
+
+| Scenario | Now | Before | Target |
+|---|---|---|---|
+| `handover`, 9 validators: p50 | 190, **202**, 190 | 208, 192, 199 | 200 |
+| The same: worst-window p99 | 292, **339**, 286 | 440, 365, 334 | 300 |
+| `regions`, 20 validators of uneven stake in five regions, with a close: worst-window p99 | 535, 534, 528 | 599, 563, 572 | |
+| 24 validators at 20,000 a second for 10 s, with a close, and short of processors: worst-window p99 | 625, 726, 631 | 791, 1,020, 773 | |
+| `censors`, a quarter of the stake, two of whom sometimes lead in a row: maximum latency | **1,560, 1,671, 1,525** | 3,831, 3,518, 2,751 | 1,200 |
+
+The other failures were last measured earlier, with `--seconds 18` on 16 cores of an EPYC without IFMA. These are three alternating runs
+of ce2520c and 5f95365, each with a new seed.
+
+| Scenario | Now | Before | Target |
+|---|---|---|---|
+| `frozen-leader`, 20 validators: worst-window p99 | 601, 537, 504 | 1,228, 1,185, 1,245 | 800 |
+| `equivocator`, 7 validators: worst-window p99 | 303, 301, 295 | 1,045, 757, 671 | |
+| `laggards`: longest gap between receipts | **2,901, 2,708, 5,804** | 5,587, 6,056, 3,134 | 1,500 |
+| The same: maximum latency | 11,609, 12,395, 11,877 | 9,183, 10,705, 10,532 | |
+
+The laggards run for
+a sixth of the time, and a quorum that needs them probably cannot carry the load ([journal 078](078-slow-validators.md)).
+
+### Throughput on one machine
+
+A 32-core EPYC without IFMA runs all the validators and the clients. Three alternating runs of ce2520c and ea0bb92. **The present code is slower here.**
+
+```
+epochal-lab run --out DIR --validators N --rate R --seconds 7 --drain 20 --seed 5     # 6 s at 200,000
+```
+
+| | Now | Before |
+|---|---|---|
+| 4 validators, 100,000 a second: p99 | 319, 340, 306 | 293, 287, 272 |
+| The same: CPU for each transfer and validator, µs | 45, 45, 44 | 33, 33, 32 |
+| 50 validators, 16,000 a second: p99 | 591, 601, 606 | 488, 384, 397 |
+| The same: CPU, µs | 29, 29, 28 | 26, 26, 26 |
+
+#### Overload
+
+| 4 validators, 200,000 offered a second | Now | Before |
+|---|---|---|
+| Settled a second | 117,000, 119,000, 117,000 | 140,000, 133,000, 141,000 |
+| Resends | 0, 0, 0 | 101,000, 115,000, 101,000 |
+
+Those runs predate the resting of the API's threads, which brought 43 µs down to 37 ([journal 086](086-resting-the-api-threads.md)). **At 5aeb340 the rate had fallen further.** In three
+alternating runs of 6 s, four validators settled 90,000, 95,000 and 84,000 of 200,000 a second, against 129,000, 136,000 and 128,000 at ce2520c, and they no longer kept up with 100,000.
+In the simulator, terms of 250 ms cost 7% of the rate, and the smaller first window costs nothing. The rest is unexplained. With 150 validators, each of which serves few clients,
+the time for a transfer is unchanged at 23 µs.
+
+### Beside CometBFT
+
+All validators share one 32-core EPYC without IFMA. Cells give the median of three runs, with Epochal at 91ccfca, which is older than
+ce2520c. **This was not repeated**, and the present code takes more processor time for a transfer.
+
+| Validators | Peak a second: Epochal | CometBFT | Ratio | Target | p99 near CometBFT's peak, ms: Epochal | CometBFT |
+|---|---|---|---|---|---|---|
+| 16 | 58,324 | 40,353 | **1.4** | 2 | 232, at 40,000 a second | 2,556 |
+| 50 | 22,663 | 14,392 | **1.6** | 2 | 580, at 16,000 | 2,680 |
+| 150 | 6,077 | 3,075 | **2.0** | 3 | 537, at 3,000 | 4,638 |
+
+At its own peak, Epochal's p99 is 2 to 4.3 s. The two systems were not run in turn; `bench/compare 50:14000` does that for one point.
+[The comparison](../bench/cometbft/README.md) is generous to CometBFT, which keeps no Merkle state and gives its clients no proof.
