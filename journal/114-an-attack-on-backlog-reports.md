@@ -99,3 +99,26 @@ the victim is now as likely as any other to be among them. With 49 Byzantine mem
 A peer or a client that keeps a node's workers busy can hold each rest at its limit of 50 ms. A thread rests once each time that it runs out of work, so that adds up to 50 ms
 each time that a call, a heartbeat or a frame of state sync has to wake it. Clients wait at least 500 ms and a state sync at least a second, and consensus links run on
 other threads. No way to starve any of them was found. An idle stream's heartbeat is due every 900 ms, and two such rests would use up the rest of its second.
+
+## A fifth reading
+
+A fifth reader attacked the two cures above, with the same script. The earlier attackers forwarded only forgeries. This one also has a client, and mixes in valid transfers.
+It found four ways to keep a transfer out for as long as the attack lasts. Each has a scenario in `sieges.rs`, which failed before its cure. Each figure is one run, with one worker.
+
+| Attack | Not placed | Cure | After it |
+|---|---|---|---|
+| **A trickle of commits.** Four jobs outlast the turn, but each holds one valid transfer. So every failing view commits twice, which undoes its back-off | In 60 s at 460 to 800 µs a forgery, and in 120 s at 500. At 440 it took 5.6 s | The commits of a view that fails do not reduce the back-off | 6.1 s at 460 and 500 µs, and 9.9 s at 800 |
+| **A small last job.** Three jobs end just within a short term, and 80 transfers are placed. The victim's job has 15 requests, which is no backlog, so terms stay short | In 40 to 60 s at 90, 121 and 200 µs. The attacker must time its jobs to about 2 ms | A check that has been waited for during over half of the term is a backlog | The scenario passes |
+| **A block that waits for the worker.** 600 valid transfers are too many to build on the ordering thread, and the worker has begun the next job. The leader is silent for that long, and is timed out. Nothing at all commits | In 40 s at 350 to 500 µs, with urgent jobs passing the others as in a node. Three workers took at most 8.5 s | The ordering thread builds a block that is not back in 50 ms | 2.8 to 6.1 s |
+| **One large member.** With a third of the stake, its turn was longer than a job from about 63 seats on. It began one at the end of the third job and so filled the fourth, whatever the order | In 30 s at 300 µs, with 88, 90, 92 and 150 seats | Turns are a sixth as long, so with 150 seats those of all Byzantine members fit into one job | 1.4 s at 300 µs, and 5.8 s at 400 |
+
+After the cures, 320 random openings placed the transfer within 8.6 s. They had 5 or 14 seats, took 80 to 500 µs a forgery, and half had leaders that overstay. The cures' cost under load was not measured.
+
+**The secret order held, by reading only.** A node seeds ChaCha12 with 32 bytes from the operating system, so the numbers of pings say nothing of the rest of their stream. A peer can learn something of
+a term's order from its blocks, but by then the job that the term waits for has been chosen. Each member's batches keep their order, and there never was one between members.
+
+**Left, by arithmetic only.**
+
+- Beyond about 220 seats, the Byzantine members' turns may again fill a job, and the victim depends on the secret order. Beyond about 375, one member's turn can, and the order does not help.
+- A view that commits early does not raise the ceiling on a turn, which is about 4 s. So a trickle of commits should still work where four jobs outlast that, at about 1 ms a forgery.
+- A term waits for the checks of its opening, and not for their blocks. A request that is checked is dropped if the `last` block is full or was built already. The random openings did not make that last.
