@@ -107,7 +107,7 @@ It found four ways to keep a transfer out for as long as the attack lasts. Each 
 
 | Attack | Not placed | Cure | After it |
 |---|---|---|---|
-| **A trickle of commits.** Four jobs outlast the turn, but each holds one valid transfer. So every failing view commits twice, which undoes its back-off | In 60 s at 460 to 800 µs a forgery, and in 120 s at 500. At 440 it took 5.6 s | The commits of a view that fails do not reduce the back-off | 6.1 s at 460 and 500 µs, and 9.9 s at 800 |
+| **A trickle of commits.** Four jobs outlast the turn, but each holds one valid transfer. So every failing view commits twice, which undoes its back-off | In 60 s at 460 to 800 µs a forgery, and in 120 s at 500. At 440 it took 5.6 s, and at 1,100 it took 1.4 s | The commits of a view that fails do not reduce the back-off | 6.1 s at 460 and 500 µs, and 9.9 s at 800 |
 | **A small last job.** Three jobs end just within a short term, and 80 transfers are placed. The victim's job has 15 requests, which is no backlog, so terms stay short | In 40 to 60 s at 90, 121 and 200 µs. The attacker must time its jobs to about 2 ms | A check that has been waited for during over half of the term is a backlog | The scenario passes |
 | **A block that waits for the worker.** 600 valid transfers are too many to build on the ordering thread, and the worker has begun the next job. The leader is silent for that long, and is timed out. Nothing at all commits | In 40 s at 350 to 500 µs, with urgent jobs passing the others as in a node. Three workers took at most 8.5 s | The ordering thread builds a block that is not back in 50 ms | 2.8 to 6.1 s |
 | **One large member.** With a third of the stake, its turn was longer than a job from about 63 seats on. It began one at the end of the third job and so filled the fourth, whatever the order | In 30 s at 300 µs, with 88, 90, 92 and 150 seats | Turns are a sixth as long, so with 150 seats those of all Byzantine members fit into one job | 1.4 s at 300 µs, and 5.8 s at 400 |
