@@ -113,6 +113,7 @@ It found four ways to keep a transfer out for as long as the attack lasts. Each 
 | **One large member.** With a third of the stake, its turn was longer than a job from about 63 seats on. It began one at the end of the third job and so filled the fourth, whatever the order | In 30 s at 300 µs, with 88, 90, 92 and 150 seats | Turns are a sixth as long, so with 150 seats those of all Byzantine members fit into one job | 1.4 s at 300 µs, and 5.8 s at 400 |
 
 After the cures, 320 random openings placed the transfer within 8.6 s. They had 5 or 14 seats, took 80 to 500 µs a forgery, and half had leaders that overstay. The cures' cost under load was not measured.
+Shorter turns mask a public order from the scenario that was written for it, so that planted bug is held to its unit test.
 
 **The secret order held, by reading only.** A node seeds ChaCha12 with 32 bytes from the operating system, so the numbers of pings say nothing of the rest of their stream. A peer can learn something of
 a term's order from its blocks, but by then the job that the term waits for has been chosen. Each member's batches keep their order, and there never was one between members.
