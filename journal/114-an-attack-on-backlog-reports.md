@@ -79,6 +79,7 @@ Every honest leader hands over in good order in those runs, so nothing adapts, a
 
 **The cure is a secret order**, drawn afresh in each term. A long term already waits for the first job that begins after a request has come. That job has room for the turns of about 18 members, and
 the victim is now as likely as any other to be among them. With 49 Byzantine members of 150, that is over one honest term in three. It costs one hash for each forwarded batch, and adds no constant.
+That reckoning took the members to be equal, which [the next reader](#a-fifth-reading) did not.
 
 | Option | |
 |---|---|

@@ -220,6 +220,22 @@ fn a_views_first_block_gets_no_vote_unless_it_is_the_child_of_its_justify() -> V
 }
 
 #[test]
+fn the_last_block_of_an_older_view_is_no_start_once_a_rival_is_committed() -> Verdict {
+    let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let last = puppet.first_block(&[]);
+    let last = puppet.altered(last, |header| header.last = true);
+    let hidden = puppet.certify(last)?.expect("the block is in order");
+    puppet.await_turn()?;
+    let rival = puppet.first_block(&[]);
+    assert!(puppet.commit(rival)?.is_some(), "the rival is in order, since nobody knows of the other's QC");
+    puppet.await_turn()?;
+    let on_hidden = puppet.block(hidden.vote_data.block, &hidden, &[]);
+    assert!(puppet.certify(on_hidden)?.is_none());
+    Ok(())
+}
+
+#[test]
 fn no_block_gets_a_vote_after_the_last_of_its_view() -> Verdict {
     let mut puppet = Puppet::new()?;
     puppet.await_turn()?;
@@ -326,13 +342,25 @@ fn a_rival_block_that_comes_after_its_view_is_still_evidence() -> Verdict {
 
 #[test]
 fn a_checkpoint_that_nobody_signed_ends_no_epoch() -> Verdict {
+    forged_checkpoint_ends_no_epoch(Puppet::new()?, QuorumSignature::NONE)
+}
+
+#[test]
+fn nor_does_one_with_a_quorums_signature_on_something_else() -> Verdict {
     let mut puppet = Puppet::new()?;
+    puppet.await_turn()?;
+    let block = puppet.first_block(&[]);
+    let qc = puppet.certify(block)?.expect("the block is in order");
+    forged_checkpoint_ends_no_epoch(puppet, qc.quorum)
+}
+
+fn forged_checkpoint_ends_no_epoch(mut puppet: Puppet, quorum: QuorumSignature) -> Verdict {
     let genesis = puppet.world.history.latest_checkpoint().checkpoint.clone();
     let mut forged = Checkpoint { previous: genesis.digest(), ..genesis };
     forged.ledger_head.epoch = puppet.committee.epoch();
     forged.ledger_head.position = forged.ledger_head.position.next();
     forged.ledger_head.time = forged.ledger_head.time.next();
-    puppet.send(Message::Checkpoints(vec![Arc::new(forged.certified_by(QuorumSignature::NONE))]))?;
+    puppet.send(Message::Checkpoints(vec![Arc::new(forged.certified_by(quorum))]))?;
     assert_eq!(puppet.world.status(HONEST.start).expect("running").epoch, puppet.committee.epoch());
     Ok(())
 }
