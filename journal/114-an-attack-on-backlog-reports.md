@@ -113,8 +113,12 @@ It found four ways to keep a transfer out for as long as the attack lasts. Each 
 | **A block that waits for the worker.** 600 valid transfers are too many to build on the ordering thread, and the worker has begun the next job. The leader is silent for that long, and is timed out. Nothing at all commits | In 40 s at 350 to 500 µs, with urgent jobs passing the others as in a node. Three workers took at most 8.5 s | The ordering thread builds a block that is not back in 50 ms | 2.8 to 6.1 s |
 | **One large member.** With a third of the stake, its turn was longer than a job from about 63 seats on. It began one at the end of the third job and so filled the fourth, whatever the order | In 30 s at 300 µs, with 88, 90, 92 and 150 seats | Turns are a sixth as long, so with 150 seats those of all Byzantine members fit into one job | 1.4 s at 300 µs, and 5.8 s at 400 |
 
-After the cures, 320 random openings placed the transfer within 8.6 s. They had 5 or 14 seats, took 80 to 500 µs a forgery, and half had leaders that overstay. The cures' cost under load was not measured.
+After the cures, 320 random openings placed the transfer within 8.6 s. They had 5 or 14 seats, took 80 to 500 µs a forgery, and half had leaders that overstay.
 Shorter turns mask a public order from the scenario that was written for it, so that planted bug is held to its unit test.
+
+**Short turns cost throughput.** Four validators on 22 cores of a busy machine were offered 230,000 a second, in three rounds of runs. With turns of 1 KiB they settled 220, 223 and 196 thousand,
+and with 6 KiB 235, 238 and 235. The wait of 50 ms for a worker made no difference that could be seen. So it is now the round that has a fixed length. Turns are as before up to 25 seats, and 1 KiB with 150.
+No committee is then large enough for one turn to fill a job, which disposes of the first item below. The fixed turn of 1 KiB is at c3c4c6f.
 
 **The secret order held, by reading only.** A node seeds ChaCha12 with 32 bytes from the operating system, so the numbers of pings say nothing of the rest of their stream. A peer can learn something of
 a term's order from its blocks, but by then the job that the term waits for has been chosen. Each member's batches keep their order, and there never was one between members.

@@ -588,7 +588,7 @@ impl Replica {
             return;
         }
         let (pace, block_bytes) = (self.timing.pace(&self.cx), self.epoch.block_size.bytes());
-        self.proposal_queue.check_signatures(self.cx.now, pace, block_bytes, &mut self.out);
+        self.proposal_queue.check_signatures(&self.cx, pace, block_bytes, &mut self.out);
         let Some(executor) = self.mode.executor_mut() else { return };
         self.proposal_queue.check_costly(executor.directory(), &mut self.out);
     }

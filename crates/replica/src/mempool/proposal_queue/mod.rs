@@ -21,6 +21,7 @@ use rand::Rng;
 pub(crate) use self::check::{BatchCheck, CheckedBatch};
 use self::check::{Name, VerifiedNames, name};
 use self::unchecked::Unchecked;
+use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::job::{Checker, Work};
 use crate::limits;
@@ -232,7 +233,8 @@ impl ProposalQueue {
     }
 
     /// Has signatures checked, a few blocks of `block_bytes` ahead of those that are being proposed at this `pace`.
-    pub fn check_signatures(&mut self, now: Time, pace: Duration, block_bytes: usize, out: &mut Outbox) {
+    pub fn check_signatures(&mut self, cx: &Context, pace: Duration, block_bytes: usize, out: &mut Outbox) {
+        self.unchecked.set_seats(cx.seats());
         // Blocks shrink when views fail, and a term then has few. What has been checked is served in order, so a member that
         // forwarded early could fill them all.
         let blocks_ahead = if block_bytes < FULL_BLOCK_BYTES { 1 } else { BLOCKS_AHEAD };
@@ -241,8 +243,8 @@ impl ProposalQueue {
             && self.ready_bytes < blocks_ahead * block_bytes
             && (self.unchecked.len() >= FULL_BATCH || out.poll(self.next_check))
         {
-            self.next_check = now + pace / 8;
-            let check = self.next_job(now, block_bytes, &mut out.rng);
+            self.next_check = cx.now + pace / 8;
+            let check = self.next_job(cx.now, block_bytes, &mut out.rng);
             out.work(Work::Batch(check));
         }
     }

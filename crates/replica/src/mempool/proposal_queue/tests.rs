@@ -208,7 +208,7 @@ fn while_blocks_are_small_only_one_is_checked_ahead() {
     let jobs_for = |block_bytes| {
         let (mut queue, mut fixture) = (ProposalQueue::default(), crate::testing::Fixture::new());
         push(&mut queue, member(1), &vec![requests[0].clone(); 4 * limits::CHECK_BATCH]);
-        queue.check_signatures(fixture.cx.now, Duration::ZERO, block_bytes, &mut fixture.out);
+        queue.check_signatures(&fixture.cx, Duration::ZERO, block_bytes, &mut fixture.out);
         fixture.out.take_actions().len()
     };
     assert_eq!([FULL_BLOCK_BYTES / 2, FULL_BLOCK_BYTES].map(jobs_for), [1, MAX_JOBS]);
@@ -229,4 +229,16 @@ fn in_some_term_each_member_comes_first_and_in_another_last() {
         last.insert(served[4].id());
     }
     assert_eq!((first.len(), last.len()), (5, 5));
+}
+
+#[test]
+fn a_third_of_the_stake_cannot_fill_half_a_job_with_one_turn_in_a_committee_of_any_size() {
+    let flood = transfers(0, 0..limits::CHECK_BATCH as u64, 1);
+    for seats in [4, 25, 150, epochal_protocol::limits::MAX_SEATS] {
+        let mut queue = ProposalQueue::default();
+        queue.unchecked.set_seats(seats);
+        push(&mut queue, Flow { weight: seats as u32 * MEAN_WEIGHT / 3, ..member(0) }, &flood);
+        let turn = queue.unchecked.take(FULL_BLOCK_BYTES)[0].requests().len();
+        assert!(turn < limits::CHECK_BATCH / 2, "{turn} requests, with {seats} seats");
+    }
 }

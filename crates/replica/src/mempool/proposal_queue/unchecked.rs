@@ -18,9 +18,11 @@ use super::SecretSeed;
 use crate::limits;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
 
-/// What a member of mean weight gets in each round, which is about six single transfers. With 150 seats, the turns of all
-/// Byzantine members then fit into one job. A turn that could fill a job would keep out all the others, whatever their order.
-const QUANTUM_BYTES: u32 = 1 << 10;
+/// What all the seats together get in one round. The turns of all Byzantine members then fit into one job, whatever the size
+/// of the committee. A turn that could fill a job would keep out all the others, in any order.
+const ROUND_BYTES: u32 = 150 << 10;
+/// A smaller committee has shorter rounds. A member of mean weight then gets about 36 single transfers in each.
+const LEAST_SEATS: usize = 25;
 
 /// Consecutive requests of one forwarded batch.
 #[derive(Debug)]
@@ -56,13 +58,15 @@ pub(super) struct Unchecked {
     queue: FairQueue<(u64, FlowKey), Slice>,
     /// Drawn when the first batch comes.
     order: Option<SecretSeed>,
+    /// A round is divided among this many. Each has all of it as credit, and is charged this many times for a byte.
+    seats: usize,
     requests: usize,
 }
 
 impl Default for Unchecked {
     fn default() -> Self {
-        let queue = FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES);
-        Self { queue, order: None, requests: 0 }
+        let queue = FairQueue::new(ROUND_BYTES / MEAN_WEIGHT, limits::PROPOSAL_QUEUE_BYTES);
+        Self { queue, order: None, seats: LEAST_SEATS, requests: 0 }
     }
 }
 
@@ -70,6 +74,11 @@ impl Unchecked {
     /// How many requests wait.
     pub fn len(&self) -> usize {
         self.requests
+    }
+
+    /// Sizes the turns for a committee of so many seats.
+    pub fn set_seats(&mut self, seats: usize) {
+        self.seats = seats.max(LEAST_SEATS);
     }
 
     /// Queues a batch, whose first `light` requests pass the member's others. If memory is short, the member that holds
@@ -96,13 +105,14 @@ impl Unchecked {
         let (mut slices, mut count, mut bytes) = (Vec::new(), 0, 0);
         while count < limits::CHECK_BATCH
             && bytes < room
-            && let Some((flow, turn, front)) = self.queue.peek_mut()
+            && let Some((flow, credit, front)) = self.queue.peek_mut()
         {
+            let turn = credit.div_ceil(self.seats);
             let (slice, weight) = front.split_front(limits::CHECK_BATCH - count, turn.min(room - bytes));
             if front.range.is_empty() {
                 self.queue.pop();
             }
-            self.queue.charge(flow, weight);
+            self.queue.charge(flow, weight * self.seats);
             (count, bytes) = (count + slice.range.len(), bytes + weight);
             slices.push(slice);
         }
