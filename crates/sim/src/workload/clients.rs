@@ -153,6 +153,22 @@ impl World {
         self.draw_payment(1, 1)
     }
 
+    /// Signs that client's largest request, whose random amounts and references no encoding can shorten, and submits it nowhere.
+    pub fn sign_ballast(&mut self) -> Request {
+        let accounts = self.plan.accounts;
+        let mut word = || self.clients.rng.within(1..=u64::MAX - 1);
+        let mut transfer = || Transfer {
+            from: AccountId(word() % accounts / PAYERS * PAYERS + 1),
+            to: AccountId(word() % accounts),
+            amount: word(),
+            reference: Reference((u128::from(word()) << 64 | u128::from(word())).to_le_bytes()),
+        };
+        let transfers = (0..epochal_protocol::limits::MAX_TRANSFERS).map(|_| transfer()).collect();
+        let operation = Operation::Transfers { transfers, all_or_nothing: false };
+        let key = self.participants.payers[1].clone();
+        self.sign(Sender::Client(ClientId(1)), &key, &operation, None)
+    }
+
     /// Submits one request with as many transfers as it may have.
     pub fn pay_in_bulk(&mut self, at: MachineId) -> RequestId {
         let request = self.draw_payment(0, epochal_protocol::limits::MAX_TRANSFERS);

@@ -210,3 +210,42 @@ fn one_large_members_turn_does_not_fill_the_job_that_a_term_waits_for() -> Verdi
     assert!(took.is_some(), "the transfer is passed over");
     Ok(())
 }
+
+/// Three jobs just outlast a long term. The third yields a block for the worker to build, and the victim's job ends meanwhile.
+/// That block must not be the `last`, or the victim's request is checked in every term and placed in none.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_request_that_a_term_has_waited_for_is_not_left_behind_its_last_block() -> Verdict {
+    let mut hardware = Hardware { threads: Some(1), ..Hardware::default() };
+    hardware.costs.ed25519_verify.iter_mut().for_each(|(_, cost)| *cost = Duration::from_micros(235));
+    let mut siege = Siege::on(Some(hardware), 9, 4, Tuning::default(), Duration::ZERO)?;
+    siege.world.delay_link(VICTIM, ms(10));
+    siege.opening = Rc::new(|siege, leader| {
+        siege.world.run_for(Duration::from_micros(500))?;
+        (0..2).for_each(|_| siege.mix(leader, 0, JOB));
+        let mut requests = vec![siege.forgery.clone(); JOB - 10];
+        requests.extend([(); 10].map(|()| siege.world.sign_ballast()));
+        let requests = Payload::new(&requests);
+        siege.world.slip(siege.byzantine.start, leader, Message::Forward { requests, light: 0 });
+        Ok(())
+    });
+    assert!(siege.pay(seconds(60))?.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// An idle term reduces the back-off only once the next view has begun. If that view's failure took the reduction back,
+/// leaders that overstay would raise the back-off to its limit, and each would then have a turn of four seconds.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn leaders_that_overstay_on_an_idle_network_do_not_lengthen_their_own_turns() -> Verdict {
+    let tuning = Tuning { term_ms: 60_000, heartbeat_ms: 100, ..Tuning::default() };
+    let Siege { mut world, .. } = Siege::new(9, 4, tuning, Duration::from_micros(40))?;
+    let view = |world: &World| world.status(WITNESS).expect("running").view;
+    for _ in 0..200 {
+        let (began, present) = (world.elapsed(), view(&world));
+        wait(&mut world, "the view ends", |world| view(world) > present)?;
+        let lasted = world.elapsed() - began;
+        assert!(lasted < seconds(1), "{present:?} lasted {lasted:?}");
+    }
+    Ok(())
+}
