@@ -118,9 +118,14 @@ impl Pacemaker {
 
     /// Reduces the back-off by half a view, after entries were committed or an idle term ended normally.
     /// Steady progress soon undoes a back-off, but one lucky commit does not.
-    pub fn decay(&mut self) {
+    ///
+    /// A QC of `view` showed that. The one that ends a term is seen in the next view, whose failure must not take it back.
+    pub fn decay(&mut self, view: View) {
         let less = self.backoff.min(WHOLE / 2);
-        (self.backoff, self.decayed) = (self.backoff - less, self.decayed + less);
+        self.backoff -= less;
+        if view == self.view {
+            self.decayed += less;
+        }
     }
 
     /// Notes that we have timed out on a leader that may be honest. The view will add to the back-off in

@@ -101,9 +101,9 @@ fn a_rush_of_skipped_views_backs_off_only_by_the_time_that_it_took() {
 fn one_commit_does_not_undo_a_back_off_and_several_do() {
     let mut pacemaker = Pacemaker::new(View(1), Time(0));
     fail(&mut pacemaker, TIMEOUTS, 100, LONG);
-    pacemaker.decay();
+    pacemaker.decay(pacemaker.view());
     assert!(pacemaker.wait(TIMEOUTS) > 4 * TIMEOUTS.stall);
-    (0..8).for_each(|_| pacemaker.decay());
+    (0..8).for_each(|_| pacemaker.decay(pacemaker.view()));
     assert_eq!(pacemaker.wait(TIMEOUTS), TIMEOUTS.stall);
 }
 

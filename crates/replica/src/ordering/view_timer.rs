@@ -188,7 +188,7 @@ impl ViewTimer {
         }
         if self.commits < DECAYS_PER_VIEW {
             self.commits += 1;
-            self.pacemaker.decay();
+            self.pacemaker.decay(view);
         }
     }
 
