@@ -1730,7 +1730,7 @@ impl Replica {
             has_ready: is_building || queue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
-            checking_since: queue.checking_since(),
+            unplaced_since: queue.unplaced_since(),
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),
         }

@@ -76,8 +76,8 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
-    /// When the oldest unfinished check was first waited for.
-    pub checking_since: Option<Time>,
+    /// When the oldest check that is unfinished, or whose requests are not all in blocks, was first waited for.
+    pub unplaced_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -116,17 +116,17 @@ impl Supply {
     /// timed out, which makes the timeouts back off.
     ///
     /// Any peer can make the first batch a trivial one. A short term then ends with a backlog, and so leads to long ones. A long
-    /// term has nothing to lead to, so it also stays for the checks of its opening. A leader that is merely overloaded has long
-    /// finished those.
+    /// term has nothing to lead to, so it also stays until the requests of its opening are checked and in blocks. A leader that is
+    /// merely overloaded has long placed those.
     ///
     /// A leader that overstays leaves the next no time, and a third of the stake could so keep two thirds of the terms from
-    /// reporting a backlog. A term with unfinished checks therefore stays until it can be judged.
+    /// reporting a backlog. A term with unplaced requests therefore stays until it can be judged.
     ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self, term: &Term) -> bool {
         let is_stuck =
             |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
-        let is_held = self.checking_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
+        let is_held = self.unplaced_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
         !self.awaits_first_check && !is_held && !self.is_closed
     }
 }

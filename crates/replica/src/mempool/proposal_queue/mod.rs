@@ -73,6 +73,8 @@ pub(crate) struct ProposalQueue {
     /// The requests of [`CheckedBatch`]es, and their weight.
     ready: VecDeque<Request>,
     ready_bytes: usize,
+    /// For each job that still has some of them: when it was due, and how many are ready up to its last.
+    ready_due: Vec<(Time, usize)>,
     /// Whole payloads that missed the last epoch's close. Each makes one block, ahead of all else.
     carried: VecDeque<Payload>,
 
@@ -150,6 +152,11 @@ impl ProposalQueue {
         self.running_due.iter().copied().chain((self.unchecked.len() > 0).then_some(self.next_due)).min()
     }
 
+    /// The same for the oldest job whose requests are not all in blocks, whether it has ended or not.
+    pub fn unplaced_since(&self) -> Option<Time> {
+        self.ready_due.iter().map(|&(due, _)| due).chain(self.checking_since()).min()
+    }
+
     /// How many requests are waiting for a block, whether checked or not.
     pub fn backlog(&self) -> usize {
         self.unchecked.len() + self.checking + self.ready.len()
@@ -183,7 +190,10 @@ impl ProposalQueue {
                 taken.push(request);
             }
         }
-        meter::note(Usage::Screen(waiting - self.ready.len()));
+        let gone = waiting - self.ready.len();
+        meter::note(Usage::Screen(gone));
+        self.ready_due.retain(|&(_, end)| end > gone);
+        self.ready_due.iter_mut().for_each(|(_, end)| *end -= gone);
         // These come last, since an answer may close the epoch, and whatever follows it would wait for the next.
         taken.extend(costly);
         taken
@@ -198,7 +208,10 @@ impl ProposalQueue {
             self.has_checked = true;
             self.checking -= batch.given;
             self.ready_bytes += batch.bytes;
-            self.ready.extend(batch.requests);
+            if !batch.requests.is_empty() {
+                self.ready.extend(batch.requests);
+                self.ready_due.push((batch.due, self.ready.len()));
+            }
         }
     }
 

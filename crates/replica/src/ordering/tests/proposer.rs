@@ -16,7 +16,7 @@ const IDLE: Supply = Supply {
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
-    checking_since: None,
+    unplaced_since: None,
     has_carried: false,
     is_closed: false,
 };
@@ -141,7 +141,7 @@ fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
         scene.fixture.advance(millis(1));
         let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
         scene.proposer.poll_backlog(cx, safety.view(), 0, None, peers, out);
-        scene.wait(Supply { checking_since: Some(began + millis(since_ms)), ..IDLE }) > Some(Duration::ZERO)
+        scene.wait(Supply { unplaced_since: Some(began + millis(since_ms)), ..IDLE }) > Some(Duration::ZERO)
     });
     assert_eq!(waits, [true, false, false]);
 }
