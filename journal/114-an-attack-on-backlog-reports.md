@@ -123,3 +123,21 @@ a term's order from its blocks, but by then the job that the term waits for has 
 - Beyond about 220 seats, the Byzantine members' turns may again fill a job, and the victim depends on the secret order. Beyond about 375, one member's turn can, and the order does not help.
 - A view that commits early does not raise the ceiling on a turn, which is about 4 s. So a trickle of commits should still work where four jobs outlast that, at about 1 ms a forgery.
 - A term waits for the checks of its opening, and not for their blocks. A request that is checked is dropped if the `last` block is full or was built already. The random openings did not make that last.
+
+## A sixth reading
+
+A sixth reader attacked the four cures above. It found one starvation and one regression, and each has a scenario in `sieges.rs` that failed before its cure. Each figure is one run, with 14 seats.
+
+| Attack | Before | Cure | After it |
+|---|---|---|---|
+| **A block that was built already.** Three jobs just outlast a long term on one worker. The third has ten large valid requests, whose block waits for the worker while it checks the victim's. That block is then the `last` | Not placed in 60 s at 460 to 480 µs a forgery, nor in 300 s at 470. At 440 it took 5.8 s, and at 500 it took 21 s. Submitted at a validator that leads, it took 4.2 s | A term waits until the requests of its opening are in blocks, and not only until they are checked | 2.6 to 2.8 s at 460 to 500 µs |
+| **A refund of another's decay.** An idle term reduces the back-off once the next view has begun, so a leader that overstays had that taken back. It needs no forgery and no slow processor | On an idle network, turns of 4.0 s, which is the ceiling. They were 0.66 s without the refund, and 0.67 s under load | A failed view takes back only what its own QCs took off | 0.66 s |
+
+The cures changed nothing in one run with a handover and a killed leader, nor in the transfers saved during ten seconds of two overloads, one of processors and one of links.
+
+**What cost only latency.** A member filled each leader's queue of checked requests with the largest valid ones. With links down to 20 Mbit/s, or execution as slow as 60 µs a transfer, a transfer took at most 8.3 s.
+
+**What held, by reading only.** A worker's late body is dropped, since its slot is no longer open. The builder keeps at most one block's requests for its fallback.
+
+**Left.** One member with a third of the stake in over about 375 seats can still fill the job that a term waits for. A run with 522 seats did not finish, but the planted bug `one_members_turn_fills_a_job`
+has the turns of 528. It needs one worker and about 280 µs a forgery. A trickle of commits against the ceiling needs about 1 ms a forgery, and was not run.
