@@ -144,5 +144,5 @@ The cures changed nothing in one run with a handover and a killed leader, nor in
 
 **What held, by reading only.** A worker's late body is dropped, since its slot is no longer open. The builder keeps at most one block's requests for its fallback.
 
-**Left.** One member with a third of the stake in over about 375 seats can still fill the job that a term waits for. A run with 522 seats did not finish, but the planted bug `one_members_turn_fills_a_job`
+**Left.** This reading came before the round's length was fixed. Until then, one member with a third of the stake in over about 375 seats could still fill the job that a term waits for. A run with 522 seats did not finish, but the planted bug `one_members_turn_fills_a_job`
 has the turns of 528. It needs one worker and about 280 µs a forgery. A trickle of commits against the ceiling needs about 1 ms a forgery, and was not run.

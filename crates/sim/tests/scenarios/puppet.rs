@@ -223,11 +223,13 @@ fn a_views_first_block_gets_no_vote_unless_it_is_the_child_of_its_justify() -> V
 fn the_last_block_of_an_older_view_is_no_start_once_a_rival_is_committed() -> Verdict {
     let mut puppet = Puppet::new()?;
     puppet.await_turn()?;
-    let last = puppet.first_block(&[]);
+    let first = puppet.first_block(&[]);
+    let first = puppet.certify(first)?.expect("the block is in order");
+    let last = puppet.block(first.vote_data.block, &first, &[]);
     let last = puppet.altered(last, |header| header.last = true);
     let hidden = puppet.certify(last)?.expect("the block is in order");
     puppet.await_turn()?;
-    let rival = puppet.first_block(&[]);
+    let rival = puppet.block(first.vote_data.block, &first, &[]);
     assert!(puppet.commit(rival)?.is_some(), "the rival is in order, since nobody knows of the other's QC");
     puppet.await_turn()?;
     let on_hidden = puppet.block(hidden.vote_data.block, &hidden, &[]);

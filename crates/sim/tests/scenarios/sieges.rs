@@ -150,7 +150,7 @@ fn leaders_that_overstay_do_not_keep_terms_short_under_a_flood() -> Verdict {
     Ok(())
 }
 
-/// Their turns fill a job, so the victim's request is in the next.
+/// If their turns filled a job, the victim's request would be in the next.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -> Verdict {
@@ -159,7 +159,7 @@ fn nineteen_members_that_are_ahead_in_every_queue_do_not_keep_a_transfer_out() -
     Ok(())
 }
 
-/// Here a long term ends before the job that follows their turns. So the victim must sometimes have its turn before theirs.
+/// Here a long term ends before a fifth job. So their turns must not fill the fourth, or must sometimes follow the victim's.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nor_do_they_where_no_leader_gets_through_a_round_of_its_queue() -> Verdict {
