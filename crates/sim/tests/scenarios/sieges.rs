@@ -249,3 +249,37 @@ fn leaders_that_overstay_on_an_idle_network_do_not_lengthen_their_own_turns() ->
     }
     Ok(())
 }
+
+/// A distant victim's request comes in the second half of each short term, just behind 60 large ones. It is checked at once, but
+/// a small cache leaves the blocks too little room to reach it. By their number, the requests that are left are no backlog.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_few_large_requests_do_not_keep_terms_too_short_for_a_distant_member() -> Verdict {
+    let mut siege = Siege::on(Some(Hardware::default()), 3, 1, Tuning::default(), Duration::ZERO)?;
+    siege.world.delay_link(VICTIM, ms(80));
+    siege.opening = Rc::new(|siege, leader| {
+        siege.world.run_for(Duration::from_micros(500))?;
+        siege.mix(leader, 900, 0);
+        siege.world.run_for(ms(150))?;
+        for _ in 0..60 {
+            let requests = Payload::new([&siege.world.sign_ballast()]);
+            siege.world.slip(siege.byzantine.start, leader, Message::Forward { requests, light: 0 });
+        }
+        Ok(())
+    });
+    assert!(siege.pay(seconds(20))?.is_some(), "the transfer is passed over");
+    Ok(())
+}
+
+/// The victim's request comes a round trip of 300 ms into each long term, just behind three jobs that last for the rest of it.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_long_term_waits_for_the_request_of_a_distant_member() -> Verdict {
+    let mut hardware = Hardware { threads: Some(1), ..Hardware::default() };
+    hardware.costs.ed25519_verify.iter_mut().for_each(|(_, cost)| *cost = Duration::from_micros(200));
+    let mut siege = Siege::on(Some(hardware), 3, 1, Tuning::default(), Duration::ZERO)?;
+    siege.world.delay_link(VICTIM, ms(150));
+    let took = siege.opening_with(&[(294_500, 0, JOB), (0, 0, JOB), (0, 0, JOB)]).pay(seconds(30))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
