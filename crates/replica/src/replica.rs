@@ -619,7 +619,7 @@ impl Replica {
             self.begin_term();
         }
         let (view, waiting) = (self.safety.view(), self.proposal_queue.backlog());
-        let since = self.proposal_queue.checking_since();
+        let since = self.proposal_queue.unplaced_since();
         if self.epoch.proposer.poll_backlog(&self.cx, view, waiting, since, &self.peers, &mut self.out) {
             self.timing.on_backlog();
         }

@@ -12,7 +12,7 @@ use super::timing::Timing;
 use crate::blocks::{BlockBody, Shards};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
-use crate::peers::Peers;
+use crate::peers::{MAX_ROUND_TRIP, Peers};
 use crate::{Confirm, Message};
 
 /// Beside checking a block of this many bytes, one more pairing is little, however scarce processors are.
@@ -21,8 +21,8 @@ const LARGE_BLOCK_BYTES: usize = 192 << 10;
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
 /// A leader has a backlog if what is waiting would take it longer than this to place.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
-/// What other nodes held for a leader has reached it by this time into its term.
-const OPENING: Duration = Duration::from_millis(250);
+/// What other nodes held for a leader has reached it by this time into its term. The most distant need a round trip.
+const OPENING: Duration = MAX_ROUND_TRIP.saturating_add(Duration::from_millis(50));
 /// Its checks are waited for only if they have had this much of the term, so a short term waits for no check but its first.
 const SLOW_CHECK: Duration = Duration::from_millis(750);
 
@@ -219,7 +219,8 @@ impl Proposer {
 
     /// At the end of the term, tells the others if the requests that are `waiting` amount to a backlog, and returns whether
     /// they do. By Little's law, their wait is their number over the rate of this term. A peer can make that
-    /// number small and the rate high, so a check that has been waited for during most of the term counts as well.
+    /// number small and the rate high, so a request that has waited for a quarter of the term counts as well. A distant
+    /// member's may come after two thirds of it. Only members that are further still send theirs ahead.
     ///
     /// Every term begins with what the last one left, so one that is cut very short is not judged.
     pub fn poll_backlog(
@@ -227,7 +228,7 @@ impl Proposer {
         cx: &Context,
         view: View,
         waiting: usize,
-        checking_since: Option<Time>,
+        unplaced_since: Option<Time>,
         peers: &Peers,
         out: &mut Outbox,
     ) -> bool {
@@ -237,7 +238,7 @@ impl Proposer {
         term.is_unjudged = !out.poll(term.ends.max(term.began + 2 * BACKLOG_DELAY));
         let work = |requests: usize, span: Duration| requests as u128 * span.as_micros();
         let lasted = cx.now - term.began;
-        let is_slow = checking_since.is_some_and(|since| since < term.began + lasted / 2);
+        let is_slow = unplaced_since.is_some_and(|since| cx.now - since > BACKLOG_DELAY.max(lasted / 4));
         let has_backlog =
             !term.is_unjudged && (is_slow || work(waiting, lasted) > work(term.placed, BACKLOG_DELAY));
         if has_backlog {

@@ -132,7 +132,7 @@ fn a_term_does_not_end_while_its_first_requests_are_being_checked_or_its_close_i
 /// If later checks counted too, or those of a short term, an overloaded leader would stay until it was timed out.
 #[test]
 fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
-    let waits = [(1400, 249), (1400, 250), (750, 0)].map(|(term_ms, since_ms)| {
+    let waits = [(1400, 449), (1400, 450), (750, 0)].map(|(term_ms, since_ms)| {
         let mut scene = Scene::with_term(millis(term_ms));
         let (began, first) = (scene.fixture.cx.now, scene.propose_with(BlockBody::empty(), None));
         scene.certify(&first);
