@@ -283,3 +283,14 @@ fn a_long_term_waits_for_the_request_of_a_distant_member() -> Verdict {
     assert!(took.is_some(), "the transfer is passed over");
     Ok(())
 }
+
+/// One large member's turn again. The flood and the victim's request come so late that a fifth job is not due within the opening.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn one_large_members_turn_does_not_fill_the_job_of_a_distant_member() -> Verdict {
+    let mut siege = Siege::new(86, 1, Tuning::default(), Duration::from_micros(300))?;
+    siege.world.delay_link(VICTIM, ms(100));
+    let took = siege.opening_with(&[(180_000, 0, 8 * JOB)]).pay(seconds(30))?;
+    assert!(took.is_some(), "the transfer is passed over");
+    Ok(())
+}
