@@ -146,3 +146,28 @@ The cures changed nothing in one run with a handover and a killed leader, nor in
 
 **Left.** This reading came before the round's length was fixed. Until then, one member with a third of the stake in over about 375 seats could still fill the job that a term waits for. A run with 522 seats did not finish, but the planted bug `one_members_turn_fills_a_job`
 has the turns of 528. It needs one worker and about 280 µs a forgery. A trickle of commits against the ceiling needs about 1 ms a forgery, and was not run.
+
+## A seventh reading
+
+A seventh reader attacked the last two cures and the fixed round. Earlier victims were within 10 ms of every leader. A distant one learns of a term late, so its request comes a round trip into it, and
+the attacker can time its own to that. This gave two starvations, both older than those cures. Each has a scenario in `sieges.rs` that failed before its cure. Each figure is one run, with 5 seats unless stated.
+
+| Attack | Before | Cure | After it |
+|---|---|---|---|
+| **A few large requests.** The victim's round trip is 160 ms. The attacker has 900 small transfers placed, and sends 60 large requests just ahead of the victim's. All are checked at once, but blocks of 128 KiB do not reach it. By their number they are no backlog, so terms stay short. It needs no forgery and no slow processor | Not placed in 120 s, nor in 20 s with 14 seats. It took 2.6 s at a round trip of 150 ms and 0.8 s at 180, where the victim sends ahead. With an empty cache of 256 MiB it took 0.5 s | A request that is in no block after a quarter of the term is a backlog, whether it has been checked or not | 0.7 s, and 4.3 s with 14 seats |
+| **A request that misses the opening.** Its round trip is 270 or 300 ms, and three jobs of forgeries come just ahead of it. A long term waited only for what was due in its first 250 ms | Not placed in 30 s at 400 µs a forgery on one worker. At 300 µs it took 1.5 s | The opening is 450 ms, which is more than the longest round trip that is allowed for | 3.5 s. At most 10.1 s at 500 µs |
+
+The scenarios' cache is 1 MiB. By arithmetic, any full cache of up to 128 MiB gives blocks as little room.
+
+Seven of nine runs of load gave the same throughput, latency and timeouts with and without the cures. They included a handover, a killed leader, and overloads of links, processors and the disk.
+Thirty validators on four slow cores settled 1.7% more at one rate, and 0.4% less at another.
+
+The longer opening masks `one_members_turn_fills_a_job` from its scenario, so that has a second one with a distant victim.
+
+**What cost only latency.** With links of 20 to 150 Mbit/s and up to 90 large requests in each term, a near victim's transfer took at most 4.5 s. With a million accounts in a cache of 1 MiB and a disk of 20 MB/s,
+an overload failed views and stopped commits for up to 5.9 s. How much of that is due to the wait for the opening's blocks was not measured.
+
+**What held, by reading only.** A leader that is held past its turn goes on committing, and is then timed out. Blocks with any room take at least one request. Debts in the queue end with the term, and a
+member with any credit is served at least one request. No way to trip an assertion was found.
+
+**Left.** A round trip of over 450 ms still misses the opening. Two runs at 460 ms placed the transfer in under 2 s, but that attack was not tuned.
