@@ -35,7 +35,7 @@ pub enum Measure {
     Uncommitted,
     /// Blocks by which the highest QC stands above the last commit.
     Certified,
-    /// KiB of the adversary's messages that are held in memory.
+    /// KiB of the adversary's messages that are held in memory, either encoded or decoded.
     Memory,
     /// KiB sent in one second, not counting proposals and relayed shards.
     Traffic,

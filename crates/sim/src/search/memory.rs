@@ -2,6 +2,8 @@
 //!
 //! Each bulky message is delivered in a buffer that counts itself until its last reference is dropped. A block that
 //! the replica has passed on still counts against it, and one that it rebuilt from shards or got second hand does not.
+//!
+//! A replica holds a payload both encoded and decoded. Its limits are on one form, so each is counted by itself.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,11 +17,18 @@ const MIN_COUNTED_BYTES: usize = 8 << 10;
 
 /// The bytes that one replica holds.
 #[derive(Clone, Default)]
-pub(super) struct Retained(Arc<AtomicUsize>);
+pub(super) struct Retained {
+    /// Payloads as they were sent, and shards.
+    encoded: Account,
+    decoded: Account,
+}
+
+#[derive(Clone, Default)]
+struct Account(Arc<AtomicUsize>);
 
 struct Counted {
     bytes: Bytes,
-    account: Retained,
+    account: Account,
 }
 
 impl AsRef<[u8]> for Counted {
@@ -34,9 +43,21 @@ impl Drop for Counted {
     }
 }
 
-impl Retained {
-    pub fn bytes(&self) -> usize {
+impl Account {
+    fn bytes(&self) -> usize {
         self.0.load(Ordering::Relaxed)
+    }
+
+    fn count(&self, bytes: &Bytes) -> Bytes {
+        self.0.fetch_add(bytes.len(), Ordering::Relaxed);
+        Bytes::from_owner(Counted { bytes: bytes.clone(), account: self.clone() })
+    }
+}
+
+impl Retained {
+    /// In whichever form there are more.
+    pub fn bytes(&self) -> usize {
+        self.encoded.bytes().max(self.decoded.bytes())
     }
 
     /// The same message, counted for as long as it lives.
@@ -45,7 +66,7 @@ impl Retained {
             Message::Forward { requests, .. } => self.count_payload(requests),
             Message::Block(block) => self.count_payload(&mut block.payload),
             Message::Shard(shard) if shard.bytes.len() >= MIN_COUNTED_BYTES => {
-                shard.bytes = self.count_bytes(&shard.bytes);
+                shard.bytes = self.encoded.count(&shard.bytes);
             }
             _ => {}
         }
@@ -56,18 +77,13 @@ impl Retained {
     fn count_payload(&self, payload: &mut Payload) {
         if payload.requests().iter().map(Request::weight).sum::<usize>() >= MIN_COUNTED_BYTES {
             let slices = Vec::from_iter(payload.requests().iter().map(|request| &request.bytes()[..]));
-            let mut counted = self.count_bytes(&slices.concat().into());
+            let mut counted = self.decoded.count(&slices.concat().into());
             let parse =
                 |slice: &&[u8]| Request::parse(counted.split_to(slice.len())).expect("it was a request");
             let decoded = Payload::new(&Vec::from_iter(slices.iter().map(parse)));
-            let encoded = self.count_bytes(decoded.bytes());
+            let encoded = self.encoded.count(decoded.bytes());
             *payload = decoded.with_buffer(encoded);
         }
-    }
-
-    fn count_bytes(&self, bytes: &Bytes) -> Bytes {
-        self.0.fetch_add(bytes.len(), Ordering::Relaxed);
-        Bytes::from_owner(Counted { bytes: bytes.clone(), account: self.clone() })
     }
 }
 
@@ -88,7 +104,7 @@ mod tests {
         retained.count_payload(&mut payload);
         let (encoding, requests) = (payload.bytes().clone(), payload.into_requests());
         let decoded: usize = requests.iter().map(|request| request.bytes().len()).sum();
-        assert_eq!(retained.bytes(), encoding.len() + decoded);
+        assert_eq!((retained.encoded.bytes(), retained.bytes()), (encoding.len(), decoded));
         drop(requests);
         assert_eq!(retained.bytes(), encoding.len());
     }
@@ -96,7 +112,7 @@ mod tests {
     #[test]
     fn a_buffer_counts_in_full_until_its_last_slice_is_dropped() {
         let retained = Retained::default();
-        let slice = retained.count_bytes(&vec![0; 1000].into()).slice(..1);
+        let slice = retained.encoded.count(&vec![0; 1000].into()).slice(..1);
         assert_eq!(retained.bytes(), 1000);
         drop(slice);
         assert_eq!(retained.bytes(), 0);
