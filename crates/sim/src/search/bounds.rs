@@ -15,8 +15,10 @@ const MIB: u64 = 1 << 20;
 const TURN_STRETCH: Duration = ms(3200);
 /// The time to fetch two windows of full blocks with half of one block server's rate.
 const FETCH_TIME: Duration = seconds(8);
-/// The leader's queue, the blocks that can be evicted, and early messages.
-const EVICTABLE_BYTES: u64 = (64 + 64 + 16) * MIB;
+/// The leader's queue.
+const QUEUE_BYTES: u64 = 64 * MIB;
+/// The blocks that can be evicted, and early messages.
+const EVICTABLE_BYTES: u64 = (64 + 16) * MIB;
 /// The rates at which blocks and history are served, and an allowance for a burst and for all other messages.
 const SERVED_BYTES_PER_SECOND: u64 = (16 + 32 + 8) * MIB;
 /// A reply from the block server stops at the first block that takes it past a mebibyte.
@@ -37,6 +39,10 @@ pub enum Measure {
     Certified,
     /// KiB of the adversary's messages that are held in memory, either encoded or decoded.
     Memory,
+    /// KiB of its blocks and shards that are held encoded.
+    HeldBlocks,
+    /// KiB of its forwarded batches that are held, encoded and decoded together.
+    HeldBatches,
     /// KiB sent in one second, not counting proposals and relayed shards.
     Traffic,
     /// KiB relayed for one block.
@@ -48,7 +54,10 @@ pub enum Measure {
 }
 
 impl Measure {
-    /// Every measure.
+    /// Parts of [`Self::Memory`]. Each has a bound, so that neither can use the other's room. They do not guide the search.
+    pub const PARTS: [Self; 2] = [Self::HeldBlocks, Self::HeldBatches];
+
+    /// Every other measure.
     pub const ALL: [Self; 10] = [
         Self::Stall,
         Self::Close,
@@ -67,7 +76,7 @@ impl Measure {
         match self {
             Self::Stall | Self::Close | Self::Evidence => "ms",
             Self::Uncommitted | Self::Certified => "blocks",
-            Self::Memory | Self::Relay | Self::Crowding => "KiB",
+            Self::Memory | Self::HeldBlocks | Self::HeldBatches | Self::Relay | Self::Crowding => "KiB",
             Self::Traffic => "KiB/s",
             Self::Work => "ms/s",
         }
@@ -97,13 +106,17 @@ impl Scores {
         let commit = (turn * (byzantine as u32 + 1) + FETCH_TIME).as_millis() as u64;
         // Two windows are certified, one is kept after its commit, and each Byzantine leader in a row adds one.
         let windows = (3 + byzantine) * WINDOW * MAX_PAYLOAD_BYTES as u64;
+        // Three jobs of checks have left the queue, and can hold on to a batch of each member at either end.
+        let checking = (3 + 2 * byzantine) * MAX_PAYLOAD_BYTES as u64;
         let stakes = || setting.committee.iter().map(|member| member.stake);
         let heaviest_to_lightest = stakes().max().unwrap_or(1).div_ceil(stakes().min().unwrap_or(1));
         let bounds = [
             (Measure::Stall, commit),
             (Measure::Close, tuning.grace_ms + 2 * commit),
             (Measure::Evidence, 2 * commit),
-            (Measure::Memory, (EVICTABLE_BYTES + windows) / KIB),
+            (Measure::Memory, (QUEUE_BYTES + EVICTABLE_BYTES + windows) / KIB),
+            (Measure::HeldBlocks, (EVICTABLE_BYTES + windows) / KIB),
+            (Measure::HeldBatches, (QUEUE_BYTES + checking) / KIB),
             (
                 Measure::Traffic,
                 (SERVED_BYTES_PER_SECOND + u64::from(tuning.copy.serve_mib_per_second) * MIB) / KIB,

@@ -56,7 +56,9 @@ impl SearchOptions {
 
     fn replay(&self, strategy: &Strategy) -> bool {
         let trial = Trial::run(strategy, Trace::to(|line| println!("{line}"), self.messages));
-        Measure::ALL.into_iter().for_each(|measure| println!("{}", trial.scores.describe(measure)));
+        for measure in Measure::ALL.into_iter().chain(Measure::PARTS) {
+            println!("{}", trial.scores.describe(measure));
+        }
         println!("the simulator held at most {} MiB of messages and blocks", trial.footprint >> 20);
         match &trial.verdict {
             Ok(()) => println!("passed"),

@@ -3,7 +3,8 @@
 //! Each bulky message is delivered in a buffer that counts itself until its last reference is dropped. A block that
 //! the replica has passed on still counts against it, and one that it rebuilt from shards or got second hand does not.
 //!
-//! A replica holds a payload both encoded and decoded. Its limits are on one form, so each is counted by itself.
+//! A replica holds a block both encoded and decoded, and a forwarded batch only decoded. Its limits are on one form, so each
+//! is counted by itself, and so are blocks and batches.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -18,6 +19,12 @@ const MIN_COUNTED_BYTES: usize = 8 << 10;
 /// The bytes that one replica holds.
 #[derive(Clone, Default)]
 pub(super) struct Retained {
+    blocks: Forms,
+    forwarded: Forms,
+}
+
+#[derive(Clone, Default)]
+struct Forms {
     /// Payloads as they were sent, and shards.
     encoded: Account,
     decoded: Account,
@@ -57,22 +64,36 @@ impl Account {
 impl Retained {
     /// In whichever form there are more.
     pub fn bytes(&self) -> usize {
-        self.encoded.bytes().max(self.decoded.bytes())
+        let Self { blocks, forwarded } = self;
+        let encoded = blocks.encoded.bytes() + forwarded.encoded.bytes();
+        encoded.max(blocks.decoded.bytes() + forwarded.decoded.bytes())
+    }
+
+    /// Of blocks and shards, as they were sent.
+    pub fn block_bytes(&self) -> usize {
+        self.blocks.encoded.bytes()
+    }
+
+    /// Of forwarded batches, in both forms together.
+    pub fn forwarded_bytes(&self) -> usize {
+        self.forwarded.encoded.bytes() + self.forwarded.decoded.bytes()
     }
 
     /// The same message, counted for as long as it lives.
     pub fn count(&self, mut message: Message) -> Message {
         match &mut message {
-            Message::Forward { requests, .. } => self.count_payload(requests),
-            Message::Block(block) => self.count_payload(&mut block.payload),
+            Message::Forward { requests, .. } => self.forwarded.count_payload(requests),
+            Message::Block(block) => self.blocks.count_payload(&mut block.payload),
             Message::Shard(shard) if shard.bytes.len() >= MIN_COUNTED_BYTES => {
-                shard.bytes = self.encoded.count(&shard.bytes);
+                shard.bytes = self.blocks.encoded.count(&shard.bytes);
             }
             _ => {}
         }
         message
     }
+}
 
+impl Forms {
     /// Counts both the encoding and the decoded requests, since either may outlive the other.
     fn count_payload(&self, payload: &mut Payload) {
         if payload.requests().iter().map(Request::weight).sum::<usize>() >= MIN_COUNTED_BYTES {
@@ -101,10 +122,10 @@ mod tests {
             Request::sign(NetworkId::ZERO, &key, id, &Operation::Void).unwrap()
         };
         let mut payload = Payload::new(&Vec::from_iter((0..200).map(void)));
-        retained.count_payload(&mut payload);
+        retained.forwarded.count_payload(&mut payload);
         let (encoding, requests) = (payload.bytes().clone(), payload.into_requests());
         let decoded: usize = requests.iter().map(|request| request.bytes().len()).sum();
-        assert_eq!((retained.encoded.bytes(), retained.bytes()), (encoding.len(), decoded));
+        assert_eq!((retained.forwarded_bytes(), retained.bytes()), (encoding.len() + decoded, decoded));
         drop(requests);
         assert_eq!(retained.bytes(), encoding.len());
     }
@@ -112,8 +133,8 @@ mod tests {
     #[test]
     fn a_buffer_counts_in_full_until_its_last_slice_is_dropped() {
         let retained = Retained::default();
-        let slice = retained.encoded.count(&vec![0; 1000].into()).slice(..1);
-        assert_eq!(retained.bytes(), 1000);
+        let slice = retained.blocks.encoded.count(&vec![0; 1000].into()).slice(..1);
+        assert_eq!((retained.bytes(), retained.block_bytes()), (1000, 1000));
         drop(slice);
         assert_eq!(retained.bytes(), 0);
     }

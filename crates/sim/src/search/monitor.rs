@@ -114,12 +114,15 @@ impl Monitor {
                 (node.probe, node.next_probe) = (Some((world.pay(Some(id)), now)), now + PROBE_PERIOD);
             }
             node.equivocators.retain(|who, _| who.map_or(accused.is_empty(), |who| !accused.contains(&who)));
+            // What waits for the replica is bounded by the node's queues, and not by the replica.
+            let held = |bytes: usize| if world.has_events(id) { 0 } else { bytes as u64 >> 10 };
             let readings = [
                 (Measure::Stall, node.probe.map_or(0, |(_, since)| waited(since))),
                 (Measure::Close, node.roll_call_since.map_or(0, waited)),
                 (Measure::Evidence, node.equivocators.values().copied().min().map_or(0, waited)),
-                // What waits for the replica is bounded by the node's queues, and not by the replica.
-                (Measure::Memory, if world.has_events(id) { 0 } else { node.retained.bytes() as u64 >> 10 }),
+                (Measure::Memory, held(node.retained.bytes())),
+                (Measure::HeldBlocks, held(node.retained.block_bytes())),
+                (Measure::HeldBatches, held(node.retained.forwarded_bytes())),
             ];
             for (measure, value) in readings {
                 self.scores.record(measure, value).map_err(|violation| violation.at(id))?;
