@@ -10,7 +10,7 @@ use epochal_protocol::{
     BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
 };
 
-use super::SecretSeed;
+use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
 
 /// Of requests with one name, at most one can get an entry.

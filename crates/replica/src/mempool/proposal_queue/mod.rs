@@ -6,10 +6,10 @@
 //! Nothing here is precious: whoever forwarded a request holds it until it has an entry.
 
 mod check;
+mod secret_seed;
 mod unchecked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::{BuildHasher, DefaultHasher, Hasher};
 use std::time::Duration;
 
 use epochal_ledger::Directory;
@@ -39,20 +39,6 @@ const BYTES_PER_PAGE: usize = 64;
 const MAX_JOBS: usize = 3;
 /// What is checked further ahead than this is wasted if the view fails.
 const BLOCKS_AHEAD: usize = 4;
-
-/// Keys a hash, so that no peer can choose names that collide, or foresee its place in the queue.
-#[derive(Debug)]
-struct SecretSeed(u64);
-
-impl BuildHasher for SecretSeed {
-    type Hasher = DefaultHasher;
-
-    fn build_hasher(&self) -> DefaultHasher {
-        let mut hasher = DefaultHasher::new();
-        hasher.write_u64(self.0);
-        hasher
-    }
-}
 
 /// Owns all that has been forwarded to this node, from its arrival until it is in a block.
 #[derive(Debug, Default)]

@@ -14,7 +14,7 @@ use epochal_flow::FairQueue;
 use epochal_protocol::{Request, SeededRng};
 use rand::Rng;
 
-use super::SecretSeed;
+use super::secret_seed::SecretSeed;
 use crate::limits;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
 
