@@ -3,6 +3,89 @@
 The results that [the assurance page](../docs/assurance.md) once gave in full, and details that it has no room for, newest first.
 [Journal 020](020-the-audit.md) has the audits before these.
 
+## Each lie at f9c6ab4
+
+One run each of `bench/liars/run`, on 16 cores of a 32-core Xeon with IFMA, while the other cores did other work. All passed.
+That does not undo [the two failures on eight cores](#at-5024b9a): nothing was changed to mend them, and they were not run on eight again.
+
+| Lie | p50, ms | Maximum latency, ms | Most memory, MiB |
+|---|---|---|---|
+| `long-chain` | 46 | 1,515 | 153 |
+| `amplify` | 102 | 1,265 | 175 |
+| `stuff` | 46 | 954 | 450 |
+| `whisper` | 29 | 85 | 136 |
+| `crowd` | 325 | 1,977 | 463 |
+| `stuff+censor` | 46 | 759 | 332 |
+| `slow+censor` | 158 | 1,433 | 149 |
+| `equivocate` | 28 | 176 | 128 |
+| `withhold` | 39 | 1,552 | 145 |
+| `censor` | 32 | 639 | 148 |
+| `forge-reads` | 28 | 180 | 121 |
+| `corrupt-chunks` | 30 | 118 | 124 |
+| `stale-keys` | 42 | 1,514 | 141 |
+| `slow` | 157 | 1,865 | 144 |
+| `bad-stripes` | 33 | 899 | 145 |
+| `bad-requests` | 29 | 169 | 128 |
+| `wrong-statements` | 29 | 1,230 | 145 |
+| `wrong-times` | 34 | 812 | 148 |
+| `silent-relay` | 123 | 505 | 148 |
+| `spoil-votes` | 30 | 140 | 132 |
+| `rogue-keys` | 26 | 70 | 125 |
+| `answer-and-vanish` | 29 | 1,593 | 125 |
+| `flood` | 35 | 182 | 126 |
+| `drop-requests` | 29 | 1,558 | 124 |
+| `early-blocks` | 28 | 164 | 130 |
+| `late-qc` | 131 | 1,298 | 157 |
+| `false-confirmations` | 38 | 135 | 136 |
+| `hide-commits` | 53 | 1,493 | 148 |
+| `false-age` | 29 | 101 | 125 |
+
+## At 5024b9a
+
+On a 32-core Xeon with IFMA, whose load average was about 110. Each run had eight cores, or four with `--overload`. The seeds were chosen beforehand, and each was run once.
+
+| Check | Result |
+|---|---|
+| The audit | Seeds 27100, 27108, 27170, 27285, 27357 and 27758 passed: 384,000 transfers, through 36 kills, 7 pauses, 13 cuts, 8 wipes, 8 restores, 27 handovers and 8 attacks |
+| With `--settlement` | Seeds 26040, 26057, 26284, 26313, 26354, 26565, 26598, 26839, 26938 and 26987 passed: a million entries and 17,000 certificates, through 52 kills, 8 wipes, 43 handovers, all 27 lies and all seven rude clients |
+| With `--overload` | Seeds 26101 to 26103, 26111 to 26113 and 27298 passed: 3.1 million transfers and 25 handovers |
+| With `--rekeying` | Seeds 961 and 27614 passed, with 3 wipes and 9 handovers |
+
+The longest silence between faults was 1.5 s. The maximum latency was 6.2 s, and 31 s with `--overload`.
+
+**Two runs of `bench/liars/run` failed** its limit of 5 s, on eight cores. The lab's checker found no violation. The series stopped there, so `slow+censor` and 22 lies were not run.
+
+| Lie | p50, ms | Maximum latency, ms | Most memory, MiB |
+|---|---|---|---|
+| `long-chain` | 86 | 1,688 | 156 |
+| `amplify` | 166 | 1,953 | 170 |
+| `stuff` | 134 | 3,420 | 451 |
+| `whisper` | 76 | 343 | 132 |
+| `stuff+censor` | 163 | **6,412: failed** | 414 |
+| `crowd` | 1,884 | **16,407: failed** | 704 |
+
+As a control, b662b0e ran each of the two three times on the same cores. `crowd` failed all three, with 14.8, 14.8 and 13.4 s. `stuff+censor` had 3.7, 6.5 and 3.4 s, and so failed once.
+So neither failure came with the changes since b662b0e.
+
+- Under `crowd`, the validators and the load used about 7.6 of the 8 cores, and the seven attackers took 132 of 232 processor-seconds. Less settled than was offered, and validators timed out.
+- Under `stuff+censor` they used about 6.7 cores, and no view timed out in the first 12 s. From 3.3 to 6.4 s only a trickle settled. The 126 transfers that took over 5 s were due between 3.3 and 5.0 s, and 123 of them had one retry.
+  The likely cause is censors in a row with terms of 1.4 s, and then the SDK's longest timeout, 3 s, at an attacker whose forwarded requests queue behind its own stuffing. That is inferred, and was not traced.
+
+## At b662b0e
+
+The audit's 27 runs were on a 32-core EPYC with IFMA. Each had eight cores to itself, or four with `--overload`. The lies had 16.
+
+| Check | Result |
+|---|---|
+| The audit | Seeds 26001 to 26008 passed: 513,000 transfers, through 54 kills, 15 pauses, 8 cuts, 13 wipes, 18 restores, 40 handovers and 11 attacks |
+| With `--settlement` | Seeds 26040, 26057, 26284, 26313, 26354, 26565, 26598, 26839, 26938 and 26987 passed: a million entries and 15,000 certificates, through 52 kills, 8 wipes, 43 handovers, all 27 lies and all seven rude clients |
+| With `--overload` | Seeds 26101 to 26103 and 26111 to 26113 passed: 2.7 million transfers and 17 handovers. The last three were added for their large states |
+| With `--rekeying` | Seeds 961, 963 and 964 passed, with 7 wipes and 18 handovers. The maximum latency was 3.9 s, so [the waits of 16 to 18 s](105-attacking-keys-rules-and-onboarding.md#rekeying-on-real-processes) on an overloaded machine did not recur |
+| `bench/liars/run` | All 27 lies passed, in one run each, with a maximum latency of 2.0 s against a limit of 5. So did `slow+censor` and `stuff+censor`, with 2.0 and 3.6 s. [The next section](#each-lie-at-b662b0e) has each figure |
+
+The longest silence between faults was 1.2 s. The maximum latency was 6.6 s, and 35 s with `--overload`. Two changes of committee were still waiting when their runs ended.
+With a million accounts in 4 MiB, two overloads had maximum latencies of 24 and 35 s. The other four had 2 to 13 s.
+
 ## Each lie at b662b0e
 
 One run each of `bench/liars/run`, on 16 cores of a 32-core EPYC with IFMA, while the other cores did other work. All passed.
