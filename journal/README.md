@@ -50,6 +50,7 @@ a transfer's. The files and types that they name may have moved.
 | 113 | [Long terms under load](113-long-terms-under-load.md) | Long terms still need a wait for checks, as [114](114-an-attack-on-backlog-reports.md) shows |
 | 114 | [An attack on backlog reports](114-an-attack-on-backlog-reports.md) | |
 | 115 | [A bound in the wrong unit](115-a-bound-in-the-wrong-unit.md) | |
+| 116 | [A rate limit that dropped its queue](116-a-rate-limit-that-dropped-its-queue.md) | |
 
 ## Handover, keys and membership
 

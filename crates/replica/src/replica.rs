@@ -232,6 +232,7 @@ impl Replica {
         self.vote();
         self.confirm();
         self.fetch_blocks();
+        self.epoch.checkpoints.poll(&self.cx, &mut self.out);
         self.serve_blocks();
         self.history_server.poll(self.cx.now, &mut self.out);
         // Requests and reads. What is forwarded now can share a packet with the vote above.

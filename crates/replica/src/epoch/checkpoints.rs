@@ -5,24 +5,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::Safety;
+use epochal_flow::FairQueue;
 use epochal_protocol::{
     CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient, PublicKey, Time, TrustError, VERSION,
 };
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::peers::Peers;
+use crate::peers::{FlowKey, MEAN_WEIGHT, Peers};
 use crate::{Message, PeerStatus, Recall, Recovered, Requester, Task, limits};
 
 /// The least time between two requests for checkpoints, whomever they go to.
 const REQUEST_PERIOD: Duration = Duration::from_millis(40);
 
 /// Asks peers for checkpoints that they claim to have.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct CheckpointFetcher {
+    /// The peers that are yet to be asked, each at most once, and from which epoch on.
+    claims: FairQueue<FlowKey, (PublicKey, Epoch)>,
     next_request: Time,
     /// Why the node cannot follow the network, for its operator to see.
     trouble: Option<String>,
+}
+
+impl Default for CheckpointFetcher {
+    fn default() -> Self {
+        Self { claims: FairQueue::new(1, usize::MAX), next_request: Time(0), trouble: None }
+    }
 }
 
 /// The epoch of the checkpoint that a peer names.
@@ -56,13 +65,22 @@ impl CheckpointFetcher {
         }
     }
 
-    /// A peer that has had its turn waits until all could have had one, so that false claims crowd out no true one.
+    /// Asks a peer when its member's turn comes. A claim waits for that, or false ones that came just before each true one
+    /// would keep all of those out. A peer is not asked again until all could have been.
     pub fn ask(&mut self, cx: &Context, peer: PublicKey, from: Epoch, peers: &mut Peers, out: &mut Outbox) {
-        if cx.now < self.next_request {
-            return;
+        let (flow, round) = (peers.flow(&peer), REQUEST_PERIOD * (peers.connected().len() as u32 + 4));
+        let is_waiting = self.claims.waiting(flow.key).any(|(claimant, _)| *claimant == peer);
+        if !is_waiting && peers.take_checkpoint_request(cx, &peer, round) {
+            self.claims.push(flow, (peer, from), 1);
         }
-        let round = REQUEST_PERIOD * (peers.connected().len() as u32 + 4);
-        if peers.take_checkpoint_request(cx, &peer, round) {
+        self.poll(cx, out);
+    }
+
+    /// Asks the next peer that waits, if it is time.
+    pub fn poll(&mut self, cx: &Context, out: &mut Outbox) {
+        while !self.claims.is_empty() && out.poll(self.next_request) {
+            let (flow, (peer, from)) = self.claims.pop().expect("a claim waits");
+            self.claims.charge(flow, MEAN_WEIGHT as usize);
             self.next_request = cx.now + REQUEST_PERIOD;
             Self::ask_now(peer, from, out);
         }
@@ -211,6 +229,19 @@ mod tests {
             assert_eq!(asked, [node(expected)]);
             fixture.advance(REQUEST_PERIOD);
         }
+    }
+
+    #[test]
+    fn a_claim_that_comes_just_after_another_is_not_forgotten() {
+        let (mut fixture, mut fetcher) = (Fixture::new(), CheckpointFetcher::default());
+        fixture.connect_all();
+        for claimant in [1, 2] {
+            fetcher.ask(&fixture.cx, node(claimant), Epoch(1), &mut fixture.peers, &mut fixture.out);
+        }
+        fixture.advance(REQUEST_PERIOD);
+        fetcher.poll(&fixture.cx, &mut fixture.out);
+        let asked: Vec<_> = fixture.sent().into_iter().flat_map(|(to, _)| to).collect();
+        assert_eq!(asked, [node(1), node(2)]);
     }
 
     #[test]
