@@ -174,7 +174,16 @@ mod tests {
     };
 
     use super::*;
-    use crate::testing::{Fixture, millis, node_key};
+    use crate::testing::{Fixture, millis, node, node_key};
+
+    fn transfers(fixture: &Fixture, count: usize) -> (Request, Content) {
+        let transfer =
+            Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: Reference::ZERO };
+        let batch = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer; count] };
+        let id = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(0) };
+        let request = Request::sign(fixture.cx.committee.network(), &node_key(9), id, &batch).unwrap();
+        (request.clone(), Content::Request { request, outcome: Outcome::Done })
+    }
 
     /// The first range is slow, as it is if a Byzantine peer has been asked for it, and the log is of the largest batches.
     #[test]
@@ -183,12 +192,7 @@ mod tests {
         fixture.connect_all();
         let mut replay = Replay::new(&fixture.cx, &fixture.safety, Position(0)).unwrap();
         replay.goal.position = Position(100_000);
-        let transfer =
-            Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: Reference::ZERO };
-        let batch = Operation::Transfers { all_or_nothing: false, transfers: vec![transfer; 1024] };
-        let id = RequestId { sender: Sender::Client(ClientId(0)), sequence: Sequence(0) };
-        let request = Request::sign(fixture.cx.committee.network(), &node_key(9), id, &batch).unwrap();
-        let content = Content::Request { request: request.clone(), outcome: Outcome::Done };
+        let (request, content) = transfers(&fixture, 1024);
         let entry =
             |at| Entry { position: Position(at), epoch: Epoch(1), time: Time(at), content: content.clone() };
 
@@ -211,5 +215,53 @@ mod tests {
             }
         }
         assert!(held < 128 << 20, "{} MiB of entries wait for the first range", held >> 20);
+    }
+
+    /// How long a replay of 60,000 transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which
+    /// are the last, answer a little sooner, with one true entry.
+    fn time_to_replay(seats: u16, byzantine: u16) -> Duration {
+        let mut fixture = Fixture::with_stakes(&vec![1; seats.into()]);
+        fixture.connect_all();
+        fixture.cx.round_trip = millis(80);
+        let liars = Vec::from_iter((seats - byzantine..seats).map(node));
+        let service = |peer| if liars.contains(&peer) { (millis(75), 1) } else { (millis(80), 4096) };
+        for peer in (1..seats).map(node) {
+            fixture.peers.on_round_trip(&peer, service(peer).0);
+        }
+        let mut replay = Replay::new(&fixture.cx, &fixture.safety, Position(0)).unwrap();
+        replay.goal.position = Position(60_000);
+        let content = transfers(&fixture, 1).1;
+        let entry =
+            |at| Entry { position: Position(at), epoch: Epoch(1), time: Time(at), content: content.clone() };
+
+        let (start, mut answers) = (fixture.cx.now, Vec::new());
+        replay.shift();
+        while !replay.ranges.is_empty() {
+            replay.poll(&fixture.cx, &mut fixture.peers, millis(400), &mut fixture.out);
+            for (to, message) in fixture.sent() {
+                let Message::FetchEntries { from, through, under } = message else { continue };
+                let peer = *to.first().unwrap();
+                let (delay, count) = service(peer);
+                let entries = (from.0..=through.0).take(count).map(entry).collect();
+                let page = ProvedEntries { entries, proof: RangeProof::default() };
+                answers.push((fixture.cx.now + delay, peer, from, under, page));
+            }
+            fixture.advance(millis(5));
+            let Fixture { cx, peers, out, .. } = &mut fixture;
+            for (_, peer, from, under, page) in answers.extract_if(.., |(due, ..)| *due <= cx.now) {
+                replay.range_at(from).unwrap().on_page(cx.now, peer, under, Some(page.clone()), peers, out);
+                replay.on_verified(cx, from, Some(page), peers);
+            }
+            replay.shift();
+            while !replay.take_blocks().is_empty() {}
+        }
+        fixture.cx.now - start
+    }
+
+    /// If the Byzantine seats also stop voting, nothing commits until the replay ends.
+    #[test]
+    fn peers_that_answer_first_with_one_entry_do_not_keep_the_replay() {
+        let times = [(4, 0), (4, 1), (100, 33)].map(|(seats, byzantine)| time_to_replay(seats, byzantine));
+        assert!(times.iter().all(|time| *time < millis(3000)), "{times:?}");
     }
 }
