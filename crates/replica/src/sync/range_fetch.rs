@@ -11,16 +11,19 @@ use std::time::Duration;
 use epochal_protocol::{LedgerHead, Position, ProvedEntries, PublicKey, Time};
 use rand::RngExt;
 
-use crate::Message;
 use crate::context::Context;
 use crate::job::Work;
 use crate::outbox::Outbox;
 use crate::peers::{Peers, Service};
+use crate::{Message, limits};
 
 /// After a peer says that it lacks the entries, which it may have a moment later.
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 /// A link that is in use is far quicker than a new one. But a peer that dawdles must not keep the job.
 const PAGES_PER_PEER: u32 = 16;
+/// A page that stops short with less than this is used, but its peer has not served, and the wait for a proper page goes
+/// on. Otherwise one that sent a single entry each time would always seem the quickest, and would keep the job.
+const SCANT_PAGE_BYTES: usize = limits::PAGE_BYTES / 8;
 /// A page of so many entries or more may take so many round trips on a link that has been idle.
 const LARGE_PAGE_ENTRIES: u32 = 1024;
 const LARGE_PAGE_ROUND_TRIPS: u32 = 8;
@@ -208,8 +211,15 @@ impl RangeFetch {
             self.peer = None;
             return None;
         };
-        peers.on_served(cx, Service::Entries, &server, took);
-        *self = Self::new(last.next(), self.through, self.under, self.peer);
+        let bytes = proved.as_ref().map_or(0, |proved| limits::bytes_of(&proved.entries));
+        let mut rest = Self::new(last.next(), self.through, self.under, self.peer);
+        if last < self.through && bytes < SCANT_PAGE_BYTES {
+            peers.on_not_served(Service::Entries, &server, took);
+            (rest.peer, rest.first_asked) = (None, self.first_asked);
+        } else {
+            peers.on_served(cx, Service::Entries, &server, took);
+        }
+        *self = rest;
         proved
     }
 }
