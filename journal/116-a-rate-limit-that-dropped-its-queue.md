@@ -17,3 +17,13 @@ silent, the new epoch had no quorum for as long as the trial lasted.
 | **A fair queue of claims, by member** | Chosen. It is the queue that every other shared resource uses. The strategy's stall falls from over 16 s to 40 ms |
 
 The strategy is kept as `claims-that-crowd-out-a-checkpoint.toml`, and the fault as a planted bug.
+
+## A reading after the fix
+
+The queue held, on reading. A true claim waits for one round of it, which is 2 to 4 s against 49 seats, and 40 ms more for each Byzantine member without a seat. The queue starts afresh with each epoch, so an ordinary
+handover leaves no requests behind. A request that is lost is not repeated to that peer for a round, which is 22 s with 540 keys connected. Those are delays, and are reckoned, not measured. With the fault planted again,
+the new unit test and the kept strategy both fail.
+
+The same pattern was in the fetching of entries. A peer that answered a little sooner than the honest ones, with one true entry, counted as the quickest and kept the job. In a unit test, one seat of four stretched a replay
+of 60,000 transfers from 0.16 s to 240 s. That is a delay with an end, but nothing commits meanwhile if the attacker also stops voting. A page that stops short with under 128 KiB now counts as no service, and the same replay
+takes 0.24 s, or 0.54 s against 33 seats of 100. A peer can still send pages just over that size, an eighth of a full one. An honest server's short pages count against it too, and what that costs has not been measured.
