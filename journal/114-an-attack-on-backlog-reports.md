@@ -171,3 +171,11 @@ an overload failed views and stopped commits for up to 5.9 s. How much of that i
 member with any credit is served at least one request. No way to trip an assertion was found.
 
 **Left.** A round trip of over 450 ms still misses the opening. Two runs at 460 ms placed the transfer in under 2 s, but that attack was not tuned.
+
+## What this says of the design
+
+Seven readings found a dozen faults in one place, and most cures added a condition on when a term may end. The common cause is that a change of leader discards the fair queue, so fairness holds only within a term,
+and a term may be too short to reach everyone. Each cure makes that less likely, and none makes it impossible. They also added three constants to [the count](088-counting-the-mechanisms.md).
+
+Two changes would remove the cause, and neither was built. A leader could size its jobs by time, so that no request waits behind more than a few tens of milliseconds of checks. Or a member could be served first
+by the next leader if the last one passed it over, so that the round carries on across terms. Either should replace the waits for the opening, the second test for a backlog and the fallback for building a block.
