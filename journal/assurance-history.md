@@ -3,6 +3,40 @@
 The results that [the assurance page](../docs/assurance.md) once gave in full, and details that it has no room for, newest first.
 [Journal 020](020-the-audit.md) has the audits before these.
 
+## At 26a08bb
+
+One run each of `bench/liars/run`, on 16 cores of a 32-core Xeon with IFMA. All passed. The order was fixed beforehand, and time ran out before the other 14 lies.
+[The two failures on eight cores](#at-5024b9a) were not run on eight again.
+
+| Lie | p50, ms | Maximum latency, ms | Most memory, MiB |
+|---|---|---|---|
+| `long-chain` | 29 | 1,170 | 157 |
+| `amplify` | 99 | 1,230 | 179 |
+| `stuff` | 35 | 327 | 399 |
+| `whisper` | 26 | 87 | 129 |
+| `crowd` | 177 | 881 | 379 |
+| `withhold` | 28 | 1,682 | 136 |
+| `corrupt-chunks` | 25 | 79 | 131 |
+| `stale-keys` | 33 | 1,458 | 145 |
+| `flood` | 27 | 84 | 128 |
+| `answer-and-vanish` | 26 | 1,643 | 127 |
+| `hide-commits` | 45 | 1,705 | 143 |
+| `equivocate` | 24 | 204 | 123 |
+| `slow` | 147 | 1,459 | 147 |
+
+## At f9c6ab4
+
+On a 32-core Xeon with IFMA whose other cores were busy. Each run had eight cores, or four with `--overload`. The seeds were chosen beforehand, and each was run once.
+
+| Check | Result |
+|---|---|
+| The audit | Seeds 28091, 28732 and 28887 passed: 192,000 transfers, through 19 kills, 7 pauses, 9 cuts, 4 wipes, 6 restores, 9 handovers and 3 attacks |
+| With `--settlement` | Seeds 26040, 26057, 26284, 26313, 26354, 26565, 26598, 26839, 26938 and 26987 passed: a million entries and 15,000 certificates, through 52 kills, 8 wipes, 42 handovers, all 27 lies and all seven rude clients |
+| With `--overload` | Seeds 26112 and 28478 passed: 896,000 transfers and 4 handovers |
+| With `--rekeying` | Seed 961 passed, with 1 wipe and 5 handovers. The maximum latency was 2.9 s, so [the waits of 16 to 18 s](105-attacking-keys-rules-and-onboarding.md#rekeying-on-real-processes) on an overloaded machine did not recur |
+
+The longest silence between faults was 2.1 s. The maximum latency was 7.1 s, and 22 s with `--overload`.
+
 ## Each lie at f9c6ab4
 
 One run each of `bench/liars/run`, on 16 cores of a 32-core Xeon with IFMA, while the other cores did other work. All passed.
