@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use epochal_protocol::{AccountId, CounterTransfer, HoldId, Operation, Reference, Transfer};
+use anyhow::{Result, bail};
+use epochal_protocol::{AccountId, CounterTransfer, Exchange, HoldId, Operation, Reference, Transfer};
 
 use crate::output::Output;
 use crate::paying::parse_reference;
@@ -70,10 +70,19 @@ impl HoldArgs {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "If the hold has a counter-transfer, repeat it here. Without that, it is refused.")]
+#[command(
+    after_help = "If the hold has a counter-transfer, state both legs here, as you agreed to them. It is refused \
+                        unless those are its terms."
+)]
 pub struct AcceptArgs {
     /// The hold's number, which `epochal feed` shows
     hold: HoldId,
+    /// With a counter-transfer: your account that the hold must pay
+    #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse, requires = "counter_amount")]
+    to: Option<AccountId>,
+    /// With a counter-transfer: what the hold must pay, like 2.50, or in minor units
+    #[arg(long, requires = "counter_amount")]
+    amount: Option<Amount>,
     #[command(flatten)]
     counter: CounterArgs,
     #[command(flatten)]
@@ -82,8 +91,15 @@ pub struct AcceptArgs {
 
 impl AcceptArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let counter = self.counter.read(&self.signing).await?;
-        self.signing.send_as_client(Operation::Accept { hold: self.hold, counter }, output).await
+        let Self { hold, signing, .. } = self;
+        let exchange = match (self.counter.read(&signing).await?, self.to, self.amount) {
+            (None, ..) => None,
+            (Some(counter), Some(to), Some(amount)) => {
+                Some(Exchange { to, amount: signing.network.minor_units(to, amount).await?, counter })
+            }
+            _ => bail!("nothing was signed; say what you must be paid in return, with --to and --amount"),
+        };
+        signing.send_as_client(Operation::Accept { hold, exchange }, output).await
     }
 }
 

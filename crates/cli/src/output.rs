@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use epochal_ledger::Rules;
 use epochal_protocol::{
-    AccountId, Content, CounterTransfer, Entry, Operation, Outcome, Request, Time, Transfer,
+    AccountId, Content, CounterTransfer, Entry, Exchange, Operation, Outcome, Request, Time, Transfer,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -131,7 +131,10 @@ fn operation(operation: &Operation) -> String {
         Hold { transfer: Transfer { from, to, amount, .. }, counter, seconds } => {
             format!("holds {amount} of account {from} for account {to}{}, for {seconds} s", against(*counter))
         }
-        Accept { hold, counter } => format!("accepts hold {hold}{}", against(*counter)),
+        Accept { hold, exchange: None } => format!("accepts hold {hold}"),
+        Accept { hold, exchange: Some(Exchange { to, amount, counter }) } => {
+            format!("accepts hold {hold} of {amount} to account {to}{}", against(Some(*counter)))
+        }
         Reject { hold } => format!("rejects hold {hold}"),
         Return { transfer: Transfer { from, to, amount, .. }, original } => format!(
             "returns {amount} of the payment at position {}, from account {from} to account {to}",

@@ -5,8 +5,8 @@
 
 use anyhow::{Result, bail, ensure};
 use epochal_protocol::{
-    AccountId, ClientId, CounterTransfer, Currency, Freeze, HoldId, MemberId, Motion, Operation, Outcome,
-    PaymentId, Position, Reference, Sender, Time, Transfer,
+    AccountId, ClientId, CounterTransfer, Currency, Exchange, Freeze, HoldId, MemberId, Motion, Operation,
+    Outcome, PaymentId, Position, Reference, Sender, Time, Transfer,
 };
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -133,7 +133,7 @@ impl<'a> Market<'a> {
         let hold = self
             .hold(self.payer, transfer(self.payer.accounts[0], self.payee.accounts[0], 1), None, HOLD_SECONDS)
             .await?;
-        let outcome = self.ask(self.payee, Operation::Accept { hold, counter: None }).await?;
+        let outcome = self.ask(self.payee, Operation::Accept { hold, exchange: None }).await?;
         ensure!(outcome.is_done(), "accepting hold {hold} came to {outcome:?}");
         Ok(())
     }
@@ -149,12 +149,13 @@ impl<'a> Market<'a> {
             self.hold(tourist, out, counter, HOLD_SECONDS),
             self.hold(tourist, out, None, HOLD_SECONDS),
         )?;
+        let terms = counter.map(|counter| Exchange { to: out.to, amount: out.amount, counter });
         let original = PaymentId { position: Position(1), index: 0 };
         tokio::try_join!(
-            self.ask(payer, Operation::Accept { hold: exchange, counter }),
+            self.ask(payer, Operation::Accept { hold: exchange, exchange: terms }),
             self.ask(payer, Operation::Reject { hold: exchange }),
             self.ask(payer, Operation::Reject { hold: rejected }),
-            self.ask(tourist, Operation::Accept { hold: lapsing, counter: None }),
+            self.ask(tourist, Operation::Accept { hold: lapsing, exchange: None }),
             self.ask(payer, Operation::Issue { to: out.from, amount: 3, reference }),
             self.ask(tourist, Operation::Redeem { from: out.from, amount: 2, reference }),
             self.ask(tourist, Operation::Return { transfer: out, original }),

@@ -292,7 +292,7 @@ fn perform(
         (Client(id), Hold { transfer, counter, seconds }) => {
             holds::place(context, id, transfer, counter, seconds)
         }
-        (Client(id), Accept { hold, counter }) => holds::accept(context, id, hold, counter),
+        (Client(id), Accept { hold, exchange }) => holds::accept(context, id, hold, exchange),
         (Client(id), Reject { hold }) => holds::reject(context, id, hold),
 
         (Operator(id), FreezeAccount { account, freeze }) => accounts::freeze(context, id, account, freeze),

@@ -209,8 +209,8 @@ pub enum Refusal {
     /// The hold has expired.
     #[error("the hold has expired")]
     HoldExpired,
-    /// The acceptance does not repeat the hold's counter-transfer.
-    #[error("the acceptance does not repeat the hold's counter-transfer")]
+    /// The acceptance does not state the hold's terms.
+    #[error("the acceptance does not state the hold's terms")]
     TermsDiffer,
     /// The payer's account or member is frozen.
     #[error("the payer's account or member is frozen")]

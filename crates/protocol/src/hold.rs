@@ -17,6 +17,20 @@ pub struct CounterTransfer {
     pub amount: u64,
 }
 
+/// Both legs of a hold that has a counter-transfer, as its payee agreed to them. An acceptance that pays must state
+/// them, since the hold's number alone says nothing of what its payer put in it.
+///
+/// Take them from your own record of the deal. Copied from the hold, they are whatever the other party chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Exchange {
+    /// The payee's account that the hold must pay, which fixes the currency.
+    pub to: AccountId,
+    /// What the hold must pay, in minor units.
+    pub amount: u64,
+    /// What the payee pays for that.
+    pub counter: CounterTransfer,
+}
+
 /// A hold, as the ledger keeps it. The entry that resolves it repeats all of this, so that one receipt proves
 /// what was paid or returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

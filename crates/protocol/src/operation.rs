@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlsSignature, ClientId, CounterTransfer, Currency, Epoch, Evidence, Freeze, GovernorId,
-    HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Stake, Transfer, VotingKey, limits,
+    AccountId, BlsSignature, ClientId, CounterTransfer, Currency, Epoch, Evidence, Exchange, Freeze,
+    GovernorId, HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Stake, Transfer,
+    VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -183,8 +184,8 @@ pub enum Operation {
     Accept {
         /// The hold.
         hold: HoldId,
-        /// The hold's counter-transfer, repeated, so that no one is debited for what it did not sign.
-        counter: Option<CounterTransfer>,
+        /// Both legs, if the hold has a counter-transfer, so that no one pays on terms that it did not sign.
+        exchange: Option<Exchange>,
     },
     /// Gives a hold back to its payer. The sender must own the account that it would have paid.
     Reject {

@@ -71,6 +71,24 @@ def test_a_two_phase_payment_settles_through_a_handover(localnet: Localnet, clie
     assert (len(before.lines), before.closing, len(after.lines), after.closing) == (3, 0, 1, 250)
 
 
+def test_a_payee_pays_only_on_the_terms_that_it_states(localnet: Localnet, client: Client) -> None:
+    thief, (shop, till) = localnet.signer(client), new_payee(localnet, client)
+    client.submit(thief.transfer(Transfer(0, till, 500)))
+    price = epochal.CounterTransfer(till, 0, 94)
+    agreed = epochal.Exchange(till, 100, price)
+
+    def offer(amount: int) -> int:
+        hold = client.submit(thief.sign(epochal.Hold(Transfer(0, till, amount), price))).entry.hold_placed
+        assert hold is not None
+        return hold.id
+
+    one_cent = offer(1)
+    for accept in epochal.Accept(one_cent), epochal.Accept(one_cent, agreed):
+        assert client.submit(shop.sign(accept)).entry.outcome == Refused(Refusal.TERMS_DIFFER)
+    assert client.submit(shop.sign(epochal.Accept(offer(100), agreed))).entry.outcome
+    assert balance_of(client, till) == 506
+
+
 def test_a_late_request_gets_a_certified_refusal(localnet: Localnet, client: Client) -> None:
     request = localnet.signer(client).sign(Transfers.of([Transfer(0, 1, 1)]), deadline=client.balance(0).time)
     assert client.submit(request).entry.outcome == Refused(Refusal.LATE)

@@ -47,6 +47,7 @@ NOT_VARIANTS = (
     operations.VotingKey,
     operations.Quota,
     epochal.CounterTransfer,
+    epochal.Exchange,
     epochal.CurrencyStatus,
     epochal.Freeze,
     epochal.Movement,

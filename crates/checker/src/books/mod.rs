@@ -167,9 +167,9 @@ impl Books {
                     payments.hold(client, transfer, counter)?;
                     self.holds.place(transfer, counter, entry.time, seconds, logged)?
                 }
-                Operation::Accept { hold, counter } => {
+                Operation::Accept { hold, exchange } => {
                     let hold = self.holds.find(hold, logged)?;
-                    payments.accept(client, &hold, counter, entry.time)?;
+                    payments.accept(client, &hold, exchange, entry.time)?;
                     self.holds.resolve(hold)
                 }
                 Operation::Reject { hold } => {

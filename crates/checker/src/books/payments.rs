@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use epochal_protocol::Refusal::*;
 use epochal_protocol::{
-    Account, AccountId, ClientId, CounterTransfer, Currency, Freeze, Hold, MemberId, Outcome, Refusal, Time,
-    Transfer,
+    Account, AccountId, ClientId, CounterTransfer, Currency, Exchange, Freeze, Hold, MemberId, Outcome,
+    Refusal, Time, Transfer,
 };
 
 use super::state::State;
@@ -127,12 +127,14 @@ impl<'a> Payments<'a> {
         &mut self,
         client: ClientId,
         hold: &Hold,
-        counter: Option<CounterTransfer>,
+        exchange: Option<Exchange>,
         now: Time,
     ) -> Result<(), Refusal> {
         let Transfer { from, to, amount, reference } = hold.transfer;
         self.may_resolve(client, hold, now)?;
+        let counter = exchange.map(|exchange| exchange.counter);
         unless(counter != hold.counter, TermsDiffer)?;
+        unless(exchange.is_some_and(|paid| (paid.to, paid.amount) != (to, amount)), TermsDiffer)?;
         unless(self.get(to)?.closed, AccountClosed)?;
         self.post(&[(from, 0, -i128::from(amount)), (to, amount.into(), 0)])?;
         counter.map_or(Ok(()), |CounterTransfer { from, to, amount }| {

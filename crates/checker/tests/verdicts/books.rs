@@ -26,7 +26,7 @@ fn sound() -> Vec<(u64, Content)> {
         by(0, Operation::Hold { transfer, counter, seconds: 10 }, Outcome::Held { hold: id, expires })
     };
     let accept =
-        |client, id, outcome| by(client, Operation::Accept { hold: HoldId(id), counter: None }, outcome);
+        |client, id, outcome| by(client, Operation::Accept { hold: HoldId(id), exchange: None }, outcome);
     let freeze =
         Motion::FreezeMember { member: MemberId(0), freeze: Freeze { debits: true, credits: false } };
     let pay = Operation::Transfers { all_or_nothing: false, transfers: vec![hold(0).transfer] };

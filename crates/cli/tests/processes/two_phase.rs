@@ -21,6 +21,22 @@ fn running() -> Cluster {
     cluster
 }
 
+/// The exchange of docs/recipes.md, with a shop that holds one cent in place of the agreed amount.
+#[test]
+fn a_dealer_does_not_pay_for_a_hold_of_less_than_it_agreed_to() {
+    let cluster = Cluster::running(&[1000; 2], "");
+    let (shop, terms) =
+        ("--as 1 --key client-1.key", "--counter-from 1 --counter-to 4 --counter-amount 9400");
+    let hold = |amount| {
+        cluster.json(&format!("hold --from 4 --to 0 --amount {amount} {terms} {shop}"))["outcome"]["held"]["hold"].take()
+    };
+    let (short, whole) = (hold(1), hold(10_000));
+    cluster.fails(&format!("accept {short} {terms}"), 1, "--to and --amount");
+    cluster.fails(&format!("accept {short} --to 0 --amount 100.00 {terms}"), 3, "terms");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_000);
+    cluster.succeeds(&format!("accept {whole} --to 0 --amount 100.00 {terms}"));
+}
+
 #[test]
 fn a_two_phase_payment_settles_once_through_a_handover_and_a_crash() {
     let mut cluster = running();
@@ -57,7 +73,7 @@ fn a_two_phase_payment_settles_once_through_a_handover_and_a_crash() {
     let offer = items[0].incoming_hold.unwrap();
     assert_eq!((Some(offer), items[2].movement.kind), (placed.hold_placed(), MovementKind::Expire));
 
-    let accept = |hold| Operation::Accept { hold, counter: None };
+    let accept = |hold| Operation::Accept { hold, exchange: None };
     let accepted = submit(&cluster, 1, "accept", accept(offer.id)).unwrap();
     assert_eq!(accepted.outcome(), &Outcome::Resolved(Box::new(offer)));
     assert!(accepted.entry.epoch > placed.epoch);

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::state_tree::address_of;
-use epochal_protocol::{Account, ClientId, CounterTransfer, Hold, HoldId, Outcome, Refusal, Transfer};
+use epochal_protocol::{
+    Account, ClientId, CounterTransfer, Exchange, Hold, HoldId, Outcome, Refusal, Transfer,
+};
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
 use crate::limits::MAX_EXPIRIES_PER_BLOCK;
@@ -47,12 +49,13 @@ pub fn accept(
     context: &mut ExecutionContext,
     client: ClientId,
     id: HoldId,
-    counter: Option<CounterTransfer>,
+    exchange: Option<Exchange>,
 ) -> Verdict {
     let (hold, payee) = find(context, client, id)?;
-    require(counter == hold.counter, Refusal::TermsDiffer)?;
-    require(!payee.closed, Refusal::AccountClosed)?;
     let Transfer { from, to, amount, .. } = hold.transfer;
+    let terms = hold.counter.map(|counter| Exchange { to, amount, counter });
+    require(exchange == terms, Refusal::TermsDiffer)?;
+    require(!payee.closed, Refusal::AccountClosed)?;
     let payer = accounts::read(context, from)?;
     let released = Account { held: payer.held - amount, ..payer };
     let credited = accounts::credit(if from == to { released } else { payee }, amount)?;

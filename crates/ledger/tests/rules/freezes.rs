@@ -3,7 +3,7 @@ use epochal_protocol::*;
 
 use crate::currencies::{issue, redeem};
 use crate::fixture::*;
-use crate::holds::{accept, hold, place};
+use crate::holds::{accept, accept_for, hold, place};
 
 const DEBITS: Freeze = Freeze { debits: true, credits: false };
 const CREDITS: Freeze = Freeze { debits: false, credits: true };
@@ -49,7 +49,7 @@ fn only_the_governors_lift_a_members_freeze_and_it_stops_payments_alone() {
     // Earlier holds still resolve, but a counter-transfer is a new payment.
     net.does(client(1), accept(out));
     net.does(client(0), accept(into));
-    net.refuses(client(0), Operation::Accept { hold: exchange, counter }, DebitsFrozen);
+    net.refuses(client(0), accept_for(exchange, 0, 1, counter), DebitsFrozen);
 
     net.does(operator(0), set_stake(15, 0));
     net.hand_over_without(&[]);

@@ -72,7 +72,8 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
         118..132 if !holds.is_empty() => {
             let hold = holds[below(holds.len() as u64) as usize];
             let payee = if below(8) == 0 { id } else { hold.transfer.to.0 as u32 % 5 };
-            let accept = Accept { hold: hold.id, counter: hold.counter };
+            let accept =
+                crate::holds::accept_for(hold.id, hold.transfer.to.0, hold.transfer.amount, hold.counter);
             (client(payee), if below(3) == 0 { Reject { hold: hold.id } } else { accept })
         }
         132..135 => (client(id % 2), issue(DOLLARS, below(BALANCE))),

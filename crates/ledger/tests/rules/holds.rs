@@ -8,8 +8,16 @@ pub fn hold(from: u64, to: u64, amount: u64, seconds: u32) -> Operation {
     Operation::Hold { transfer: transfer(from, to, amount), counter: None, seconds }
 }
 
+/// Accepts a hold that must pay that much to that account.
+pub fn accept_for(hold: HoldId, to: u64, amount: u64, counter: Option<CounterTransfer>) -> Operation {
+    Operation::Accept {
+        hold,
+        exchange: counter.map(|counter| Exchange { to: AccountId(to), amount, counter }),
+    }
+}
+
 pub fn accept(hold: HoldId) -> Operation {
-    Operation::Accept { hold, counter: None }
+    Operation::Accept { hold, exchange: None }
 }
 
 #[track_caller]
@@ -93,6 +101,23 @@ fn many_holds_expire_oldest_first_and_a_bounded_number_in_each_block() {
 }
 
 #[test]
+fn a_dealer_pays_only_for_the_amount_and_the_account_that_it_agreed_to() {
+    let mut net = Net::new(&[10; 4]);
+    net.send(client(1), Operation::OpenAccount { currency: currency("USD") });
+    let counter = Some(CounterTransfer { from: AccountId(DOLLARS), to: AccountId(FULL + 1), amount: 94 });
+    let offer = |to, amount| Operation::Hold { transfer: transfer(1, to, amount), counter, seconds: 10 };
+    // The deal is 100 into account 0. Account 4 is the dealer's too.
+    for (to, amount) in [(0, 1), (4, 100)] {
+        let hold = place(&mut net, 1, offer(to, amount));
+        net.refuses(client(0), accept_for(hold, 0, 100, counter), TermsDiffer);
+    }
+    assert_eq!(net.balance(FULL + 1), 0);
+    let hold = place(&mut net, 1, offer(0, 100));
+    net.does(client(0), accept_for(hold, 0, 100, counter));
+    assert_eq!(net.balance(FULL + 1), 94);
+}
+
+#[test]
 fn both_legs_of_an_exchange_settle_or_neither_does() {
     let mut net = Net::new(&[10; 4]);
     let dollars = FULL + 1;
@@ -107,12 +132,12 @@ fn both_legs_of_an_exchange_settle_or_neither_does() {
     let hold = place(&mut net, 1, offer(counter));
     let before = [0, 1, DOLLARS, dollars].map(|id| net.account(id));
     net.refuses(client(0), accept(hold), TermsDiffer);
-    net.refuses(client(0), Operation::Accept { hold, counter: leg(DOLLARS, dollars, 1) }, TermsDiffer);
-    net.refuses(client(0), Operation::Accept { hold, counter }, InsufficientFunds);
+    net.refuses(client(0), accept_for(hold, 0, 900, leg(DOLLARS, dollars, 1)), TermsDiffer);
+    net.refuses(client(0), accept_for(hold, 0, 900, counter), InsufficientFunds);
     assert_eq!([0, 1, DOLLARS, dollars].map(|id| net.account(id)), before);
 
     net.does(client(0), Operation::Issue { to: AccountId(DOLLARS), amount: 1, reference: Reference::ZERO });
-    net.does(client(0), Operation::Accept { hold, counter });
+    net.does(client(0), accept_for(hold, 0, 900, counter));
     assert_eq!(
         [0, 1, DOLLARS, dollars].map(|id| net.balance(id)),
         [BALANCE + 900, BALANCE - 900, 0, BALANCE + 1]

@@ -1,7 +1,7 @@
 //! One of each operation, outcome and refusal, and requests that are just not well formed.
 
 use epochal_protocol::Operation::*;
-use epochal_protocol::{Hold, *};
+use epochal_protocol::{Exchange, Hold, *};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -13,6 +13,7 @@ const SEQUENCE: u64 = 0x0102_0304_0506_0708;
 const DEADLINE: Time = Time(1_800_000_010_000_000);
 const HOLD: HoldId = HoldId(3 << 24 | 5);
 const COUNTER: CounterTransfer = CounterTransfer { from: AccountId(7), to: AccountId(8), amount: 9 };
+const EXCHANGE: Exchange = Exchange { to: AccountId(2), amount: 3, counter: COUNTER };
 
 fn sign(sender: Sender, operation: &Operation) -> Request {
     sign_until(sender, operation, None)
@@ -77,8 +78,8 @@ pub fn requests() -> Vec<Value> {
         (client(1), Redeem { from: account, amount: 250, reference }),
         (client(1), hold(3, None, 20)),
         (client(1), hold(3, Some(COUNTER), limits::MAX_HOLD_SECONDS)),
-        (client(1), Accept { hold: HOLD, counter: None }),
-        (client(1), Accept { hold: HOLD, counter: Some(COUNTER) }),
+        (client(1), Accept { hold: HOLD, exchange: None }),
+        (client(1), Accept { hold: HOLD, exchange: Some(EXCHANGE) }),
         (client(1), Reject { hold: HOLD }),
         (client(1), pay_back()),
         (client(1), CloseAccount { account }),
@@ -157,7 +158,7 @@ pub fn malformed_requests() -> Value {
         "a hold for no time": of(client(0), hold(1, None, 0)),
         "a hold for over seven days": of(client(0), hold(1, None, limits::MAX_HOLD_SECONDS + 1)),
         "a freeze by a client": of(client(0), FreezeAccount { account: AccountId(0), freeze: Freeze::default() }),
-        "an acceptance by an operator": of(operator(0), Accept { hold: HOLD, counter: None }),
+        "an acceptance by an operator": of(operator(0), Accept { hold: HOLD, exchange: None }),
         "a currency of 19 decimals": of(governor(0), Approve(set_currency(19, None))),
         "a bool of 2": raw(client(0), 0, &codec::encode(&(1u8, 2u8, vec![transfer(0, 1, 1)]))),
         "more transfers claimed than given": raw(client(0), 0, &[1, 0, 255, 255, 255, 255]),
@@ -205,7 +206,7 @@ pub fn entries() -> Vec<Value> {
         (client(1), Redeem { from: account, amount: 250, reference }, Outcome::Done),
         (client(1), pay_back(), Outcome::Done),
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),
-        (client(2), Accept { hold: HOLD, counter: Some(COUNTER) }, Outcome::Resolved(held())),
+        (client(2), Accept { hold: HOLD, exchange: Some(EXCHANGE) }, Outcome::Resolved(held())),
         (client(2), Reject { hold: HOLD }, Outcome::Resolved(held())),
         (
             recovery(2),

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use epochal_protocol::{
-    Account, AccountId, ClientId, Content, CounterTransfer, Currency, Freeze, GovernorId, HoldId, MemberId,
-    Motion, Operation, Outcome, PaymentId, Position, Quota, Reference, SecretKey, Sender, Time, Transfer,
+    Account, AccountId, ClientId, Content, CounterTransfer, Currency, Exchange, Freeze, GovernorId, HoldId,
+    MemberId, Motion, Operation, Outcome, PaymentId, Position, Quota, Reference, SecretKey, Sender, Time,
+    Transfer,
 };
 
 use crate::{Rng, Verdict, World, ms};
@@ -164,8 +165,9 @@ impl Market {
         match (rng.within(0..=99), open_hold) {
             (0..22, Some(hold)) => {
                 let by = if rng.percent(10) { trader } else { owner_of(hold.transfer.to) };
-                let accept =
-                    Operation::Accept { hold: hold.id, counter: hold.counter.filter(|_| rng.percent(90)) };
+                let Transfer { to, amount, .. } = hold.transfer;
+                let terms = hold.counter.map(|counter| Exchange { to, amount, counter });
+                let accept = Operation::Accept { hold: hold.id, exchange: terms.filter(|_| rng.percent(90)) };
                 (
                     Sender::Client(by),
                     if rng.percent(25) { Operation::Reject { hold: hold.id } } else { accept },
@@ -173,7 +175,7 @@ impl Market {
             }
             (22..28, _) => {
                 let (hold, by) = rng.pick(self.seen.iter().copied()).unwrap_or((HoldId(99), trader));
-                (Sender::Client(by), Operation::Accept { hold, counter: None })
+                (Sender::Client(by), Operation::Accept { hold, exchange: None })
             }
             (28..35, _) => (
                 Sender::Client(trader),

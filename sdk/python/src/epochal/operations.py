@@ -346,11 +346,23 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Exchange:
+    """Both legs of a hold with a counter-transfer: the account and amount that it must pay, and the price.
+
+    Take them from your own record of the deal. Copied from the hold, they are whatever its payer chose.
+    """
+
+    payee: U64
+    amount: U64
+    counter: CounterTransfer
+
+
+@dataclass(frozen=True)
 class Accept:
-    """Settles a hold. `counter` must repeat the hold's, so that no one pays what it did not sign."""
+    """Settles a hold. One with a counter-transfer is refused unless `exchange` states both its legs."""
 
     hold: U64
-    counter: CounterTransfer | None = None
+    exchange: Exchange | None = None
 
 
 @dataclass(frozen=True)

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
                 test.proceed();
                 return;
             }
-            String bug = method.getExecutable().getAnnotation(ExpectedFailure.class).value();
+            String bug =
+                    method.getExecutable().getAnnotation(ExpectedFailure.class).value();
             assertThrows(Throwable.class, test::proceed, bug + " no longer shows: remove this mark");
         }
     }

@@ -162,10 +162,10 @@ public sealed interface Operation {
         }
     }
 
-    /** Settles a hold. The counter-transfer must repeat the hold's, so that no one pays what it did not sign. */
+    /** Settles a hold. One with a counter-transfer is refused unless the exchange states both its legs. */
     @Variant(22)
     @SentBy(Role.CLIENT)
-    record Accept(long hold, Optional<CounterTransfer> counter) implements Operation {}
+    record Accept(long hold, Optional<Exchange> exchange) implements Operation {}
 
     /** Gives a hold back to its payer. */
     @Variant(23)
