@@ -28,7 +28,8 @@ pub fn feed(bytes: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     use Operation::*;
-    let (network, key, account) = (NETWORK.id(), PublicKey([9; 32]), AccountId(0));
+    let [secret, other, newcomer] = [109, 108, 107].map(|seed| SecretKey::from_seed(&[seed; 32]));
+    let (network, key, account) = (NETWORK.id(), secret.public(), AccountId(0));
     let freeze = Freeze { debits: true, credits: false };
     let euro = "EUR".parse().unwrap();
     let from = |sender, operations: Vec<Operation>| -> Vec<_> {
@@ -44,30 +45,24 @@ pub fn seeds() -> Vec<Vec<u8>> {
             RegisterClient { key },
             SetStake { stake: Stake(30), account },
             SetAddress { address: "new:1".into() },
-            RotateNodeKey { key },
-            AddObserver { key: PublicKey([8; 32]) },
-            RemoveObserver { key: PublicKey([8; 32]) },
+            Operation::rotate_node_key(MemberId(0), &secret),
+            Operation::add_observer(MemberId(0), &other),
+            RemoveObserver { key: other.public() },
             FreezeAccount { account: AccountId(1), freeze },
             Leave,
             Withdraw { account },
             RotateClient { client: ClientId(1), key },
             RevokeClient { client: ClientId(1) },
-            SetRecoveryKey { key },
-            SetRecoveryKey { key: PublicKey([8; 32]) },
+            Operation::set_recovery_key(&secret),
+            Operation::set_recovery_key(&other),
             CancelKeyChange,
-            RotateOperatorKey { key },
+            Operation::rotate_operator_key(&secret),
         ],
     );
     let governor = from(
         Sender::Governor(GovernorId(0)),
         vec![
-            Approve(Motion::Admit {
-                name: "new".into(),
-                operator_key: key,
-                node_key: PublicKey([7; 32]),
-                address: "a:1".into(),
-                ceiling: Some(Stake(20)),
-            }),
+            Approve(Motion::admit("new".into(), &secret, &newcomer, "a:1".into(), Some(Stake(20)))),
             Approve(Motion::SetCeiling { member: MemberId(1), ceiling: Stake(40) }),
             Approve(Motion::SetQuota { member: MemberId(1), quota: Default::default() }),
             Approve(Motion::AllowVersion { version: 2 }),
@@ -77,7 +72,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Approve(Motion::UpholdKeyChange { member: MemberId(0), replaces: KeyRole::Recovery, key }),
             Approve(Motion::Remove { member: MemberId(1) }),
             Approve(Motion::EarlyClose { call: 1 }),
-            Approve(Motion::ReplaceGovernor { governor: GovernorId(0), key }),
+            Approve(Motion::replace_governor(GovernorId(0), &secret)),
         ],
     );
     let (secret, epoch) = (VotingSecret::from_seed(&[9; 64]), Epoch(1));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use epochal_node::Home;
-use epochal_protocol::{Epoch, Hash, PublicKey, is_address, is_name};
+use epochal_protocol::{Epoch, Hash, KeyUse, OfferedKey, is_address, is_name};
 use serde::{Deserialize, Serialize};
 
 use crate::contact::{self, Endpoint};
@@ -21,8 +21,8 @@ use crate::{credentials, files, keygen};
 pub struct Application {
     pub name: String,
     pub address: String,
-    pub operator_key: PublicKey,
-    pub node_key: PublicKey,
+    pub operator_key: OfferedKey,
+    pub node_key: OfferedKey,
     pub token_digest: Option<Hash>,
 }
 
@@ -47,8 +47,8 @@ pub struct ApplyArgs {
     #[arg(long)]
     address: String,
     /// From `epochal keygen`
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    operator_key: PublicKey,
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_signing_key)]
+    operator_key: OfferedKey,
     /// Where to write the application
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -64,8 +64,8 @@ impl ApplyArgs {
         let (home, node_key) = (Home::at(&self.home), keygen::generate());
         self.config.create(&home, &node_key, Some(host_of(&address)))?;
         let token_digest = contact::own_token_digest(&home)?;
-        let application =
-            Application { name, address, operator_key, node_key: node_key.public(), token_digest };
+        let node_key = node_key.offer(KeyUse::Applicant(operator_key.key));
+        let application = Application { name, address, operator_key, node_key, token_digest };
         files::write_json(&self.out, &application)?;
         output.show(application, format!("Send {} to the governors, and to two banks.", self.out.display()))
     }
@@ -101,7 +101,7 @@ impl InviteArgs {
         // Listing the first token would shut everyone else out of an open localnet.
         let is_open = config.localnet && config.credentials.is_empty();
         if let Some(digest) = token_digest.filter(|_| !is_open) {
-            let name = credentials::list_bank(&home, &name, node_key, digest, output)?;
+            let name = credentials::list_bank(&home, &name, node_key.key, digest, output)?;
             output.remark(format_args!("Listed the credential {name:?}."));
         }
         let invitation = Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest() };

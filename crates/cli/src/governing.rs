@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use epochal_ledger::OpenMotion;
 use epochal_protocol::{
-    GovernorId, KeyRole, MemberId, Motion, Operation, Position, PublicKey, Quota, RuleChange, Sender, Stake,
+    GovernorId, KeyRole, MemberId, Motion, OfferedKey, Operation, Position, PublicKey, Quota, RuleChange,
+    Sender, Stake,
 };
 use humantime::parse_duration;
 
@@ -113,7 +114,8 @@ pub enum Command {
     /// Give a governor a new key, and void its open approvals. This needs a majority as well as the threshold
     Replace {
         governor: GovernorId,
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -138,7 +140,20 @@ impl Command {
                     Some(path) => files::read_json::<Application>(&path)?.into(),
                     None => details.context("give an application, or the bank's details")?,
                 };
-                (Motion::Admit { name, operator_key, node_key, address, ceiling }, signing)
+                let OfferedKey { key: operator_key, proof: operator_proof } = operator_key;
+                let OfferedKey { key: node_key, proof: node_proof } = node_key;
+                (
+                    Motion::Admit {
+                        name,
+                        operator_key,
+                        operator_proof,
+                        node_key,
+                        node_proof,
+                        address,
+                        ceiling,
+                    },
+                    signing,
+                )
             }
             Self::SetCeiling { member, ceiling, signing } => {
                 (Motion::SetCeiling { member, ceiling }, signing)
@@ -158,8 +173,8 @@ impl Command {
                 };
                 (Motion::EarlyClose { call: signing.network.session(epoch).await?.0 }, signing)
             }
-            Self::Replace { governor, public_key: key, signing } => {
-                (Motion::ReplaceGovernor { governor, key }, signing)
+            Self::Replace { governor, public_key: OfferedKey { key, proof }, signing } => {
+                (Motion::ReplaceGovernor { governor, key, proof }, signing)
             }
         };
         signing.send(|id| Sender::Governor(GovernorId(id)), Operation::Approve(motion), output).await
@@ -172,10 +187,12 @@ impl Command {
 pub struct Applicant {
     #[arg(long, required = false)]
     name: String,
+    /// From `epochal keygen`
     #[arg(long, required = false, value_name = "PUBLIC_KEY")]
-    operator_key: PublicKey,
+    operator_key: OfferedKey,
+    /// From `epochal keygen --for applicant:OPERATOR_KEY`
     #[arg(long, required = false, value_name = "PUBLIC_KEY")]
-    node_key: PublicKey,
+    node_key: OfferedKey,
     /// Where peers will reach its validator, as host:port
     #[arg(long, required = false)]
     address: String,

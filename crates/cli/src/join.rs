@@ -78,10 +78,12 @@ impl Args {
 
         output.remark(format_args!(
             "Trusting the checkpoint of epoch {}, and wrote the profile {}. Validators let this node in once its key is \
-             a member's (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}",
+             a member's (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}\nBoth take the \
+             line that `epochal keygen --show {} --for USE` prints.",
             checkpoint.checkpoint.epoch(),
             home.path().join(FILE_NAME).display(),
             home.node_key()?.public(),
+            home.path().join("node.key").display(),
         ));
         Ok(self.node)
     }

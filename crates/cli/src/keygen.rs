@@ -7,7 +7,9 @@ use anyhow::{Result, bail, ensure};
 use epochal_client::SigningKey;
 use epochal_keys::{Location, Secret};
 use epochal_node::write_key;
-use epochal_protocol::{PublicKey, SecretKey, SeededRng};
+use epochal_protocol::{
+    KeyUse, NetworkId, OfferedKey, PublicKey, Refusal, SecretKey, SeededRng, SigningDomain,
+};
 use rand::SeedableRng;
 use serde_json::json;
 use zeroize::Zeroizing;
@@ -29,6 +31,10 @@ pub struct Args {
     /// Make no key, and print the public half of the one that is there
     #[arg(long)]
     show: bool,
+    /// What the proof of possession, which is printed after the key, is for. `signing` serves an operator, recovery,
+    /// governor or client key. A node key takes node:MEMBER, observer:MEMBER or applicant:OPERATOR_KEY
+    #[arg(long = "for", value_name = "USE", default_value_t = KeyUse::Signing)]
+    key_use: KeyUse,
     /// Encrypt the file with a passphrase, as PKCS#8
     #[arg(long, conflicts_with = "show")]
     encrypt: bool,
@@ -40,19 +46,27 @@ pub struct Args {
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         for location in &self.locations {
-            let public = if self.show { open(location)?.public() } else { self.make(location)? };
-            output.show(json!({ "public_key": public }), public)?;
+            let secret = if self.show { open(location)? } else { self.make(location)? };
+            let key = secret.public();
+            let proof =
+                secret.sign(NetworkId::ZERO, SigningDomain::Possession, &self.key_use.message(key))?;
+            let offered = OfferedKey { key, proof };
+            output.show(json!({ "public_key": key, "proved_key": offered }), offered)?;
         }
         Ok(())
     }
 
-    fn make(&self, location: &Location) -> Result<PublicKey> {
+    fn make(&self, location: &Location) -> Result<SigningKey> {
         let path = match location {
             Location::File(path) => path,
             Location::Module(_) if self.encrypt => {
                 bail!("--encrypt is for files; a hardware module has its PIN")
             }
-            Location::Module(uri) => return Ok(epochal_keys::generate_in_module(uri, ask)?),
+            Location::Module(uri) => {
+                let mut pin = None;
+                epochal_keys::generate_in_module(uri, |prompt| Ok(pin.insert(ask(prompt)?).clone()))?;
+                return Ok(location.open(|prompt| pin.map_or_else(|| ask(prompt), Ok))?);
+            }
         };
         let key = self.from.as_deref().map_or_else(|| Ok(generate()), read_file)?;
         if self.encrypt {
@@ -62,8 +76,25 @@ impl Args {
         } else {
             write_key(path, &key)?;
         }
-        Ok(key.public())
+        Ok(key.into())
     }
+}
+
+/// Reads an operator's or a governor's key as `epochal keygen` prints it, and checks its proof.
+pub fn parse_signing_key(text: &str) -> Result<OfferedKey> {
+    let offered: OfferedKey = text.parse().map_err(anyhow::Error::msg)?;
+    KeyUse::Signing.check(offered.key, offered.proof)?;
+    Ok(offered)
+}
+
+/// Reads a client's key. The SDKs print one without a proof, but a proof that is given must hold.
+pub fn parse_client_key(text: &str) -> Result<PublicKey> {
+    if text.contains('.') {
+        return Ok(parse_signing_key(text)?.key);
+    }
+    let key: PublicKey = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(!key.has_small_order(), Refusal::WeakKey);
+    Ok(key)
 }
 
 /// Opens a key, and asks for its passphrase or PIN if it has one.

@@ -1,17 +1,18 @@
 //! `epochal member` and `epochal validator`. Each is one signed request on the log.
 
 use anyhow::Result;
-use epochal_protocol::{AccountId, ClientId, MemberId, Operation, PublicKey, Sender, Stake};
+use epochal_protocol::{AccountId, ClientId, MemberId, OfferedKey, Operation, PublicKey, Sender, Stake};
 
-use crate::enrolling;
 use crate::output::Output;
 use crate::sending::SigningArgs;
+use crate::{enrolling, keygen};
 
 /// Signed with the member's operator key, unless a command says otherwise.
 #[derive(clap::Subcommand)]
 pub enum MemberCommand {
     /// Let a service own accounts and make payments
     RegisterClient {
+        #[arg(value_parser = keygen::parse_client_key)]
         public_key: PublicKey,
         #[command(flatten)]
         signing: SigningArgs,
@@ -19,6 +20,7 @@ pub enum MemberCommand {
     /// Give a client a new key. This also restores one that was revoked
     RotateClient {
         client: ClientId,
+        #[arg(value_parser = keygen::parse_client_key)]
         public_key: PublicKey,
         #[command(flatten)]
         signing: SigningArgs,
@@ -31,20 +33,23 @@ pub enum MemberCommand {
     },
     /// Replace the operator key, at once
     RotateOperatorKey {
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
     /// Name the key that can replace a lost or stolen operator key. The first takes effect at once. To replace it,
     /// run this twice: now, and after the recovery delay
     SetRecoveryKey {
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
     /// Replace the operator key, signing with the recovery key. Run this twice: now, and after the recovery delay
     RecoverOperatorKey {
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -66,12 +71,14 @@ impl MemberCommand {
                 (Operation::RotateClient { client, key }, signing)
             }
             Self::RevokeClient { client, signing } => (Operation::RevokeClient { client }, signing),
-            Self::RotateOperatorKey { public_key: key, signing } => {
-                (Operation::RotateOperatorKey { key }, signing)
+            Self::RotateOperatorKey { public_key: OfferedKey { key, proof }, signing } => {
+                (Operation::RotateOperatorKey { key, proof }, signing)
             }
-            Self::SetRecoveryKey { public_key: key, signing } => (Operation::SetRecoveryKey { key }, signing),
-            Self::RecoverOperatorKey { public_key: key, signing } => {
-                return signing.send(recovery, Operation::RecoverOperatorKey { key }, output).await;
+            Self::SetRecoveryKey { public_key: OfferedKey { key, proof }, signing } => {
+                (Operation::SetRecoveryKey { key, proof }, signing)
+            }
+            Self::RecoverOperatorKey { public_key: OfferedKey { key, proof }, signing } => {
+                return signing.send(recovery, Operation::RecoverOperatorKey { key, proof }, output).await;
             }
             Self::CancelKeyChange { recovery: true, signing } => {
                 return signing.send(recovery, Operation::CancelKeyChange, output).await;
@@ -119,13 +126,15 @@ pub enum ValidatorCommand {
     },
     /// Replace the validator's node key; from the next close, if it has a seat
     RotateNodeKey {
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen --for node:MEMBER` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
     /// Let a node with this key connect to validators, to verify and serve but not to vote
     AddObserver {
-        public_key: PublicKey,
+        /// The whole line that `epochal keygen --for observer:MEMBER` printed
+        public_key: OfferedKey,
         #[command(flatten)]
         signing: SigningArgs,
     },
@@ -145,8 +154,12 @@ impl ValidatorCommand {
             Self::Leave { signing } => (Operation::Leave, signing),
             Self::Withdraw { to, signing } => (Operation::Withdraw { account: to }, signing),
             Self::SetAddress { address, signing } => (Operation::SetAddress { address }, signing),
-            Self::RotateNodeKey { public_key: key, signing } => (Operation::RotateNodeKey { key }, signing),
-            Self::AddObserver { public_key: key, signing } => (Operation::AddObserver { key }, signing),
+            Self::RotateNodeKey { public_key: OfferedKey { key, proof }, signing } => {
+                (Operation::RotateNodeKey { key, proof }, signing)
+            }
+            Self::AddObserver { public_key: OfferedKey { key, proof }, signing } => {
+                (Operation::AddObserver { key, proof }, signing)
+            }
             Self::RemoveObserver { public_key: key, signing } => (Operation::RemoveObserver { key }, signing),
         };
         signing.send(operator, operation, output).await

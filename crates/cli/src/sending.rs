@@ -82,6 +82,7 @@ impl SigningArgs {
             // Any member can name another's public key as its own, and would then get what that key signs.
             (None, _) => bail!("say who signs, with --as NUMBER"),
         });
+        operation.check_new_keys(sender).context("nothing was signed")?;
         let draft = Draft {
             deadline: self.deadline,
             idempotency_key: self.idempotency_key.clone(),

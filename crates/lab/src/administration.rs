@@ -16,19 +16,18 @@ fn holder(nth: u32) -> Holder {
 /// Repeats the fight until the load ends. In each round the operator key is "stolen", the thief disputes the recovery,
 /// and the governors decide against the thief.
 pub async fn tour(plan: &Plan, governance: &Governance, clock: Clock) -> Result<()> {
-    let key = |nth| plan.key(holder(nth)).public();
+    let key = |nth| plan.key(holder(nth));
     let (name, address) = ("contested".into(), "contested.invalid:1".into());
-    let admit = Motion::Admit { name, operator_key: key(0), node_key: key(0), address, ceiling: None };
+    let admit = Motion::admit(name, &key(0), &key(0), address, None);
     let member = MemberId(created(governance.carry(admit).await?)? as u32);
     let (operator, recovery) = (Sender::Operator(member), Sender::Recovery(member));
-    governance.send(holder(0), operator, Operation::SetRecoveryKey { key: key(1) }).await?;
+    governance.send(holder(0), operator, Operation::set_recovery_key(&key(1))).await?;
 
     let (mut thief, mut next) = (0, 2);
     while clock.now() < plan.workload.length_us {
-        let recover = || {
-            governance.try_send(holder(1), recovery, Operation::RecoverOperatorKey { key: key(next) }, None)
-        };
-        let dispute = Operation::SetRecoveryKey { key: key(next + 1) };
+        let recover =
+            || governance.try_send(holder(1), recovery, Operation::recover_operator_key(&key(next)), None);
+        let dispute = Operation::set_recovery_key(&key(next + 1));
         let unbonding_seconds = Some(plan.rules().unbonding_seconds + u64::from(next));
         tokio::try_join!(
             recover(),
@@ -38,7 +37,7 @@ pub async fn tour(plan: &Plan, governance: &Governance, clock: Clock) -> Result<
         clock.reach(clock.now() + SECOND).await;
         recover().await?;
         governance
-            .carry(Motion::UpholdKeyChange { member, replaces: KeyRole::Operator, key: key(next) })
+            .carry(Motion::UpholdKeyChange { member, replaces: KeyRole::Operator, key: key(next).public() })
             .await?;
         while recover().await? != Outcome::Done && clock.now() < plan.workload.length_us {
             clock.reach(clock.now() + SECOND / 4).await;

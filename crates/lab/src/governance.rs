@@ -39,13 +39,13 @@ impl Governance {
         if let Ok(member) = self.member(validator) {
             return Ok(member);
         }
-        let motion = Motion::Admit {
-            name: member_name(validator),
-            operator_key: self.plan.key(Holder::Operator(validator)).public(),
-            node_key: self.plan.node_key(validator),
-            address: self.plan.layout.peer_address(validator),
-            ceiling: Some(self.plan.ceiling(validator)),
-        };
+        let motion = Motion::admit(
+            member_name(validator),
+            &self.plan.key(Holder::Operator(validator)),
+            &self.plan.key(Holder::Node(validator)),
+            self.plan.layout.peer_address(validator),
+            Some(self.plan.ceiling(validator)),
+        );
         let member = MemberId(created(self.carry(motion).await?)? as u32);
         self.members.lock().insert(validator, member);
         Ok(member)
@@ -67,7 +67,8 @@ impl Governance {
     /// Registers the observers with which a validator tells the lie `crowd`.
     pub async fn add_observers(&self, validator: u32) -> Result<()> {
         let keys = epochal_byzantine::observer_keys(self.plan.node_key(validator));
-        let add = keys.map(|key| self.operate(validator, Operation::AddObserver { key: key.public() }));
+        let member = self.member(validator)?;
+        let add = keys.map(|key| self.operate(validator, Operation::add_observer(member, &key)));
         try_join_all(add).await.map(drop)
     }
 

@@ -93,9 +93,9 @@ fn transfer(from: AccountId, to: AccountId, amount: u64) -> Transfer {
 
 impl<'a> Market<'a> {
     async fn open(plan: &Plan, governance: &'a Governance) -> Result<Self> {
-        let key = plan.key(TOURIST_BANK).public();
+        let key = plan.key(TOURIST_BANK);
         let (name, address) = ("tourists".into(), "tourists.invalid:1".into());
-        let admit = Motion::Admit { name, operator_key: key, node_key: key, address, ceiling: None };
+        let admit = Motion::admit(name, &key, &key, address, None);
         let tourist_bank = MemberId(created(governance.carry(admit).await?)? as u32);
         let register = |number| Operation::RegisterClient { key: plan.key(Holder::Trader(number)).public() };
         let clients = tokio::try_join!(

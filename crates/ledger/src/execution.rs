@@ -276,6 +276,7 @@ fn perform(
 ) -> Verdict {
     use Operation::*;
     use Sender::*;
+    operation.check_new_keys(sender)?;
     match (sender, operation) {
         (_, Void) => Ok(Outcome::Done),
 
@@ -303,14 +304,14 @@ fn perform(
         (Operator(id), Leave) => stake::leave(context, id),
         (Operator(id), Withdraw { account }) => stake::withdraw(context, id, account),
         (Operator(id), SetAddress { address }) => nodes::set_address(context, id, address),
-        (Operator(id), RotateNodeKey { key }) => nodes::rotate_key(context, id, key),
-        (Operator(id), AddObserver { key }) => nodes::add_observer(context, id, key),
+        (Operator(id), RotateNodeKey { key, .. }) => nodes::rotate_key(context, id, key),
+        (Operator(id), AddObserver { key, .. }) => nodes::add_observer(context, id, key),
         (Operator(id), RemoveObserver { key }) => nodes::remove_observer(context, id, key),
-        (Operator(id), RotateOperatorKey { key }) => keys::rotate_operator_key(context, id, key),
-        (Operator(id), SetRecoveryKey { key }) => keys::replace(context, id, KeyRole::Recovery, key),
+        (Operator(id), RotateOperatorKey { key, .. }) => keys::rotate_operator_key(context, id, key),
+        (Operator(id), SetRecoveryKey { key, .. }) => keys::replace(context, id, KeyRole::Recovery, key),
         (Operator(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Recovery),
 
-        (Recovery(id), RecoverOperatorKey { key }) => keys::replace(context, id, KeyRole::Operator, key),
+        (Recovery(id), RecoverOperatorKey { key, .. }) => keys::replace(context, id, KeyRole::Operator, key),
         (Recovery(id), CancelKeyChange) => keys::cancel(context, id, KeyRole::Operator),
 
         (Governor(id), Approve(motion)) => motions::approve(context, id, motion, position),

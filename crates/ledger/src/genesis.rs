@@ -242,6 +242,13 @@ impl Genesis {
         demand!(are_distinct(founders.iter().map(|f| f.voting_key.bls)), "two founders share a voting key");
         founders.iter().try_for_each(|founder| founder.validate(self.rules.min_stake))?;
 
+        let keys = founders.iter().flat_map(|founder| [founder.operator_key, founder.node_key]);
+        for key in
+            keys.chain(self.governors.iter().copied()).chain(self.clients.iter().map(|client| client.key))
+        {
+            demand!(!key.has_small_order(), "anyone could sign for the key {key}, which has small order");
+        }
+
         for (id, GenesisClient { member, .. }) in self.clients.iter().enumerate() {
             demand!((member.0 as usize) < founders.len(), "client {id} belongs to unknown member {member}");
         }

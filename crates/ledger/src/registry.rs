@@ -27,7 +27,7 @@ const MEMBER_WINDOWS: u64 = 2;
 const MEMBER_RECORDS: u64 = 54;
 const GOVERNOR_RECORDS: u64 = 127;
 
-const MOTION_RECORDS: u64 = 10;
+const MOTION_RECORDS: u64 = 14;
 
 /// The ledger's global settings and counters, and the locations of its tables. It is stored at address 0.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -427,7 +427,9 @@ mod tests {
         let admit = Motion::Admit {
             name: "n".repeat(MAX_NAME_BYTES),
             operator_key: PublicKey::ZERO,
+            operator_proof: epochal_protocol::Signature::ZERO,
             node_key: PublicKey::ZERO,
+            node_proof: epochal_protocol::Signature::ZERO,
             address: address.clone(),
             ceiling: Some(Stake(1)),
         };

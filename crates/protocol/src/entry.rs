@@ -244,4 +244,12 @@ pub enum Refusal {
          least two epochs; and an epoch and the minimum stake must be above 0"
     )]
     InvalidRules,
+    /// The key has small order, as all zeros have, so anyone could sign for it.
+    #[error("anyone could sign for that key, which has small order; make one with `epochal keygen`")]
+    WeakKey,
+    /// The key's proof of possession does not hold for this use.
+    #[error(
+        "the key's proof of possession does not hold; it is mistyped, or was made for another use or member"
+    )]
+    KeyNotProved,
 }

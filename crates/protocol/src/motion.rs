@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Currency, Freeze, GovernorId, MemberId, PublicKey, Stake};
+use crate::{ClientId, Currency, Freeze, GovernorId, MemberId, PublicKey, Signature, Stake};
 
 /// What the governors can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -17,8 +17,12 @@ pub enum Motion {
         name: String,
         /// The key that will sign its administrative requests.
         operator_key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        operator_proof: Signature,
         /// The key with which its validator will connect to peers.
         node_key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Applicant`](crate::KeyUse::Applicant).
+        node_proof: Signature,
         /// Where its validator listens, as `host:port`.
         address: String,
         /// The most stake that it may ask for. By default, the smallest stake in genesis.
@@ -40,6 +44,8 @@ pub enum Motion {
         governor: GovernorId,
         /// The new key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        proof: Signature,
     },
     /// Sets the most stake that a member may ask for. This also readmits a member that was removed. It cannot
     /// go below the stake that the member has, or has already asked for.
@@ -162,11 +168,11 @@ impl Default for Quota {
     }
 }
 
-/// A noun phrase that states every field, so that a governor who reads it knows all that it approves.
+/// A noun phrase that states every field but the proofs, so that a governor who reads it knows all that it approves.
 impl Display for Motion {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Admit { name, address, operator_key, node_key, ceiling } => {
+            Self::Admit { name, address, operator_key, node_key, ceiling, .. } => {
                 let ceiling =
                     ceiling.map_or("the default ceiling".into(), |stake| format!("ceiling {stake}"));
                 write!(f, "admitting {name:?} at {address} with {ceiling}, ")?;
@@ -174,7 +180,9 @@ impl Display for Motion {
             }
             Self::Remove { member } => write!(f, "removing member {member}"),
             Self::EarlyClose { call } => write!(f, "early close {call}"),
-            Self::ReplaceGovernor { governor, key } => write!(f, "giving governor {governor} the key {key}"),
+            Self::ReplaceGovernor { governor, key, .. } => {
+                write!(f, "giving governor {governor} the key {key}")
+            }
             Self::SetCeiling { member, ceiling } => {
                 write!(f, "a ceiling of {ceiling} on the stake of member {member}")
             }

@@ -50,9 +50,9 @@ macro_rules! serde_as_text {
     };
 }
 
-/// A public string of bytes, written in hexadecimal.
+/// A public string of bytes, written in hexadecimal. If `digits_of` is given, it picks the digits out of a longer text.
 macro_rules! byte_string {
-    ($(#[$doc:meta])* $name:ident($len:expr)) => {
+    ($(#[$doc:meta])* $name:ident($len:expr) $(, $digits_of:expr)?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ::core::hash::Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -78,6 +78,7 @@ macro_rules! byte_string {
         impl std::str::FromStr for $name {
             type Err = String;
             fn from_str(text: &str) -> Result<Self, String> {
+                $(let text = $digits_of(text);)?
                 let mut bytes = [0; $len];
                 hex::decode_to_slice(text, &mut bytes)
                     .map_err(|_| format!("expected {} hexadecimal digits", 2 * $len))?;

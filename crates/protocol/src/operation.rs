@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, BlsSignature, ClientId, CounterTransfer, Currency, Epoch, Evidence, Exchange, Freeze,
-    GovernorId, HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Stake, Transfer,
-    VotingKey, limits,
+    GovernorId, HoldId, MemberId, Motion, PaymentId, Position, PublicKey, Reference, Signature, Stake,
+    Transfer, VotingKey, limits,
 };
 
 /// In whose name a request is signed.
@@ -104,16 +104,22 @@ pub enum Operation {
     RotateOperatorKey {
         /// The new key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        proof: Signature,
     },
     /// Replaces the member's node key. For a seated member it takes effect at the next close.
     RotateNodeKey {
         /// The new key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Node`](crate::KeyUse::Node).
+        proof: Signature,
     },
     /// Lets a node with this key connect to validators as an observer.
     AddObserver {
         /// The observer's node key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Observer`](crate::KeyUse::Observer).
+        proof: Signature,
     },
     /// Withdraws an observer's permission to connect.
     RemoveObserver {
@@ -228,6 +234,8 @@ pub enum Operation {
     SetRecoveryKey {
         /// The new recovery key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        proof: Signature,
     },
 
     // From a recovery key.
@@ -236,6 +244,8 @@ pub enum Operation {
     RecoverOperatorKey {
         /// The new operator key.
         key: PublicKey,
+        /// Its proof of possession, for [`KeyUse::Signing`](crate::KeyUse::Signing).
+        proof: Signature,
     },
 
     // From an operator or a recovery key.

@@ -19,7 +19,7 @@ pub enum SigningDomain {
     Timeout,
     /// An epoch's checkpoint.
     Checkpoint,
-    /// The proof of possession of a voting key.
+    /// The proof of possession of a key.
     Possession,
     /// A survivor's report after a disaster, by its node key.
     Report,

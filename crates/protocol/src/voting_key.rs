@@ -52,10 +52,11 @@ impl VotingKey {
     }
 
     fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
-        proof
-            .point()
-            .zip(self.bls.checked_point())
-            .is_some_and(|(proof, key)| message.is_signed(&proof, &key))
+        !self.ed25519.has_small_order()
+            && proof
+                .point()
+                .zip(self.bls.checked_point())
+                .is_some_and(|(proof, key)| message.is_signed(&proof, &key))
     }
 
     fn possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsMessage {

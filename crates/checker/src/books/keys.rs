@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochal_protocol::{
-    KeyRole, MemberId, Motion, Operation, Outcome, PublicKey, Refusal, Request, Sender, Time,
+    KeyRole, KeyUse, MemberId, Motion, Operation, Outcome, PublicKey, Refusal, Request, Sender, Time,
 };
 
 use super::payments::unless;
@@ -51,6 +51,9 @@ impl Keys {
         now: Time,
         logged: &Outcome,
     ) -> Option<Result<Outcome, Refusal>> {
+        if let Some(refusal) = unfit_key(request) {
+            return Some(Err(refusal));
+        }
         let (member, signer) = match request.id().sender {
             Sender::Operator(member) => (member, KeyRole::Operator),
             Sender::Recovery(member) => (member, KeyRole::Recovery),
@@ -58,11 +61,11 @@ impl Keys {
             _ => return None,
         };
         match request.operation() {
-            Operation::RotateOperatorKey { key } => {
+            Operation::RotateOperatorKey { key, .. } => {
                 self.current.insert((member, KeyRole::Operator), key);
                 Some(Ok(Outcome::Done))
             }
-            Operation::SetRecoveryKey { key } | Operation::RecoverOperatorKey { key } => Some(
+            Operation::SetRecoveryKey { key, .. } | Operation::RecoverOperatorKey { key, .. } => Some(
                 unless(key == request.key(), Refusal::KeyInUse)
                     .and_then(|()| self.replace(member, signer.other(), key, now)),
             ),
@@ -116,4 +119,34 @@ impl Keys {
         }
         None
     }
+}
+
+/// Why a key that the request names may not go on the ledger, if there is one that may not.
+fn unfit_key(request: &Request) -> Option<Refusal> {
+    let offers = match (request.id().sender, request.operation()) {
+        (_, Operation::RegisterClient { key } | Operation::RotateClient { key, .. }) => {
+            return key.has_small_order().then_some(Refusal::WeakKey);
+        }
+        (Sender::Operator(member), Operation::RotateNodeKey { key, proof }) => {
+            vec![(KeyUse::Node(member), key, proof)]
+        }
+        (Sender::Operator(member), Operation::AddObserver { key, proof }) => {
+            vec![(KeyUse::Observer(member), key, proof)]
+        }
+        (
+            _,
+            Operation::RotateOperatorKey { key, proof }
+            | Operation::SetRecoveryKey { key, proof }
+            | Operation::RecoverOperatorKey { key, proof }
+            | Operation::Approve(Motion::ReplaceGovernor { key, proof, .. }),
+        ) => vec![(KeyUse::Signing, key, proof)],
+        (_, Operation::Approve(Motion::Admit { operator_key, operator_proof, node_key, node_proof, .. })) => {
+            vec![
+                (KeyUse::Signing, operator_key, operator_proof),
+                (KeyUse::Applicant(operator_key), node_key, node_proof),
+            ]
+        }
+        _ => return None,
+    };
+    offers.into_iter().find_map(|(key_use, key, proof)| key_use.check(key, proof).err())
 }

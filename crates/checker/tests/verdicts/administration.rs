@@ -26,7 +26,7 @@ fn carried(motion: Motion) -> Content {
 }
 
 fn recover(outcome: Outcome) -> Content {
-    request(Sender::Recovery(BANK), 1, RecoverOperatorKey { key: key(2).public() }, outcome)
+    request(Sender::Recovery(BANK), 1, Operation::recover_operator_key(&key(2)), outcome)
 }
 
 fn rekey(member: u32) -> Content {
@@ -42,10 +42,10 @@ fn sound() -> Vec<(u64, Content)> {
     let operate = |signer, operation, outcome| request(Sender::Operator(BANK), signer, operation, outcome);
     let scheduled = |seconds| Outcome::Scheduled { due: Time(seconds * SECOND) };
     vec![
-        (1, operate(0, SetRecoveryKey { key: key(1).public() }, Outcome::Done)),
+        (1, operate(0, Operation::set_recovery_key(&key(1)), Outcome::Done)),
         (2, recover(scheduled(12))),
         (3, recover(Outcome::Refused(Refusal::NotDue))),
-        (4, operate(0, SetRecoveryKey { key: key(3).public() }, scheduled(14))),
+        (4, operate(0, Operation::set_recovery_key(&key(3)), scheduled(14))),
         (12, recover(Outcome::Refused(Refusal::Disputed))),
         (
             13,

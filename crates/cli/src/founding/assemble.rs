@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, Rules};
-use epochal_protocol::{Currency, MemberId, PublicKey, Quota, Stake};
+use epochal_protocol::{Currency, MemberId, OfferedKey, Quota, Stake};
 use humantime::parse_duration;
 
 use super::founder::FounderFile;
 use super::genesis_files::GenesisFiles;
-use crate::files;
 use crate::output::Output;
+use crate::{files, keygen};
 
 #[derive(clap::Args)]
 pub struct AssembleArgs {
@@ -22,8 +22,8 @@ pub struct AssembleArgs {
     #[arg(long)]
     name: String,
     /// A governor's key. Repeat it for governors 0, 1 and so on
-    #[arg(long = "governor", required = true, value_name = "PUBLIC_KEY")]
-    governors: Vec<PublicKey>,
+    #[arg(long = "governor", required = true, value_name = "PUBLIC_KEY", value_parser = keygen::parse_signing_key)]
+    governors: Vec<OfferedKey>,
     /// How many governors must approve a motion [default: a majority]
     #[arg(long)]
     threshold: Option<u32>,
@@ -127,7 +127,7 @@ impl AssembleArgs {
             },
             governor_threshold: self.threshold.unwrap_or(self.governors.len() as u32 / 2 + 1),
             currencies: self.currencies,
-            governors: self.governors,
+            governors: self.governors.iter().map(|offered| offered.key).collect(),
             founders,
             clients: [clients, self.clients].concat(),
             accounts: self.accounts,
@@ -163,7 +163,7 @@ fn parse_currency(text: &str) -> Result<GenesisCurrency> {
 
 fn parse_client(text: &str) -> Result<GenesisClient> {
     let (member, key) = text.split_once(':').context("write MEMBER:PUBLIC_KEY")?;
-    Ok(GenesisClient { member: member.parse()?, key: key.parse().map_err(anyhow::Error::msg)? })
+    Ok(GenesisClient { member: member.parse()?, key: keygen::parse_client_key(key)? })
 }
 
 fn parse_accounts(text: &str) -> Result<AccountRun> {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use epochal_ledger::Founder;
 use epochal_node::Home;
 use epochal_protocol::{
-    Epoch, Hash, MemberId, NetworkId, PublicKey, Stake, VotingSecret, is_address, is_name,
+    Epoch, Hash, MemberId, NetworkId, OfferedKey, PublicKey, Stake, VotingSecret, is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,10 +45,10 @@ pub struct FounderArgs {
     #[arg(long)]
     stake: Stake,
     /// From `epochal keygen`, run on a machine that stays offline
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    operator_key: PublicKey,
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_signing_key)]
+    operator_key: OfferedKey,
     /// The key of the bank's first client, which can own opening accounts
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_client_key)]
     client_key: Option<PublicKey>,
     /// Where to write the public file
     #[arg(long, value_name = "FILE")]
@@ -66,7 +66,7 @@ impl FounderArgs {
         let home = Home::at(&self.home);
         self.config.create(&home, &node_key, Some(host_of(&address)))?;
         files::write_secret(&self.home.join(FOUNDING_KEY), voting.seed())?;
-        let founder = founder(name, address, stake, operator_key, node_key.public(), &voting);
+        let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
         let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
         files::write_json(&self.out, &file)?;

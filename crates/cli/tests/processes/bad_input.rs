@@ -202,3 +202,34 @@ fn outside_a_localnet_a_caller_needs_the_certificate_and_a_credential() {
     cluster.fails(&format!("{PAY} --token-file api.token"), 1, "needs TLS");
     cluster.succeeds(&format!("{PAY} {secure} --token-file api.token"));
 }
+
+#[test]
+fn a_key_that_is_mistyped_secret_or_zeros_is_refused_before_anything_is_signed_or_founded() {
+    let cluster = Cluster::found(&[1000], "");
+    let (key, zeros) = (cluster.keygen("new"), "0".repeat(64));
+    let mistyped = format!("{}{}", if key.starts_with('0') { '1' } else { '0' }, &key[1..]);
+    let secret = fs::read_to_string(cluster.path().join("new.key")).unwrap().trim().to_owned();
+    let signing = format!("--as 0 --key operator-0.key --network {zeros} --sequence 0 --sign-to out.json");
+    let bank = "--home new --name new --address a:1 --out out.json";
+    for line in [
+        format!("member rotate-operator-key KEY {signing}"),
+        format!("member set-recovery-key KEY {signing}"),
+        format!("member recover-operator-key KEY {signing}"),
+        format!("governor replace 1 KEY {signing}"),
+        format!("validator rotate-node-key KEY {signing}"),
+        format!("validator add-observer KEY {signing}"),
+        format!("apply {bank} --operator-key KEY"),
+        format!("genesis founder {bank} --stake 1 --operator-key KEY"),
+        "genesis assemble bank-0.json --name new --governor KEY --out out.json".into(),
+    ] {
+        let weak = format!("{zeros}.{zeros}{zeros}");
+        for (given, why) in [(&mistyped, "does not hold"), (&secret, "no proof"), (&weak, "small order")] {
+            let (status, _, said) = crate::command::run(cluster.path(), &line.replace("KEY", given));
+            assert!(status != 0 && said.contains(why), "{line}: {said}");
+        }
+    }
+    let (status, _, said) =
+        crate::command::run(cluster.path(), &format!("member rotate-client 0 {zeros} {signing}"));
+    assert!(status != 0 && said.contains("small order"), "{said}");
+    assert!(!cluster.path().join("out.json").exists() && !cluster.path().join("new").exists());
+}

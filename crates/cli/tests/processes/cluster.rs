@@ -142,6 +142,11 @@ impl Cluster {
         self.succeeds(&format!("keygen {name}.key")).trim().into()
     }
 
+    /// A new node key, with its proof of possession for this use.
+    pub fn keygen_for(&self, name: &str, key_use: &str) -> String {
+        self.succeeds(&format!("keygen {name}.key --for {key_use}")).trim().into()
+    }
+
     pub fn as_operator(&self, member: usize, line: &str) -> Value {
         self.json(&format!("{line} --as {member} --key operator-{member}.key"))["outcome"].take()
     }

@@ -47,5 +47,5 @@ fn a_validator_warns_when_its_members_operator_key_is_to_be_replaced() {
     let [recovery, thief] = ["recovery", "thief"].map(|name| cluster.keygen(name));
     cluster.as_operator(0, &format!("member set-recovery-key {recovery}"));
     cluster.succeeds(&format!("member recover-operator-key {thief} --as 0 --key recovery.key"));
-    await_warning(&cluster, &["operator key is to be replaced", &thief, "your recovery key is stolen"]);
+    await_warning(&cluster, &["operator key is to be replaced", &thief[..64], "your recovery key is stolen"]);
 }

@@ -117,9 +117,9 @@ fn an_encrypted_key_signs_and_openssl_reads_and_writes_the_same_format() {
         let der = format!("openssl pkey -in {file} -passin file:secret -pubout -outform DER");
         desk.run(&format!("{der} | tail -c 32 | od -An -v -tx1 | tr -d ' \\n'"))
     };
-    assert_eq!(public_of("locked.key"), public);
+    assert_eq!(public_of("locked.key"), public[..64]);
     desk.run("openssl genpkey -algorithm ed25519 -aes-256-cbc -pass file:secret -out theirs.key");
-    assert_eq!(desk.run("epochal keygen --show theirs.key"), public_of("theirs.key"));
+    assert_eq!(desk.run("epochal keygen --show theirs.key")[..64], public_of("theirs.key"));
 
     desk.run("echo other > secret");
     assert_eq!(desk.json("! epochal keygen --show locked.key")["reason"], "wrong_passphrase");

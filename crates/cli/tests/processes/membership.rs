@@ -11,8 +11,9 @@ use crate::traffic::Traffic;
 
 /// Admits the next member, and has it ask for a seat with money that client 0 sends it.
 fn admit(cluster: &Cluster, member: usize, stake: u64) {
-    let [operator, node, treasury] =
-        ["operator", "node", "treasury"].map(|role| cluster.keygen(&format!("{role}-{member}")));
+    let [operator, treasury] =
+        ["operator", "treasury"].map(|role| cluster.keygen(&format!("{role}-{member}")));
+    let node = cluster.keygen_for(&format!("node-{member}"), &format!("applicant:{operator}"));
     let address = cluster.address(member);
     let motion =
         format!("admit --name bank-{member} --operator-key {operator} --node-key {node} --address {address}");
@@ -133,7 +134,7 @@ fn genesis_sets_ceilings_and_quotas_and_the_governors_raise_a_quota() {
 #[test]
 fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
     let mut cluster = Cluster::running(&[1000; 4], "");
-    let (key, address) = (cluster.keygen("next"), cluster.address(9));
+    let (key, address) = (cluster.keygen_for("next", "node:3"), cluster.address(9));
     cluster.as_operator(3, &format!("validator rotate-node-key {key}"));
     cluster.as_operator(3, &format!("validator set-address {address}"));
     cluster.close_epoch();
@@ -187,7 +188,7 @@ fn an_offline_operator_key_signs_to_a_file_and_old_keys_stop_working() {
 #[test]
 fn an_observer_is_let_in_once_a_member_adds_it_and_serves_clients() {
     let mut cluster = Cluster::running(&[1000, 1000], "");
-    let key = cluster.keygen("node-2");
+    let key = cluster.keygen_for("node-2", "observer:1");
     cluster.join(2, 0);
     assert!(!cluster.status(2).ready);
     cluster.as_operator(1, &format!("validator add-observer {key}"));

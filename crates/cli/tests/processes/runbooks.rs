@@ -96,7 +96,8 @@ impl Banks {
     }
 
     fn join(&mut self) {
-        let [operator, node, treasury] = ["operator-e", "node-1", "treasury"].map(|name| self.keygen(name));
+        let [operator, treasury] = ["operator-e", "treasury"].map(|name| self.keygen(name));
+        let node = self.keygen_for("node-1", &format!("applicant:{operator}"));
         self.governors(
             "governor admit --name",
             &[("KEY", &operator), ("KEY", &node), ("e.example:7100", &self.address(E))],
@@ -110,7 +111,10 @@ impl Banks {
     }
 
     fn add_an_observer(&mut self) {
-        self.step("validator add-observer", &[("PUBLIC_KEY", &self.keygen("node-2")), AS_E]);
+        self.step(
+            "validator add-observer",
+            &[("PUBLIC_KEY", &self.keygen_for("node-2", "observer:1")), AS_E],
+        );
         self.start_empty(OBSERVER);
         self.awaits(OBSERVER, "observing, ready");
         self.stop(OBSERVER);
@@ -147,7 +151,7 @@ impl Banks {
         self.restart_after("observing", |this| _ = this.run("rm -r node-1/keys"));
         self.votes_after_a_close();
 
-        self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
+        self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen_for("next", "node:1")), AS_E]);
         self.close();
         self.restart_after("voting", |this| _ = this.run("mv next.key node-1/node.key"));
         self.close();
@@ -169,7 +173,7 @@ impl Banks {
             &[("PUBLIC_KEY", &next), ("…", "--as 1 --key recovery.key")],
         );
         assert!(self.run(&recover).contains("scheduled"));
-        self.awaits(A, &format!("operator key may be REPLACED by {next}"));
+        self.awaits(A, &format!("operator key may be REPLACED by {next:.64}"));
 
         let dispute = || self.step("member set-recovery-key", &[("PUBLIC_KEY", &thiefs), AS_E]);
         dispute();
@@ -301,6 +305,10 @@ impl Banks {
 
     fn keygen(&self, name: &str) -> String {
         self.run(&format!("epochal keygen {name}.key"))
+    }
+
+    fn keygen_for(&self, name: &str, key_use: &str) -> String {
+        self.step("keygen node.key --for", &[("node", name), ("USE", key_use)])
     }
 
     /// One governor makes a motion, and another approves it by its number.

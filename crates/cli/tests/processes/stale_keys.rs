@@ -22,7 +22,7 @@ const TRUE_EPOCHS: u64 = 2;
 /// The true network, which has paid 7, and its rival, which has paid 900 with the same sequence.
 fn two_histories(rival_epochs: u64) -> (Cluster, Cluster) {
     let mut truth = Cluster::found(&[1000; FOUNDERS], "");
-    let observer = truth.keygen(&format!("node-{NEWCOMER}"));
+    let observer = truth.keygen_for(&format!("node-{NEWCOMER}"), "observer:0");
     let mut rival = truth.copy(FOUNDERS);
     for (cluster, amount, epochs) in [(&mut truth, 7, TRUE_EPOCHS), (&mut rival, 900, rival_epochs)] {
         (0..FOUNDERS).for_each(|n| cluster.start(n));
@@ -177,7 +177,7 @@ fn a_longer_rival_stops_those_with_an_older_checkpoint_until_they_are_given_a_re
 fn an_expired_checkpoint_gets_an_error_that_says_how_to_renew_it() {
     let rules = "--epoch-length 1s --trusting-period 20s --unbonding-period 1h";
     let mut truth = Cluster::found(&[1000], rules);
-    let observer = truth.keygen(&format!("node-{NEWCOMER}"));
+    let observer = truth.keygen_for(&format!("node-{NEWCOMER}"), "observer:0");
     truth.start(0);
     let genesis = home(&truth, 0).trusted().unwrap();
     let recent = |truth: &Cluster| truth.status(0).checkpoint;

@@ -138,7 +138,7 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             require(is_absent, Refusal::NotAbsent)
         }
         Motion::EarlyClose { .. } => Ok(()),
-        Motion::ReplaceGovernor { governor, key } => {
+        Motion::ReplaceGovernor { governor, key, .. } => {
             require((governor.0 as usize) < registry.governors.len(), Refusal::UnknownGovernor)?;
             require(registry.governors.iter().all(|governor| governor.key != *key), Refusal::KeyInUse)
         }
@@ -181,15 +181,30 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
     }
 }
 
-fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
-    registry.add_enacted(digest);
+/// Drops the approvals of every motion to replace this governor's key. They name the key that is replaced, and so would
+/// count again if the governor ever went back to it.
+fn void_replacements(registry: &mut Registry, replaced: GovernorId) {
+    let replaces =
+        |motion: &Motion| matches!(motion, Motion::ReplaceGovernor { governor, .. } if *governor == replaced);
+    let texts = registry.motions.iter().filter(|text| replaces(&text.motion));
+    for digest in Vec::from_iter(texts.map(|text| text.digest)) {
+        drop_approvals(registry, digest);
+    }
+}
+
+fn drop_approvals(registry: &mut Registry, digest: Hash) {
     for governor in &mut registry.governors {
         if governor.approvals.iter().any(|approval| approval.motion == digest) {
             Arc::make_mut(governor).approvals.retain(|approval| approval.motion != digest);
         }
     }
+}
+
+fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
+    registry.add_enacted(digest);
+    drop_approvals(registry, digest);
     match motion {
-        Motion::Admit { name, operator_key, node_key, address, ceiling } => {
+        Motion::Admit { name, operator_key, node_key, address, ceiling, .. } => {
             let ceiling = ceiling.unwrap_or(registry.header.default_ceiling);
             let id = registry.add_member(Member::new(name, operator_key, node_key, address, ceiling));
             return Outcome::Created(id.0.into());
@@ -199,7 +214,8 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
             Phase::Pending { called } | Phase::Open { next_called: called, .. } => *called = true,
             Phase::Requested => unreachable!("a requested roll call opens before the next request"),
         },
-        Motion::ReplaceGovernor { governor, key } => {
+        Motion::ReplaceGovernor { governor, key, .. } => {
+            void_replacements(registry, governor);
             registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
         }
         Motion::SetCeiling { member, ceiling } => registry[member].set_ceiling(ceiling),

@@ -65,14 +65,17 @@ pub fn set_stake(stake: u64, account: u64) -> Operation {
 }
 
 pub fn admission(id: u32) -> Motion {
-    let (operator_key, node_key) = (key(operator(id)).public(), key(node(id)).public());
-    Motion::Admit {
-        name: format!("bank {id}"),
-        operator_key,
-        node_key,
-        address: format!("bank{id}:7000"),
-        ceiling: Some(Stake(BALANCE)),
-    }
+    admission_with(id, &key(node(id)))
+}
+
+pub fn admission_with(id: u32, node: &SecretKey) -> Motion {
+    Motion::admit(
+        format!("bank {id}"),
+        &key(operator(id)),
+        node,
+        format!("bank{id}:7000"),
+        Some(Stake(BALANCE)),
+    )
 }
 
 /// The ledger leaves proofs of possession, and the signatures in evidence, to its caller.

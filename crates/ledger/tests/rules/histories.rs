@@ -38,7 +38,7 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
         40..43 => (operator(id), Leave),
         43..46 => (operator(id), Withdraw { account: AccountId(own) }),
         46 => (operator(id), SetAddress { address: format!("host:{}", below(60_000)) }),
-        47 => (operator(id), AddObserver { key: key(below(4)).public() }),
+        47 => (operator(id), Operation::add_observer(MemberId(id), &key(below(4)))),
         48 => (operator(id), RemoveObserver { key: key(below(4)).public() }),
         49..54 => {
             (governor(id % 3), Approve(admission(net.ledger.committed().members().len().min(7) as u32)))
@@ -56,8 +56,8 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
         80..85 => (node(id), HoldHistory { epoch, through: net.ledger.tip().ledger_head.position }),
         85 if below(8) == 0 => (node(0), accusation(voting_secret(id, epoch.0 - 1).public(), epoch.0)),
         87 => (node(id), RequestRekey { epoch }),
-        144 => (operator(id), SetRecoveryKey { key: key(recovery(id)).public() }),
-        145 => (recovery(id), RecoverOperatorKey { key: key(operator(id)).public() }),
+        144 => (operator(id), Operation::set_recovery_key(&key(recovery(id)))),
+        145 => (recovery(id), Operation::recover_operator_key(&key(operator(id)))),
         146 => {
             let change = RuleChange { epoch_seconds: Some(100 + 100 * below(2)), ..RuleChange::default() };
             (governor(id % 3), Approve(Motion::SetRules(change)))

@@ -8,16 +8,16 @@ use crate::fixture::*;
 /// Member 0 has named its recovery key.
 fn prepared() -> Net {
     let mut net = Net::new(&[10; 4]);
-    net.does(operator(0), SetRecoveryKey { key: key(recovery(0)).public() });
+    net.does(operator(0), Operation::set_recovery_key(&key(recovery(0))));
     net
 }
 
 fn recover(name: &str) -> Operation {
-    RecoverOperatorKey { key: key(name).public() }
+    Operation::recover_operator_key(&key(name))
 }
 
 fn set_recovery(name: &str) -> Operation {
-    SetRecoveryKey { key: key(name).public() }
+    Operation::set_recovery_key(&key(name))
 }
 
 fn uphold(replaces: KeyRole, name: &str) -> Motion {
@@ -65,14 +65,14 @@ fn naming_another_key_starts_the_delay_again_and_loses_the_governors_support() {
     net.wait(RECOVERY_SECONDS);
     schedules(&mut net, recovery(0), recover("other"));
     assert!(!net.member(0).key_changes[0].upheld);
-    net.refuses(recovery(0), RecoverOperatorKey { key: key(recovery(0)).public() }, KeyInUse);
+    net.refuses(recovery(0), Operation::recover_operator_key(&key(recovery(0))), KeyInUse);
 }
 
 #[test]
 fn a_thief_of_the_operator_key_cannot_keep_the_member() {
     let mut net = prepared();
     let mut thief = |net: &mut Net, operation| net.send_with(&key("thief"), operator(0), operation).unwrap();
-    net.does(operator(0), RotateOperatorKey { key: key("thief").public() });
+    net.does(operator(0), Operation::rotate_operator_key(&key("thief")));
     assert!(matches!(thief(&mut net, set_recovery("thief's")), Outcome::Scheduled { .. }));
     schedules(&mut net, recovery(0), recover("new"));
     net.wait(RECOVERY_SECONDS);
@@ -83,7 +83,7 @@ fn a_thief_of_the_operator_key_cannot_keep_the_member() {
     let wriggle = |net: &mut Net, thief: &mut dyn FnMut(&mut Net, Operation) -> Outcome| {
         assert_eq!(thief(net, CancelKeyChange), Outcome::Done);
         thief(net, set_recovery("new"));
-        thief(net, RotateOperatorKey { key: key("thief").public() });
+        thief(net, Operation::rotate_operator_key(&key("thief")));
     };
     net.send(governor(0), Approve(uphold(KeyRole::Operator, "new")));
     wriggle(&mut net, &mut thief);
@@ -101,7 +101,7 @@ fn a_thief_of_the_recovery_key_gets_nothing_from_a_bank_that_answers_within_the_
     schedules(&mut net, recovery(0), recover("thief"));
     net.wait(RECOVERY_SECONDS - 1);
     schedules(&mut net, operator(0), set_recovery("new"));
-    net.does(operator(0), RotateOperatorKey { key: key(operator(0)).public() });
+    net.does(operator(0), Operation::rotate_operator_key(&key(operator(0))));
     net.wait(RECOVERY_SECONDS);
     net.refuses(recovery(0), recover("thief"), Disputed);
 

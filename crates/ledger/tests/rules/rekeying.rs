@@ -22,7 +22,7 @@ fn a_rekeying_close_renews_the_voting_keys_and_changes_nothing_else() {
     let mut net = Net::new(&[10; 4]);
     let newcomer = net.newcomer(10);
     net.does(operator(0), Leave);
-    net.does(operator(1), RotateNodeKey { key: key("next").public() });
+    net.does(operator(1), Operation::rotate_node_key(MemberId(1), &key("next")));
     rekey(&mut net, 0, &[3]);
 
     let keys: Vec<_> = net.checkpoint().unwrap().next.iter().map(|seat| seat.voting_key).collect();

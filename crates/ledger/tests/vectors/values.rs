@@ -30,13 +30,7 @@ pub fn requests() -> Vec<Value> {
         vec![Transfer { reference: Reference([9; 16]), ..transfer(1, 2, u64::MAX) }, transfer(3, 4, 0)];
     let (voting, possession) =
         (voting_secret(4, 6).public(), voting_secret(4, 6).prove_possession(NETWORK, MemberId(4), epoch));
-    let admit = Motion::Admit {
-        name: "Bänk".into(),
-        operator_key: public,
-        node_key: key(4).public(),
-        address: "[::1]:7000".into(),
-        ceiling: None,
-    };
+    let admit = Motion::admit("Bänk".into(), &key("other"), &key(4), "[::1]:7000".into(), None);
     let (reference, freeze) = (Reference([9; 16]), Freeze { debits: true, credits: false });
     let every_rule = RuleChange {
         epoch_seconds: Some(1),
@@ -57,14 +51,14 @@ pub fn requests() -> Vec<Value> {
         (operator(2), Leave),
         (operator(2), Withdraw { account }),
         (operator(2), SetAddress { address: "bank.example:7000".into() }),
-        (operator(2), RotateOperatorKey { key: public }),
-        (operator(2), RotateNodeKey { key: public }),
-        (operator(2), AddObserver { key: public }),
+        (operator(2), Operation::rotate_operator_key(&key("other"))),
+        (operator(2), Operation::rotate_node_key(MemberId(2), &key("other"))),
+        (operator(2), Operation::add_observer(MemberId(2), &key("other"))),
         (operator(2), RemoveObserver { key: public }),
         (governor(3), Approve(admit)),
         (governor(3), Approve(Motion::Remove { member: MemberId(2) })),
         (governor(3), Approve(Motion::EarlyClose { call: 11 })),
-        (governor(3), Approve(Motion::ReplaceGovernor { governor: GovernorId(1), key: public })),
+        (governor(3), Approve(Motion::replace_governor(GovernorId(1), &key("other")))),
         (governor(3), Approve(admission(5))),
         (governor(3), Approve(Motion::SetCeiling { member: MemberId(2), ceiling: Stake(2_000) })),
         (governor(3), Approve(Motion::SetQuota { member: MemberId(2), quota: Quota::default() })),
@@ -87,9 +81,9 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(set_currency(0, Some(ClientId(8))))),
         (governor(3), Approve(set_currency(18, None))),
         (governor(3), Approve(Motion::FreezeMember { member: MemberId(2), freeze })),
-        (operator(2), SetRecoveryKey { key: public }),
+        (operator(2), Operation::set_recovery_key(&key("other"))),
         (operator(2), CancelKeyChange),
-        (recovery(2), RecoverOperatorKey { key: public }),
+        (recovery(2), Operation::recover_operator_key(&key("other"))),
         (recovery(2), CancelKeyChange),
         (recovery(2), Void),
         (node(4), RequestRekey { epoch }),
@@ -136,17 +130,7 @@ pub fn malformed_requests() -> Value {
     let of = |sender, operation: Operation| raw(sender, 0, &codec::encode(&operation));
     let address = |address: &str| of(operator(0), SetAddress { address: address.into() });
     let name = |name: &str| {
-        let (operator_key, node_key) = (PublicKey::ZERO, PublicKey::ZERO);
-        of(
-            governor(0),
-            Approve(Motion::Admit {
-                name: name.into(),
-                operator_key,
-                node_key,
-                address: "a:1".into(),
-                ceiling: None,
-            }),
-        )
+        of(governor(0), Approve(Motion::admit(name.into(), &key(0), &key(1), "a:1".into(), None)))
     };
     json!({
         "too short": hex::encode([0; 95]),
@@ -167,7 +151,7 @@ pub fn malformed_requests() -> Value {
         "a currency of two letters": raw(client(0), 0, b"\x02EU\0\0"),
         "a transfer by an operator": of(operator(0), pay(0, 1, 1)),
         "a recovery key that leaves": of(recovery(0), Leave),
-        "a recovery by the operator key": of(operator(0), RecoverOperatorKey { key: PublicKey::ZERO }),
+        "a recovery by the operator key": of(operator(0), Operation::recover_operator_key(&key("other"))),
         "a client that leaves": of(client(0), Leave),
         "a void by a node": of(node(0), Void),
         "a node with a sequence": raw(node(0), 1, &codec::encode(&Close { epoch: Epoch(1) })),
@@ -208,11 +192,7 @@ pub fn entries() -> Vec<Value> {
         (client(1), hold(3, Some(COUNTER), 10), Outcome::Held { hold: HOLD, expires: DEADLINE }),
         (client(2), Accept { hold: HOLD, exchange: Some(EXCHANGE) }, Outcome::Resolved(held())),
         (client(2), Reject { hold: HOLD }, Outcome::Resolved(held())),
-        (
-            recovery(2),
-            RecoverOperatorKey { key: key("other").public() },
-            Outcome::Scheduled { due: DEADLINE },
-        ),
+        (recovery(2), Operation::recover_operator_key(&key("other")), Outcome::Scheduled { due: DEADLINE }),
     ]
     .map(|(sender, operation, outcome)| Content::Request { request: sign(sender, &operation), outcome });
     let own = [

@@ -15,12 +15,37 @@ use crate::meter::{self, Usage};
 use crate::{NetworkId, SeededRng, SigningDomain};
 
 byte_string! {
-    /// An Ed25519 public key: a client's, an operator's, a governor's or a node's.
-    PublicKey(32)
+    /// An Ed25519 public key: a client's, an operator's, a governor's or a node's. It is also read from the text of an
+    /// [`OfferedKey`](crate::OfferedKey), whose proof is then left out.
+    PublicKey(32), without_proof
 }
 byte_string! {
     /// An Ed25519 signature.
     Signature(64)
+}
+
+fn without_proof(text: &str) -> &str {
+    text.split_once('.').filter(|(_, proof)| proof.parse::<Signature>().is_ok()).map_or(text, |(key, _)| key)
+}
+
+/// The y-coordinates of the eight points of small order. Those of 0 and 1 have a second encoding, which ZIP-215 accepts.
+const SMALL_ORDER: [[u128; 2]; 7] = [
+    [0, 0],
+    [0, 1],
+    [u128::MAX >> 1, u128::MAX - 19],
+    [u128::MAX >> 1, u128::MAX - 18],
+    [u128::MAX >> 1, u128::MAX - 17],
+    [0x05fc_536d_8802_38b1_3933_c6d3_05ac_dfd5, 0xf098_eff2_89f4_c345_b027_b2c2_8f95_e826],
+    [0x7a03_ac92_77fd_c74e_c6cc_392c_fa53_202a, 0x0f67_100d_760b_3cba_4fd8_4d3d_706a_17c7],
+];
+
+impl PublicKey {
+    /// Whether anyone can sign for this key. Under ZIP-215 that is so for a point of small order, such as all zeros.
+    pub fn has_small_order(&self) -> bool {
+        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(self.0.as_chunks().0[half]));
+        // The top bit is the sign of x.
+        SMALL_ORDER.contains(&[high & (u128::MAX >> 1), low])
+    }
 }
 
 /// An Ed25519 secret key. It is wiped when dropped, and prints as its public half.

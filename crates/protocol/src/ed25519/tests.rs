@@ -270,3 +270,25 @@ fn a_verifier_that_wrongly_rejects_cannot_make_a_block_or_a_request_invalid() {
     let verdicts = Request::verify_each_with(requests.to_vec(), NETWORK, faulty, rng);
     assert_eq!(Vec::from_iter(verdicts.iter().map(Result::is_ok)), [true, true, false]);
 }
+
+#[test]
+fn every_encoding_of_a_point_of_small_order_is_known() {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+
+    let near_the_modulus =
+        (0xe0..=0xff).map(|low| std::array::from_fn(|at| if at == 0 { low } else { 0xff }));
+    let honest = (0..50).map(|seed| SecretKey::from_seed(&[seed; 32]).public().0);
+    let mut weak = std::collections::BTreeSet::new();
+    for mut bytes in EIGHT_TORSION.map(|it| it.compress().0).into_iter().chain(near_the_modulus).chain(honest)
+    {
+        for _ in 0..2 {
+            bytes[31] ^= 0x80;
+            let is_small = CompressedEdwardsY(bytes).decompress().is_some_and(|it| it.is_small_order());
+            assert_eq!(PublicKey(bytes).has_small_order(), is_small, "{}", PublicKey(bytes));
+            weak.extend(is_small.then_some(bytes));
+        }
+    }
+    // ZIP-215 counts eight canonical encodings and six others.
+    assert_eq!(weak.len(), 14);
+}

@@ -25,11 +25,11 @@ impl World {
     pub fn register_observers(&mut self, id: MachineId) {
         let bank = &self.participants.banks[self.machines[id].bank];
         let (Some(member), operator) = (bank.member, bank.operator.clone()) else { return };
-        let keys = Vec::from_iter(observer_keys(self.machines[id].node_key).map(|key| key.public()));
-        for &key in &keys {
-            self.submit(Sender::Operator(member), &operator, &Operation::AddObserver { key });
+        for key in observer_keys(self.machines[id].node_key) {
+            self.submit(Sender::Operator(member), &operator, &Operation::add_observer(member, &key));
         }
-        self.machines[id].observers = keys;
+        self.machines[id].observers =
+            observer_keys(self.machines[id].node_key).map(|key| key.public()).collect();
     }
 
     /// Each of a machine's observers sends the message, if its recipient lets it in. What is sent back to them is lost.

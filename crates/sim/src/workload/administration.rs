@@ -42,20 +42,10 @@ impl World {
     pub fn begin_administration(&mut self) -> Verdict {
         let mut rng = Rng::new(self.plan.seed, "administration");
         let [operator, recovery, node] = [(); 3].map(|()| SecretKey::generate(&mut rng.fork()));
-        let admit = Motion::Admit {
-            name: "contested".into(),
-            operator_key: operator.public(),
-            node_key: node.public(),
-            address: "contested:7000".into(),
-            ceiling: None,
-        };
+        let admit = Motion::admit("contested".into(), &operator, &node, "contested:7000".into(), None);
         let governor = self.participants.governor.clone();
         let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
-        self.arrange(
-            Sender::Operator(member),
-            &operator,
-            Operation::SetRecoveryKey { key: recovery.public() },
-        )?;
+        self.arrange(Sender::Operator(member), &operator, Operation::set_recovery_key(&recovery))?;
         let (operator, recovery) = (Holder::new(operator, &mut rng), Holder::new(recovery, &mut rng));
         self.administration = Some(Administration { rng, member, operator, recovery, in_flight: None });
         Ok(())
@@ -85,7 +75,7 @@ impl World {
         let Call::Submit(signed) = call else { return false };
         let later = self.history.entries().iter().filter(|entry| entry.position > position);
         later.filter_map(Entry::request).any(|(request, outcome)| match request.operation() {
-            Operation::SetRecoveryKey { key } | Operation::RecoverOperatorKey { key } => {
+            Operation::SetRecoveryKey { key, .. } | Operation::RecoverOperatorKey { key, .. } => {
                 key == signed.key() && *outcome == Outcome::Done
             }
             _ => false,
@@ -137,8 +127,8 @@ impl Administration {
             (0..3, _) => (sender, Operation::CancelKeyChange),
             (3..10, _) => (GOVERNOR, Operation::Approve(Motion::UpholdKeyChange { member, replaces, key })),
             (10..20, _) => (GOVERNOR, Operation::Approve(Motion::SetRules(draw_change(rng)))),
-            (_, KeyRole::Recovery) => (sender, Operation::SetRecoveryKey { key }),
-            (_, KeyRole::Operator) => (sender, Operation::RecoverOperatorKey { key }),
+            (_, KeyRole::Recovery) => (sender, Operation::set_recovery_key(&holder.candidate)),
+            (_, KeyRole::Operator) => (sender, Operation::recover_operator_key(&holder.candidate)),
         }
     }
 }

@@ -44,13 +44,13 @@ impl World {
         let (key, governor) = (SecretKey::generate(&mut rng.fork()), self.participants.governor.clone());
         let (mut traders, first_account) = (Vec::new(), self.history.money.books.accounts());
         for index in 0..CURRENCIES.len() {
-            let admit = Motion::Admit {
-                name: format!("traders {index}"),
-                operator_key: key.public(),
-                node_key: SecretKey::generate(&mut rng.fork()).public(),
-                address: format!("traders{index}:7000"),
-                ceiling: None,
-            };
+            let admit = Motion::admit(
+                format!("traders {index}"),
+                &key,
+                &SecretKey::generate(&mut rng.fork()),
+                format!("traders{index}:7000"),
+                None,
+            );
             let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
             let register = Operation::RegisterClient { key: key.public() };
             let client = ClientId(self.arrange(Sender::Operator(member), &key, register)? as u32);

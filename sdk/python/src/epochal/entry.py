@@ -52,6 +52,8 @@ class Refusal(enum.StrEnum):
     DISPUTED = enum.auto()
     NO_KEY_CHANGE = enum.auto()
     INVALID_RULES = enum.auto()
+    WEAK_KEY = enum.auto()
+    KEY_NOT_PROVED = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,9 @@ MAX_TRANSFERS = 1024
 MAX_HOLD_SECONDS = 7 * 24 * 60 * 60
 MAX_DECIMALS = 18
 
+Possession = Annotated[bytes, fixed(64)]
+"""A key's proof of possession, which `epochal keygen` prints after the key and a full stop."""
+
 
 def _currency(code: str) -> str:
     require(re.fullmatch("[A-Z0-9]{3,4}", code), f"{code!r} is not a currency, such as EUR")
@@ -147,16 +150,19 @@ class SetAddress:
 @dataclass(frozen=True)
 class RotateOperatorKey:
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)
 class RotateNodeKey:
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)
 class AddObserver:
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)
@@ -168,7 +174,9 @@ class RemoveObserver:
 class Admit:
     name: str
     operator_key: Key
+    operator_proof: Possession
     node_key: Key
+    node_proof: Possession
     address: str
     ceiling: U64 | None = None
     """The most stake that it may ask for. By default, the smallest stake in genesis."""
@@ -193,6 +201,7 @@ class EarlyClose:
 class ReplaceGovernor:
     governor: U32
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)
@@ -405,6 +414,7 @@ class SetRecoveryKey:
     """Names the member's recovery key. To replace one, send this before the recovery delay and after it."""
 
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)
@@ -412,6 +422,7 @@ class RecoverOperatorKey:
     """Replaces the operator key. The recovery key sends it before the recovery delay and after it."""
 
     key: Key
+    proof: Possession
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,9 @@ public sealed interface Motion {
     record Admit(
             String name,
             @Fixed(32) Bytes operatorKey,
+            @Fixed(64) Bytes operatorProof,
             @Fixed(32) Bytes nodeKey,
+            @Fixed(64) Bytes nodeProof,
             String address,
             Optional<BigInteger> ceiling)
             implements Motion {
@@ -39,7 +41,8 @@ public sealed interface Motion {
 
     /** Replaces a governor's key. */
     @Variant(3)
-    record ReplaceGovernor(int governor, @Fixed(32) Bytes key) implements Motion {}
+    record ReplaceGovernor(
+            int governor, @Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Motion {}
 
     /** Sets the most stake that a member may ask for. */
     @Variant(4)

@@ -99,17 +99,18 @@ public sealed interface Operation {
     /** An operator replaces its own key. */
     @Variant(10)
     @SentBy(Role.OPERATOR)
-    record RotateOperatorKey(@Fixed(32) Bytes key) implements Operation {}
+    record RotateOperatorKey(
+            @Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Operation {}
 
     /** An operator replaces its validator's key. */
     @Variant(11)
     @SentBy(Role.OPERATOR)
-    record RotateNodeKey(@Fixed(32) Bytes key) implements Operation {}
+    record RotateNodeKey(@Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Operation {}
 
     /** An operator adds an observer. */
     @Variant(12)
     @SentBy(Role.OPERATOR)
-    record AddObserver(@Fixed(32) Bytes key) implements Operation {}
+    record AddObserver(@Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Operation {}
 
     /** An operator removes an observer. */
     @Variant(13)
@@ -195,12 +196,13 @@ public sealed interface Operation {
     /** An operator names its recovery key. To replace one, it sends this before the recovery delay and after it. */
     @Variant(28)
     @SentBy(Role.OPERATOR)
-    record SetRecoveryKey(@Fixed(32) Bytes key) implements Operation {}
+    record SetRecoveryKey(@Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Operation {}
 
     /** A recovery key replaces the operator key. It sends this before the recovery delay and after it. */
     @Variant(29)
     @SentBy(Role.RECOVERY)
-    record RecoverOperatorKey(@Fixed(32) Bytes key) implements Operation {}
+    record RecoverOperatorKey(
+            @Fixed(32) Bytes key, @Fixed(64) Bytes proof) implements Operation {}
 
     /** Withdraws the sender's pending request to replace the member's other key. */
     @Variant(30)

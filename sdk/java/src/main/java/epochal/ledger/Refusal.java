@@ -41,5 +41,7 @@ public enum Refusal {
     NOT_DUE,
     DISPUTED,
     NO_KEY_CHANGE,
-    INVALID_RULES
+    INVALID_RULES,
+    WEAK_KEY,
+    KEY_NOT_PROVED
 }
