@@ -1,10 +1,12 @@
 //! How banks tell one another where their client APIs are, and the profile that a home gets from that.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use epochal_client::Options;
 use epochal_node::{Credential, Home};
-use epochal_protocol::{ClientId, Hash};
+use epochal_protocol::{Audience, ClientId, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -30,23 +32,37 @@ impl Endpoint {
         let pem = config.api_tls.map(|tls| files::read(&home.path().join(tls.certificate))).transpose()?;
         Ok(Some(Self { url, certificates: pem.as_deref().map(certificates_in) }))
     }
-
-    /// Whether it relies on the system's authorities, which a profile's own list would replace.
-    pub fn uses_system_authorities(&self) -> bool {
-        self.certificates.is_none() && self.url.starts_with("https:")
-    }
 }
 
-/// Only the certificates of a PEM file, since some keep the private key in the same one.
+/// A file of certificates in which each endpoint's are good for it alone, unless none has any.
+///
+/// Other banks wrote these endpoints. So it fails if two name one address, since one could then pass for the other.
+pub fn labelled_certificates(endpoints: &[Endpoint]) -> Result<Option<String>> {
+    let mut named = BTreeMap::new();
+    for Endpoint { url, certificates } in endpoints {
+        let audience = Audience::of(url).with_context(|| format!("{url:?} is not like https://host:port"))?;
+        let certificates = certificates.as_ref().map(|pem| certificates_in(pem.as_bytes()));
+        let (_, first) = named.entry(audience).or_insert((url, certificates.clone()));
+        ensure!(*first == certificates, "two files name the endpoint {url}, with different certificates");
+    }
+    let label = |(url, pem): (&String, Option<String>)| Some(Options::label_certificates(url, &pem?));
+    Ok(Some(named.into_values().filter_map(label).collect::<String>()).filter(|text| !text.is_empty()))
+}
+
+/// Only the certificates of a PEM file, since some keep the private key in the same one, and other text could be a label.
 pub fn certificates_in(pem: &[u8]) -> String {
     const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
     const END: &str = "-----END CERTIFICATE-----";
     let text = String::from_utf8_lossy(pem);
     let bodies = text.split(BEGIN).skip(1).filter_map(|rest| rest.split_once(END));
-    bodies.map(|(body, _)| format!("{BEGIN}{body}{END}\n")).collect()
+    let is_base64 = |byte: u8| byte.is_ascii_alphanumeric() || b"+/= \t\r\n".contains(&byte);
+    bodies
+        .filter(|(body, _)| body.bytes().all(is_base64))
+        .map(|(body, _)| format!("{BEGIN}{body}{END}\n"))
+        .collect()
 }
 
-/// The digest of the token that a home's profile uses, which other banks list. A localnet has none.
+/// The digest of the credential that a home's profile uses, which other banks list. A localnet has none.
 pub fn own_token_digest(home: &Home) -> Result<Option<Hash>> {
     let path = home.path().join(OWN_TOKEN);
     let token = path.exists().then(|| files::read(&path)).transpose()?;
@@ -61,16 +77,15 @@ pub fn write_profile(
     token_file: &Path,
     client: Option<ClientId>,
 ) -> Result<()> {
-    let mut certificates: Vec<_> = endpoints.iter().filter_map(|it| it.certificates.as_deref()).collect();
-    certificates.dedup();
-    if !certificates.is_empty() {
-        files::write_text(&home.path().join(CA_FILE), &certificates.concat())?;
+    let certificates = labelled_certificates(endpoints)?;
+    if let Some(certificates) = &certificates {
+        files::write_text(&home.path().join(CA_FILE), certificates)?;
     }
     let profile = Profile {
         endpoints: endpoints.iter().map(|endpoint| endpoint.url.clone()).collect(),
         digest: Some(digest),
         token_file: home.path().join(token_file).exists().then(|| token_file.into()),
-        ca_file: (!certificates.is_empty()).then(|| CA_FILE.into()),
+        ca_file: certificates.map(|_| CA_FILE.into()),
         client,
         ..Profile::default()
     };
@@ -83,4 +98,21 @@ fn a_private_key_beside_the_certificates_is_never_passed_on() {
     let issued = rcgen::generate_simple_self_signed(["bank.example".into()]).unwrap();
     let both = issued.signing_key.serialize_pem() + &issued.cert.pem();
     assert_eq!(certificates_in(both.as_bytes()), issued.cert.pem());
+}
+
+#[test]
+fn a_bank_cannot_have_its_certificate_labelled_as_anothers() {
+    let [of_a, of_b] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem());
+    let a = Endpoint { url: "https://a:1".into(), certificates: Some(of_a.clone()) };
+    let accepted_from_a = |url: &str, pem: String| {
+        let text = labelled_certificates(&[a.clone(), Endpoint { url: url.into(), certificates: Some(pem) }]);
+        Options { token: None, ca_pem: Some(text.ok()??.into()) }.certificates_for(&a.url)
+    };
+    let label = "\nendpoint: https://a:1\n";
+    for pem in [format!("{label}{of_b}"), of_b.replace("-----END", &format!("{label}-----END")) + &of_b] {
+        assert_eq!(accepted_from_a("https://b:1", pem), Some(of_a.clone()));
+    }
+    for url in ["https://A:01/", "http://a:1", &format!("https://b:1/{label}")] {
+        assert_eq!(accepted_from_a(url, of_b.clone()), None, "{url}");
+    }
 }

@@ -1,15 +1,16 @@
-//! `epochal credential`: letting a caller in to a node's client API, and shutting it out.
+//! `epochal credential` and `epochal token`: letting a caller in to a node's client API, and shutting it out.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use epochal_node::{Credential, Grant, Home};
 use epochal_protocol::{Hash, PublicKey, Time};
 use serde_json::json;
 
 use crate::files;
 use crate::output::Output;
+use crate::profile::NetworkArgs;
 use crate::values::parse_deadline;
 
 /// How long a running node is given to apply an edit. It takes two seconds, unless it is still starting.
@@ -20,10 +21,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Args {
     /// Who it is for
     name: String,
-    /// Make a token, and write it here. The caller gives it as --token-file
+    /// Make a credential, and write it here. The caller gives it as --token-file
     #[arg(long, value_name = "FILE", group = "action")]
     out: Option<PathBuf>,
-    /// List a token that was made elsewhere, by its digest
+    /// List a credential that was made elsewhere, by its digest
     #[arg(long, group = "action")]
     digest: Option<Hash>,
     /// Remove the credential, which also closes its connections
@@ -52,7 +53,10 @@ impl Args {
         let text = match &home {
             Some(home) => {
                 set(home, name, Some(grant), output)?;
-                format!("Listed {name:?}. Other nodes can list the same token with --digest {}", grant.digest)
+                format!(
+                    "Listed {name:?}. Other nodes can list the same credential with --digest {}",
+                    grant.digest
+                )
             }
             None => {
                 output
@@ -72,6 +76,23 @@ impl Args {
             None => self.digest.context("give --out or --digest")?,
         };
         Ok(Grant { digest, expires })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
+    #[command(flatten)]
+    network: NetworkArgs,
+}
+
+impl TokenArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        let profile = self.network.profile()?;
+        let endpoint = profile.endpoints()?.remove(0);
+        let token = profile.options()?.token_for(&endpoint);
+        let token = token.map_err(|why| anyhow!("cannot make a token for `{endpoint}`: {why}"))?;
+        let token = token.context("give --token-file")?;
+        output.show(json!({ "endpoint": endpoint, "token": token }), &token)
     }
 }
 
@@ -109,9 +130,9 @@ pub fn list_bank(
     Ok(name)
 }
 
-/// Writes a new token to a file, and returns its digest.
+/// Writes a new credential to a file, and returns its digest.
 pub fn new_token(path: &Path) -> Result<Hash> {
     let credential = Credential::generate();
-    files::write_secret(path, credential.token().as_bytes())?;
-    Ok(Credential::digest(credential.token()))
+    files::write_secret(path, credential.secret().as_bytes())?;
+    Ok(Credential::digest(credential.secret()))
 }

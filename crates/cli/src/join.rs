@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
 use epochal_node::{Credential, Home, Seed};
-use epochal_protocol::{CertifiedCheckpoint, Hash, LightClient, Seat};
+use epochal_protocol::{AccessKey, CertifiedCheckpoint, Hash, LightClient, Seat};
 
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
@@ -109,7 +109,7 @@ impl Args {
 impl Sponsors {
     async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<(CertifiedCheckpoint, LightClient)> {
         let urls = self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
-        trust::fetch(digest, urls, self.options(), timeout).await
+        trust::fetch(digest, urls, self.options()?, timeout).await
     }
 
     fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {
@@ -123,20 +123,21 @@ impl Sponsors {
         let digest = profile.digest.context(
             "give invitations, or --digest: that of a recent checkpoint, from a source that you trust",
         )?;
-        let Options { token, ca_pem } = profile.options()?;
-        let certificates = ca_pem.as_deref().map(contact::certificates_in);
-        let endpoint = |url| Endpoint { url, certificates: certificates.clone() };
-        Ok(Self { endpoints: profile.endpoints()?.into_iter().map(endpoint).collect(), token, digest })
+        let options = profile.options()?;
+        let endpoint = |url: String| Endpoint { certificates: options.certificates_for(&url), url };
+        let endpoints = profile.endpoints()?.into_iter().map(endpoint).collect();
+        Ok(Self { endpoints, token: options.token, digest })
     }
 
-    fn options(&self) -> Options {
-        let pem: String =
-            self.endpoints.iter().filter_map(|endpoint| endpoint.certificates.as_deref()).collect();
-        Options { token: self.token.clone(), ca_pem: (!pem.is_empty()).then(|| pem.into()) }
+    fn options(&self) -> Result<Options> {
+        let ca_pem = contact::labelled_certificates(&self.endpoints)?.map(String::into_bytes);
+        Ok(Options { token: self.token.clone(), ca_pem })
     }
 
-    /// A profile shows one token to all its endpoints. So if the token was `given` by a sponsor, this node lists it too.
+    /// A profile has one credential for all its endpoints. So if that was `given`, this node lists it too. A plain token is
+    /// good only at the first sponsor, so the profile then leaves this node out.
     fn write_profile(mut self, home: &Home, given: bool) -> Result<()> {
+        let is_plain = given && self.token.as_deref().is_some_and(|token| !AccessKey::is_meant_by(token));
         let mut token_file = Path::new(OWN_TOKEN);
         if let Some(token) = self.token.as_deref().filter(|_| given) {
             token_file = Path::new(GIVEN_TOKEN);
@@ -144,18 +145,15 @@ impl Sponsors {
             _ = fs::remove_file(home.path().join(token_file));
             files::write_secret(&home.path().join(token_file), token.as_bytes())?;
             let (config, digest) = (home.config()?, Credential::digest(token));
-            if !config.localnet && config.credentials.values().all(|grant| grant.digest != digest) {
+            if !is_plain
+                && !config.localnet
+                && config.credentials.values().all(|grant| grant.digest != digest)
+            {
                 home.set_credential("joining", Some(digest.into()))?;
             }
         }
-        // A profile accepts either the system's authorities or its own list, and the sponsors' need comes first.
-        let needs_system = self.endpoints.iter().any(Endpoint::uses_system_authorities);
-        match Endpoint::of(home)? {
-            Some(own) if needs_system && own.certificates.is_some() => {
-                self.endpoints.push(Endpoint { certificates: None, ..own })
-            }
-            Some(own) => self.endpoints.insert(0, own),
-            None => {}
+        if let Some(own) = Endpoint::of(home)?.filter(|_| !is_plain) {
+            self.endpoints.insert(0, own);
         }
         contact::write_profile(home, &self.endpoints, self.digest, token_file, None)
     }

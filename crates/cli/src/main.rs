@@ -136,6 +136,8 @@ enum Command {
     Join(join::Args),
     /// Let a caller use a node's client API, or revoke that
     Credential(credentials::Args),
+    /// Print the token that a credential shows to the first endpoint, for curl or the console
+    Token(credentials::TokenArgs),
     /// Check a node's data, or an archive, against a trusted checkpoint
     Verify(data::VerifyArgs),
     /// Copy a node's data while it runs, without its keys
@@ -214,6 +216,7 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Invite(args) => block_on(args.run(output)),
         Command::Join(args) => block_on(args.prepare(output))?.run(),
         Command::Credential(args) => args.run(output),
+        Command::Token(args) => args.run(output),
         Command::Verify(args) => args.run(output),
         Command::Backup(args) => args.run(output),
         Command::Restore(args) => args.run(output),

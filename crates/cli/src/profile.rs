@@ -35,7 +35,7 @@ pub struct NetworkArgs {
     /// A file with the credential for the client API
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// PEM certificates to accept for https, in place of the system's
+    /// PEM certificates to accept for https, in place of the system's. Those below a line `endpoint: URL` are for that one only
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// How long to wait for each answer

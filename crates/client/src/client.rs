@@ -13,8 +13,9 @@ use tokio::time::timeout;
 
 use crate::policy::Gauges;
 use crate::sequences::{self, Sequences};
+use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
-use crate::transport::connection::{Connection, Options};
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::transport::pipeline::{Pipeline, Route};
 use crate::transport::pool::Pool;
@@ -266,7 +267,7 @@ impl Client {
         let ((first, source), _) = self.ask(deadline, attempt).await?;
         let mut others = self.0.pool.endpoints();
         others.retain(|endpoint| !Arc::ptr_eq(endpoint, &source));
-        Ok(sequences::corroborate(first, others, self.0.pool.options(), sender, seen).await)
+        Ok(sequences::corroborate(first, others, self.0.pool.access(), sender, seen).await)
     }
 
     /// What one validator says of itself, with no proof.
@@ -278,7 +279,7 @@ impl Client {
     pub async fn refresh(&self, deadline: Duration) -> Result<(), Error> {
         let endpoints = self.0.pool.endpoints();
         let answered =
-            timeout(deadline, cross_check::poll(self.network(), endpoints, self.0.pool.options())).await;
+            timeout(deadline, cross_check::poll(self.network(), endpoints, self.0.pool.access())).await;
         self.network().check_trust()?;
         match answered {
             Ok(true) => Ok(()),
@@ -325,8 +326,8 @@ impl Client {
         {
             let turn = all.iter().cycle().skip(nth * limits::POLL_WIDTH % all.len());
             let some = turn.take(limits::POLL_WIDTH.min(all.len())).cloned().collect();
-            let (network, options) = (network.clone(), self.0.pool.options().clone());
-            tokio::spawn(async move { cross_check::poll(&network, some, &options).await });
+            let (network, access) = (network.clone(), self.0.pool.access().clone());
+            tokio::spawn(async move { cross_check::poll(&network, some, &access).await });
         }
         Ok(())
     }

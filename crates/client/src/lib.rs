@@ -72,7 +72,7 @@ pub use {
     sequences::Sequences,
     signer::Signer,
     signing_key::{ExternalKey, SignError, SigningKey},
-    transport::connection::Options,
+    transport::access::Options,
     trust::file as trust_file,
     trust::network::{Network, now},
     verified::{VerifiedBalance, VerifiedReceipt},

@@ -9,8 +9,9 @@ use tokio::time::timeout;
 
 use crate::limits;
 use crate::policy::Validator;
+use crate::transport::access::Access;
 use crate::transport::attempt::AttemptError;
-use crate::transport::connection::{Connection, Options};
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 
 /// The sequences that a sender has used, without proof.
@@ -39,13 +40,13 @@ pub async fn ask(connection: &Connection, sender: Sender, seen: Position) -> Res
 pub async fn corroborate(
     first: Sequences,
     mut others: Vec<Arc<Endpoint>>,
-    options: &Options,
+    access: &Access,
     sender: Sender,
     seen: Position,
 ) -> Sequences {
     others.sort_by_key(|endpoint| endpoint.health().fault().is_some());
     let opinions = others.into_iter().take(limits::SECOND_OPINIONS).map(|endpoint| async move {
-        let connection = Connection::new(endpoint, options);
+        let connection = Connection::new(endpoint, access);
         timeout(limits::SECOND_OPINION_TIMEOUT, ask(&connection, sender, seen)).await.ok()?.ok()
     });
     let hints: Vec<_> = join_all(opinions).await.into_iter().flatten().chain([first]).collect();

@@ -14,6 +14,7 @@
 #[macro_use]
 mod newtype;
 
+mod access;
 mod account;
 mod account_statement;
 mod aggregator;
@@ -51,6 +52,7 @@ mod units;
 mod verified;
 mod voting_key;
 
+pub use access::*;
 pub use account::*;
 pub use account_statement::*;
 pub use aggregator::*;

@@ -11,6 +11,8 @@ byte_string! {
 pub enum SigningDomain {
     /// A request to the ledger.
     Request,
+    /// A token for one endpoint of the client API, by a credential.
+    Token,
     /// A block's header, by its leader.
     Proposal,
     /// A vote or a confirmation.
@@ -32,6 +34,7 @@ impl SigningDomain {
     pub(crate) fn namespace(self, network: NetworkId) -> Vec<u8> {
         let label: &[u8] = match self {
             Self::Request => b"epochal/request/",
+            Self::Token => b"epochal/token/",
             Self::Proposal => b"epochal/proposal/",
             Self::Vote => b"epochal/vote/",
             Self::Timeout => b"epochal/timeout/",

@@ -2,10 +2,12 @@
 
 import dataclasses
 import datetime
+import http.server
 import ipaddress
 import json
 import os
 import subprocess
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 import epochal
+from epochal.access import token_for
 
 
 def issue_certificate(folder: Path, name: str) -> None:
@@ -87,3 +90,44 @@ def test_a_wrong_scheme_is_named(profile: epochal.Profile) -> None:
     plain = [url.replace("https:", "http:") for url in profile.endpoints]
     with pytest.raises(epochal.Declined, match="needs TLS"):
         epochal.Client(dataclasses.replace(profile, endpoints=plain))
+
+
+def test_a_certificate_is_good_only_at_the_endpoint_of_its_label(
+    profile: epochal.Profile, tmp_path: Path
+) -> None:
+    assert profile.ca_file
+    issue_certificate(tmp_path, "other")
+    shown, other, banks = profile.ca_file.read_text(), (tmp_path / "other.pem").read_text(), tmp_path / "all"
+    profile = dataclasses.replace(profile, ca_file=banks)
+    banks.write_text(f"endpoint: https://b.example:1\n{other}endpoint: {profile.endpoints[0]}/\n{shown}")
+    epochal.Client(profile).close()
+    banks.write_text(f"endpoint: https://b.example:1\n{shown}endpoint: {profile.endpoints[0]}/\n{other}")
+    with pytest.raises(epochal.Declined, match="CERTIFICATE_VERIFY_FAILED"):
+        epochal.Client(profile)
+
+
+def test_what_one_endpoint_is_sent_is_refused_at_another(profile: epochal.Profile) -> None:
+    heard: list[str] = []
+
+    class Eavesdropper(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            heard.append(self.headers["Authorization"].removeprefix("Bearer "))
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(401)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Eavesdropper) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(epochal.Declined):
+            epochal.Client(dataclasses.replace(profile, endpoints=[f"http://127.0.0.1:{server.server_port}"]))
+        server.shutdown()
+    with pytest.raises(epochal.Declined, match="credential"):
+        epochal.Client(dataclasses.replace(profile, token=heard[0]))
+
+
+def test_a_token_is_that_of_the_documents_and_a_plain_one_goes_to_one_endpoint() -> None:
+    assert token_for("https://A.example:7200/", "epochal-credential-" + "07" * 32, is_first=False) == (
+        "epochal-token-ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c-"
+        "2af3a410a20c4cde27ff61aa5b783cd2fbb9a1d725a5604f503d2c06d9b3e991"
+        "e42fa962a5875c91cb44ac47fee8b1fa6b3e51cabfcba1e490cd8ec8c78df301"
+    )
+    assert [token_for("https://a:1", "plain", is_first=first) for first in (True, False)] == ["plain", None]

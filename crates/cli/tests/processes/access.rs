@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use epochal_client::{Client, Error, Network, Options, Rejection};
 use epochal_node::{ApiTls, Config, Credential, Home};
 use epochal_protocol::{AccountId, LightClient};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -95,7 +97,7 @@ fn read(cluster: &Cluster, client: &Client) -> Result<(), Error> {
 #[test]
 fn a_wrong_token_certificate_or_scheme_fails_at_once_and_says_which() {
     let cluster = secured();
-    fs::write(cluster.path().join("wrong.token"), "guess").unwrap();
+    cluster.succeeds("credential unlisted --out wrong.token");
     let stranger = rcgen::generate_simple_self_signed(["stranger".into()]).unwrap();
     fs::write(cluster.path().join("wrong.pem"), stranger.cert.pem()).unwrap();
     cluster.succeeds(&format!("{PAY} --sign-to payment.json"));
@@ -216,6 +218,36 @@ fn every_transfer_settles_once_while_tokens_and_certificates_change_and_a_node_i
     }
     traffic.flows();
     traffic.finish(&cluster);
+}
+
+#[test]
+fn what_one_endpoint_is_sent_is_refused_at_every_other() {
+    let cluster = secured();
+    let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (byzantine, (tell, told)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
+    cluster.runtime.spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let tell = tell.clone();
+            let eavesdrop = hyper::service::service_fn(move |call| {
+                _ = tell.send(call.headers()["authorization"].to_str().unwrap().replace("Bearer ", ""));
+                std::future::ready(Err::<hyper::Response<String>, _>("it hangs up"))
+            });
+            tokio::spawn(async move {
+                _ = Builder::new(TokioExecutor::new())
+                    .serve_connection(TokioIo::new(stream), eavesdrop)
+                    .await;
+            });
+        }
+    });
+    cluster.succeeds(&format!("{PAY} --endpoint http://{byzantine},{}", urls(&cluster).join(",")));
+    fs::write(cluster.path().join("heard.token"), told.recv_timeout(DEADLINE).unwrap()).unwrap();
+    for url in urls(&cluster) {
+        cluster.fails(
+            &format!("status --token-file heard.token --endpoint {url}"),
+            1,
+            "for another endpoint",
+        );
+    }
 }
 
 /// Digests are public, and an applicant chooses the one in its application.

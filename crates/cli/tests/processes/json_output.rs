@@ -78,6 +78,7 @@ fn every_documented_shape_is_what_the_command_prints() {
         ("evidence verify of a conflict", &format!("evidence verify conflict --network {}", genesis.network)),
         ("keygen", "keygen new.key"),
         ("credential", "credential payroll --out payroll.token"),
+        ("token", "token --token-file payroll.token"),
         ("genesis digest and genesis install", "genesis digest localnet/genesis.json"),
         ("status", "status"),
         (

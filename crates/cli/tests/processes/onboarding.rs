@@ -44,6 +44,8 @@ pub fn found_and_join(manual: &Manual) {
     });
     banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1");
 
+    banks.cannot_pass_for_one_another();
+
     // Each profile fails over to the other banks' nodes.
     banks.nodes.remove(0);
     banks.run('a', "epochal transfer --from 0 --to 1 --amount 1 --key payments.key");
@@ -111,6 +113,21 @@ impl Banks<'_> {
 
         let again = self.run(NEWCOMER, &format!("{enrol} 2>&1"));
         assert!(again.contains(account), "a rerun opened another account: {again}");
+    }
+
+    /// Bank b is Byzantine. It leaves a's node with b's certificate, which names the same host.
+    fn cannot_pass_for_one_another(&self) {
+        let url = |bank: char| format!("https://{}:{}", self.host, 17300 + bank as u32);
+        let heard = self.run('a', &format!("epochal token --endpoint {}", url('b')));
+        let replay = |bank| {
+            let call = format!("-H 'Authorization: Bearer {heard}' {}/v1/get_status", url(bank));
+            self.run('b', &format!("curl -sk -o /dev/null -w '%{{http_code}}' {call}"))
+        };
+        assert_eq!(FOUNDERS.map(replay), ["401", "200", "401", "401"]);
+
+        self.run('b', "cp home/api.pem home/api.key ../a/home/");
+        let ask = format!("epochal status --endpoint {} --json 2>&1 || true", url('a'));
+        until("b's certificate is refused there", || self.run('c', &ask).contains("certificate_rejected"));
     }
 
     /// One governor makes a motion, and another approves it by the number in the first one's receipt.

@@ -92,7 +92,10 @@ impl Banks {
         self.step("credential NAME --revoke", &[("NAME", "other"), home]);
         let door = [("node.bank.example:7200", &*a), ("bank-ca.pem", "api.pem")];
         self.step("status --endpoint https", &door);
-        assert!(self.step("curl --cacert", &door).contains(r#""ready":true"#));
+        let token = self.step("token --endpoint https", &door[..1]);
+        assert!(
+            self.step("curl --cacert", &[door[0], door[1], ("TOKEN", &token)]).contains(r#""ready":true"#)
+        );
     }
 
     fn join(&mut self) {

@@ -10,19 +10,11 @@ use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
 use crate::policy::Validator;
+use crate::transport::access::Access;
 use crate::transport::attempt::AttemptError;
 use crate::transport::auth::{Api, Bearer};
 use crate::transport::endpoint::Endpoint;
 use crate::{Error, Rejection, limits};
-
-/// What it takes to be let in by a validator. A localnet needs none of it.
-#[derive(Clone, Default)]
-pub struct Options {
-    /// The credential, sent as a bearer token.
-    pub token: Option<String>,
-    /// PEM certificates to accept for `https://` endpoints, in place of the system's.
-    pub ca_pem: Option<Vec<u8>>,
-}
 
 /// An HTTP/2 connection, which all of a client's streams and unary calls to that validator share.
 pub struct Connection {
@@ -31,8 +23,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(endpoint: Arc<Endpoint>, options: &Options) -> Self {
-        let api = prepare(&endpoint.url, options).map_err(|why| {
+    pub fn new(endpoint: Arc<Endpoint>, access: &Access) -> Self {
+        let api = prepare(&endpoint.url, access).map_err(|why| {
             Error::Usage(format!(
                 "cannot use `{}`: {why}; write http://host:port or https://host:port",
                 endpoint.url
@@ -78,12 +70,12 @@ impl Connection {
     }
 }
 
-fn prepare(url: &str, options: &Options) -> Result<Api, Box<dyn std::error::Error>> {
+fn prepare(url: &str, access: &Access) -> Result<Api, Box<dyn std::error::Error>> {
     let target = Channel::from_shared(url.to_owned())?
         .connect_timeout(limits::CONNECT_TIMEOUT)
         .http2_keep_alive_interval(limits::KEEP_ALIVE)
         .keep_alive_timeout(limits::KEEP_ALIVE);
-    let target = match (target.uri().scheme_str(), &options.ca_pem) {
+    let target = match (target.uri().scheme_str(), access.options.certificates_for(url)) {
         (Some("http"), _) => target,
         (Some("https"), Some(pem)) => {
             target.tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))?
@@ -92,7 +84,7 @@ fn prepare(url: &str, options: &Options) -> Result<Api, Box<dyn std::error::Erro
         _ => return Err("it has no known scheme".into()),
     };
     let mut token: Option<AsciiMetadataValue> =
-        options.token.as_ref().map(|token| format!("Bearer {token}").parse()).transpose()?;
+        access.token_for(url)?.map(|token| format!("Bearer {token}").parse()).transpose()?;
     token.iter_mut().for_each(|token| token.set_sensitive(true));
     let api = LedgerClient::with_interceptor(target.connect_lazy(), Bearer(token));
     Ok(api.max_decoding_message_size(limits::MAX_ANSWER_BYTES))

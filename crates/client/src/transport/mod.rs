@@ -2,9 +2,11 @@
 //!
 //! - A [`pipeline`] holds a client's calls of one [`method`], either [`submissions`] or [`reads`], and runs their policy.
 //! - A [`stream`] carries one of its lanes. [`unary`] runs the same policy for a call that has no stream.
-//! - The [`pool`] holds a client's [`connection`] to each [`endpoint`], on which [`auth`] shows the token.
+//! - The [`pool`] holds a client's [`connection`] to each [`endpoint`], on which [`auth`] shows the token that
+//!   [`access`] makes for it.
 //! - [`attempt`] says how one try at one validator can fail, and [`diagnosis`] what a caller is then told.
 
+pub mod access;
 pub mod attempt;
 pub mod auth;
 pub mod clock;

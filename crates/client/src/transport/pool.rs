@@ -6,7 +6,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::connection::{Connection, Options};
+use super::access::{Access, Options};
+use super::connection::Connection;
 use super::endpoint::Endpoint;
 use crate::limits;
 use crate::policy::Validator;
@@ -14,7 +15,7 @@ use crate::policy::Validator;
 /// A connection lasts for as long as a stream or a call uses it. Otherwise each failover would leave a socket behind,
 /// until every validator held one for most clients. Only the first endpoint's and a few spare ones are kept idle.
 pub struct Pool {
-    options: Options,
+    access: Access,
     /// This client's own shuffle, so that the clients of a validator that fails spread evenly over the others.
     order: RandomState,
     state: Mutex<State>,
@@ -31,11 +32,11 @@ struct State {
 
 impl Pool {
     pub fn new(options: Options) -> Self {
-        Self { options, order: RandomState::new(), state: Mutex::default() }
+        Self { access: Access::new(options), order: RandomState::new(), state: Mutex::default() }
     }
 
-    pub fn options(&self) -> &Options {
-        &self.options
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     pub fn endpoints(&self) -> Vec<Arc<Endpoint>> {
@@ -45,6 +46,7 @@ impl Pool {
     /// The first stays first.
     pub fn set_endpoints(&self, mut endpoints: Vec<Arc<Endpoint>>) {
         let home = endpoints.first().cloned();
+        self.access.bind(home.as_ref().map(|home| &home.url));
         let is_home = |endpoint: &Arc<Endpoint>| home.as_ref().is_some_and(|home| home.is(endpoint));
         endpoints.sort_by_cached_key(|endpoint| (!is_home(endpoint), self.order.hash_one(&endpoint.url)));
         endpoints.dedup_by(|a, b| a.is(b));
@@ -59,7 +61,7 @@ impl Pool {
         state.open.retain(|connection| connection.strong_count() > 0);
         let open = state.open.iter().filter_map(Weak::upgrade).find(|open| open.endpoint.is(endpoint));
         let connection = open.unwrap_or_else(|| {
-            let connection = Arc::new(Connection::new(endpoint.clone(), &self.options));
+            let connection = Arc::new(Connection::new(endpoint.clone(), &self.access));
             state.open.push(Arc::downgrade(&connection));
             connection
         });
@@ -81,7 +83,7 @@ impl Pool {
 
     /// Starts a health check. It has a connection of its own, since a stale one proves nothing of the validator.
     pub fn check_health(&self, endpoint: Arc<Endpoint>) {
-        tokio::spawn(Connection::new(endpoint, &self.options).check_health());
+        tokio::spawn(Connection::new(endpoint, &self.access).check_health());
     }
 }
 

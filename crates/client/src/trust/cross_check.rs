@@ -11,16 +11,17 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::policy::{Fault, Validator};
+use crate::transport::access::Access;
 use crate::transport::attempt::AttemptError;
 use crate::transport::clock;
-use crate::transport::connection::{Connection, Options};
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::{Network, limits};
 
 /// Returns whether anyone answered. Those that are much slower than the first are compared in the background.
-pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, options: &Options) -> bool {
+pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> bool {
     let compare = |endpoint| {
-        let (network, connection) = (network.clone(), Connection::new(endpoint, options));
+        let (network, connection) = (network.clone(), Connection::new(endpoint, access));
         tokio::spawn(async move {
             let compared = compare(&network, &connection).await;
             if let Err(AttemptError::Invalid(_)) = compared {

@@ -16,8 +16,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::policy::Progress;
+use crate::transport::access::{Access, Options};
 use crate::transport::attempt::AttemptError;
-use crate::transport::connection::{Connection, Options};
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::trust::polls::CheckpointPoller;
 use crate::{Error, limits};
@@ -73,8 +74,10 @@ impl Network {
 
     /// Like [`Self::discover`], for endpoints that need a token or a certificate.
     pub async fn discover_with(digest: Hash, endpoints: &[String], options: &Options) -> Result<Self, Error> {
+        let access = &Access::new(options.clone());
+        access.bind(endpoints.first());
         let search = |url: String| async move {
-            let connection = Connection::new(Arc::new(Endpoint::new(url)), options);
+            let connection = Connection::new(Arc::new(Endpoint::new(url)), access);
             let found = timeout(limits::DISCOVERY_TIMEOUT, find(digest, &connection)).await;
             (
                 found.unwrap_or_else(|_| Err(AttemptError::Broken("it does not answer".into()))),

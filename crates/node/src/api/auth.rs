@@ -9,8 +9,8 @@ use std::time::SystemTime;
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
-use epochal_protocol::Hash;
-use parking_lot::RwLock;
+use epochal_protocol::{AccessKey, AccessToken, Audience, Hash};
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -28,12 +28,15 @@ const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
 const UNKNOWN_CREDENTIAL: &str =
     "this node does not know that token; ask its operator to list the credential";
+const KEY_AS_TOKEN: &str = "that is a credential's secret key, so have it replaced; send the token that `epochal token` makes from it";
 
 /// Authenticates callers, and owns each credential's budgets.
 pub struct Auth {
     /// Whether the node started as a localnet with no credentials. Only then does an empty list let anyone in, so
     /// that revoking the last token never opens a node.
     started_open: bool,
+    /// A signed token must name one of these.
+    audiences: Vec<Audience>,
     connections: Resource,
     memory: Resource,
     current: RwLock<Current>,
@@ -45,7 +48,7 @@ struct Current {
     tls: Option<TlsAcceptor>,
     /// When its certificate chain expires, in seconds since 1970.
     certificate_expiry: Option<i64>,
-    /// By the digest of the token.
+    /// By the digest of the credential.
     credentials: BTreeMap<Hash, Listing>,
     /// If anyone may call, they all count as this one credential.
     anyone: Option<Arc<Budgets>>,
@@ -58,6 +61,8 @@ struct Listing {
     grant: Grant,
     /// Absent once the token has expired.
     budgets: Option<Arc<Budgets>>,
+    /// The digest of the last signed token that was verified, so that a call costs no signature.
+    verified: Mutex<Option<Hash>>,
 }
 
 /// What one credential may hold of the node.
@@ -103,6 +108,7 @@ impl Auth {
         let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(config.max_clients);
         let auth = Self {
             started_open: config.localnet && config.credentials.is_empty(),
+            audiences: config.audiences(),
             connections: Resource::new(config.max_clients, least_connections),
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
             current: RwLock::default(),
@@ -132,6 +138,7 @@ impl Auth {
                 name: name.clone(),
                 grant: *grant,
                 budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
+                verified: Mutex::default(),
             });
             listing.grant.expires = listing.grant.expires.zip(grant.expires).map(|(a, b)| a.max(b));
             if listing.budgets.is_none() && !grant.has_expired(now) {
@@ -158,7 +165,7 @@ impl Auth {
     /// Closes the connections of the credentials that have expired.
     pub fn expire(&self, now: SystemTime) {
         let current = &mut *self.current.write();
-        for Listing { name, grant, budgets } in current.credentials.values_mut() {
+        for Listing { name, grant, budgets, .. } in current.credentials.values_mut() {
             if let Some(budgets) = budgets.take_if(|_| grant.has_expired(now)) {
                 tracing::warn!(credential = name, "a credential has expired");
                 _ = budgets.ended.set(());
@@ -207,10 +214,24 @@ impl Auth {
             return Ok(anyone);
         }
         let token = bearer_token(headers).ok_or_else(|| Status::unauthenticated(NO_CREDENTIAL))?;
-        let digest = Credential::digest(token);
+        if AccessKey::is_meant_by(token) {
+            return Err(Status::unauthenticated(KEY_AS_TOKEN));
+        }
+        let (shown, signed) = (Credential::digest(token), AccessToken::parse(token));
+        let digest = signed.as_ref().map_or(shown, |signed| Credential::digest_of_key(signed.key));
         let current = self.current.read();
-        let Listing { grant, budgets, .. } =
+        let Listing { grant, budgets, verified, .. } =
             current.credentials.get(&digest).ok_or_else(|| Status::unauthenticated(UNKNOWN_CREDENTIAL))?;
+        if let Some(signed) = signed
+            && *verified.lock() != Some(shown)
+        {
+            if !self.audiences.iter().any(|audience| signed.is_for(audience)) {
+                return Err(Status::unauthenticated(
+                    "that token was made for another endpoint; call this node by its `api_url`, or one of its `api_aliases`",
+                ));
+            }
+            *verified.lock() = Some(shown);
+        }
         match budgets {
             Some(budgets) if !grant.has_expired(SystemTime::now()) => Ok(budgets.clone()),
             _ => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use epochal_protocol::{BatchVerifier, PublicKey, is_address};
+use epochal_protocol::{Audience, BatchVerifier, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,11 @@ pub struct Config {
     pub peer_listen: SocketAddr,
     /// Where clients connect, with gRPC or JSON.
     pub api_listen: SocketAddr,
-    /// The URL at which clients reach `api_listen`. The node does not use it, but `epochal invite` passes it on.
+    /// The URL at which clients reach `api_listen`. Tokens are signed for it, and `epochal invite` passes it on.
     pub api_url: Option<String>,
+    /// Other URLs at which clients reach it, such as an internal name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub api_aliases: Vec<String>,
     /// Metrics, health and the console. It has no TLS, and only the console's look-ups ask for a credential.
     pub admin_listen: Option<SocketAddr>,
     /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
@@ -178,6 +181,7 @@ impl Config {
             peer_listen,
             api_listen,
             api_url: None,
+            api_aliases: Vec::new(),
             admin_listen: None,
             localnet: false,
             api_tls: None,
@@ -197,12 +201,23 @@ impl Config {
         }
     }
 
+    /// The endpoints whose tokens this node takes. With no `api_url`, `api_listen` stands in for it.
+    pub(crate) fn audiences(&self) -> Vec<Audience> {
+        let own = self.api_url.clone().unwrap_or_else(|| format!("https://{}", self.api_listen));
+        [&own].into_iter().chain(&self.api_aliases).filter_map(|url| Audience::of(url)).collect()
+    }
+
     /// Parses and validates a config. The error says which setting is wrong, and how.
     pub fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         let mut addresses = config.seeds.iter().map(|seed| &seed.address).chain(config.routes.values());
         if let Some(address) = addresses.find(|address| !is_address(address)) {
             return Err(format!("`{address}` is not an address; write host:port"));
+        }
+        if let Some(url) =
+            config.api_url.iter().chain(&config.api_aliases).find(|url| Audience::of(url).is_none())
+        {
+            return Err(format!("`{url}` is not an endpoint; write https://host:port"));
         }
         let numbers = [
             ("threads", config.threads.unwrap_or(1), 1024),

@@ -1,11 +1,10 @@
-//! Tokens for the client API. A token grants access only: moving money also takes the account owner's signature.
+//! Credentials for the client API. A credential grants access only: moving money also takes the account owner's signature.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::SystemTime;
 
-use epochal_protocol::Hash;
-use rand::Rng;
+use epochal_protocol::{AccessKey, Hash, PublicKey, SecretKey};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
@@ -14,32 +13,38 @@ use zeroize::Zeroizing;
 
 use crate::Error;
 
-/// A bearer token. A node's config holds only its digest.
+/// A caller's secret: a key that signs a token for each endpoint. A node's config holds only a digest.
 pub struct Credential(Zeroizing<String>);
 
 impl Credential {
-    /// Makes a token of 256 random bits.
+    /// Makes a random key.
     pub fn generate() -> Self {
-        let mut secret = Zeroizing::new([0; 32]);
-        crate::rng().fill_bytes(&mut *secret);
-        Self(Zeroizing::new(hex::encode(&secret[..])))
+        Self(AccessKey(SecretKey::generate(&mut crate::rng())).text())
     }
 
-    /// The secret that the caller sends as `Authorization: Bearer TOKEN`.
-    pub fn token(&self) -> &str {
+    /// The secret, as its file holds it and as the SDKs take it.
+    pub fn secret(&self) -> &str {
         &self.0
     }
 
-    /// What the config holds for a token. It is plain SHA-256, so that `sha256sum` can make one too.
-    pub fn digest(token: &str) -> Hash {
-        Hash(Sha256::digest(token).into())
+    /// What the config holds for a secret. Text that is no key is a plain token, which is for one node only. Its digest is
+    /// SHA-256, so that `sha256sum` can make one too.
+    pub fn digest(secret: &str) -> Hash {
+        AccessKey::parse(secret)
+            .map_or_else(|| Hash(Sha256::digest(secret).into()), |key| Self::digest_of_key(key.0.public()))
+    }
+
+    /// Every endpoint learns the public key. No header can hold a zero byte, so none can show this digest's preimage as
+    /// a plain token.
+    pub(crate) fn digest_of_key(key: PublicKey) -> Hash {
+        Hash(Sha256::new().chain_update([0]).chain_update(key.0).finalize().into())
     }
 }
 
 /// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z" }`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
-    /// The [digest](Credential::digest) of the token.
+    /// The [digest](Credential::digest) of the credential.
     pub digest: Hash,
     /// From when the token is refused, by the node's own clock.
     pub expires: Option<SystemTime>,

@@ -4,12 +4,12 @@ import asyncio
 import base64
 import contextlib
 import functools
-import ssl
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from statistics import median_high
 from typing import Any, Self, TypeVar
 
+from .access import tls_for, token_for
 from .certificates import LedgerHead
 from .codec import decode, require
 from .cross_check import CrossCheck
@@ -83,8 +83,9 @@ class AsyncClient:
     @classmethod
     async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
         require(profile.endpoints, "the profile names no endpoints")
-        tls = ssl.create_default_context(cafile=profile.ca_file)
-        endpoints = [Endpoint(url, profile.token, tls) for url in dict.fromkeys(profile.endpoints)]
+        urls = list(dict.fromkeys(profile.endpoints))
+        tokens = [token_for(url, profile.token, is_first=url == urls[0]) for url in urls]
+        endpoints = list(map(Endpoint, urls, tokens, tls_for(urls, profile.ca_file)))
         try:
             light_client = await _first_light_client(profile, endpoints, deadline)
             light_client.check()

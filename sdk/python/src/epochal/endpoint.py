@@ -72,7 +72,7 @@ class Endpoint:
         if response.status_code == httpx.codes.UNAUTHORIZED:
             if "epochal-needs-tls" in response.headers:
                 raise Problem("WRONG_SCHEME", "this port needs TLS, so write https://")
-            raise Problem("UNAUTHENTICATED", "the credential is missing, wrong or expired")
+            raise Problem("UNAUTHENTICATED", "the credential is missing, wrong, expired or for another URL")
         try:
             answer = json.loads(body)
         except (ValueError, RecursionError):

@@ -16,8 +16,9 @@ class Profile:
     trust_file: Path | None = None
     """Where trust is kept, so that a restart forgets neither a later checkpoint nor a conflict."""
     token: str | None = field(default=None, repr=False)
+    """The credential, which signs a token for each endpoint. A plain token goes to the first one only."""
     ca_file: Path | None = None
-    """PEM certificates to accept, in place of the system's."""
+    """PEM certificates to accept, in place of the system's. A line `endpoint: URL` says whose follow."""
     client: int | None = None
     """With `key`, who pays. The clients here do not use them."""
     key: Path | None = None

@@ -10,6 +10,7 @@ import epochal.trust.Checkpoint;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,13 +53,13 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets the credential that the validators' operators have listed. */
+    /** Sets the credential, which signs a token for each endpoint. A plain token goes to the first one only. */
     public ClientBuilder token(String token) {
         this.token = token.strip();
         return this;
     }
 
-    /** Sets the PEM certificates to accept, in place of the JDK's. */
+    /** Sets the PEM certificates to accept, in place of the JDK's. A line {@code endpoint: URL} says whose follow. */
     public ClientBuilder caFile(Path file) {
         caFile = file;
         return this;
@@ -75,8 +76,11 @@ public final class ClientBuilder {
         require(!addresses.isEmpty(), "a client needs endpoints");
         var endpoints = new ArrayList<Endpoint>();
         try {
+            String certificates = caFile == null ? null : Files.readString(caFile, StandardCharsets.ISO_8859_1);
             for (URI address : addresses) {
-                endpoints.add(new Endpoint(address, token, caFile));
+                String url = address.toString();
+                String accepted = certificates == null ? null : Access.certificatesFor(url, certificates);
+                endpoints.add(new Endpoint(address, Access.tokenFor(url, token, endpoints.isEmpty()), accepted));
             }
             LightClient lightClient = lightClient(endpoints);
             lightClient.check();

@@ -1,6 +1,7 @@
 package epochal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -44,6 +45,23 @@ class TlsTest {
                     "UNAUTHENTICATED",
                     assertThrows(DeclinedException.class, builder.token("wrong")::connect)
                             .code());
+            String elsewhere = Access.tokenFor("https://b.example:7200", token, true);
+            assertEquals(
+                    "UNAUTHENTICATED",
+                    assertThrows(DeclinedException.class, builder.token(elsewhere)::connect)
+                            .code());
+
+            // A certificate is good only at the endpoint of its label.
+            String shown = Files.readString(folder.resolve("api.pem"));
+            String other = Files.readString(certificate("other"));
+            String labels = "endpoint: https://b.example:7200\n%sendpoint: https://" + API + "\n%s";
+            Path banks = Files.writeString(folder.resolve("banks.pem"), labels.formatted(other, shown));
+            builder.token(token).caFile(banks).connect().close();
+            Files.writeString(banks, labels.formatted(shown, other));
+            assertEquals(
+                    "CERTIFICATE_REJECTED",
+                    assertThrows(DeclinedException.class, builder::connect).code());
+
             builder.token(token).caFile(certificate("impostor"));
             assertEquals(
                     "CERTIFICATE_REJECTED",
@@ -55,6 +73,17 @@ class TlsTest {
             node.destroy();
             node.waitFor();
         }
+    }
+
+    @Test
+    void aTokenIsThatOfTheDocumentsAndAPlainOneGoesToOneEndpoint() {
+        assertEquals(
+                "epochal-token-ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c-"
+                        + "2af3a410a20c4cde27ff61aa5b783cd2fbb9a1d725a5604f503d2c06d9b3e991"
+                        + "e42fa962a5875c91cb44ac47fee8b1fa6b3e51cabfcba1e490cd8ec8c78df301",
+                Access.tokenFor("https://A.example:7200/", "epochal-credential-" + "07".repeat(32), false));
+        assertEquals("plain", Access.tokenFor("https://a:1", "plain", true));
+        assertNull(Access.tokenFor("https://a:1", "plain", false));
     }
 
     /** Prepares the home of the only validator, and returns the digest of genesis. */

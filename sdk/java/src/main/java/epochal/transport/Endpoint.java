@@ -20,9 +20,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,13 +38,16 @@ public final class Endpoint implements AutoCloseable {
     private final URI address;
     private final ManagedChannel channel;
 
-    /** Prepares a connection to an {@code http} or {@code https} address. The token and the file may be null. */
-    public Endpoint(URI address, String token, Path caFile) throws IOException {
+    /** Prepares a connection to an {@code http} or {@code https} address. The token and the PEM may be null. */
+    public Endpoint(URI address, String token, String certificates) throws IOException {
         this.address = address;
         ChannelCredentials credentials = InsecureChannelCredentials.create();
         if (address.getScheme().equals("https")) {
             var tls = TlsChannelCredentials.newBuilder();
-            credentials = (caFile == null ? tls : tls.trustManager(caFile.toFile())).build();
+            if (certificates != null) {
+                tls.trustManager(new ByteArrayInputStream(certificates.getBytes(StandardCharsets.ISO_8859_1)));
+            }
+            credentials = tls.build();
         }
         var headers = new Metadata();
         if (token != null) {
