@@ -50,7 +50,7 @@ pub struct ApplyArgs {
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_signing_key)]
     operator_key: OfferedKey,
     /// Where to write the application
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
     out: PathBuf,
     #[command(flatten)]
     config: ConfigArgs,
@@ -79,7 +79,7 @@ pub struct InviteArgs {
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
     home: PathBuf,
     /// Where to write the invitation
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
     out: PathBuf,
     #[command(flatten)]
     network: NetworkArgs,

@@ -140,6 +140,7 @@ impl SurvivorArgs {
 }
 
 fn report(home: &Home, out: &Path, output: Output) -> Result<()> {
+    files::check_replaceable(out, REPORT_MAGIC)?;
     let StoppedNode { store, recovered, lock: _lock } = home.open_stopped()?;
     let signed =
         stand_down(&store, recovered, &home.trusted()?, &home.node_key()?, now(), &mut keygen::rng())?;
@@ -189,7 +190,7 @@ fn read<T: BorshDeserialize>(path: &Path, magic: &[u8], command: &str) -> Result
 }
 
 fn write(path: &Path, magic: &[u8], value: &impl BorshSerialize) -> Result<()> {
-    files::write_bytes(path, &[magic, &codec::encode(value)].concat())
+    files::write_bytes(path, magic, &codec::encode(value))
 }
 
 fn show(recovery: &Recovery, output: Output) -> Result<()> {

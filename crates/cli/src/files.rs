@@ -1,38 +1,135 @@
 //! The small files that people pass to one another.
+//!
+//! One wrong path must not cost a secret key, and a command that fails must not cost its last output. So an output
+//! replaces only a file of its own kind, and only once it is whole.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::io::{self, BufWriter, ErrorKind, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+
+use crate::owner;
+
+/// How a JSON object begins, as it is written here.
+const JSON: &[u8] = b"{\n  \"";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    owner::on_file(path, || fs::read(path)).with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_slice(&read(path)?).with_context(|| format!("cannot understand {}", path.display()))
 }
 
+pub fn open(path: &Path) -> Result<File> {
+    owner::on_file(path, || File::open(path)).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// It replaces only an earlier file of JSON.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    write_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    let (kind, rest) = text.as_bytes().split_at(text.len().min(JSON.len() - 1));
+    write_bytes(path, kind, rest)
 }
 
+/// Replaces a file whose name the command chose, such as a home's profile.
 pub fn write_text(path: &Path, text: &str) -> Result<()> {
-    write_bytes(path, text.as_bytes())
+    write_bytes(path, b"", text.as_bytes())
 }
 
-pub fn write_bytes(path: &Path, bytes: &[u8]) -> Result<()> {
-    write(File::create(path), bytes).with_context(|| format!("cannot write {}", path.display()))
+/// Writes `magic` and then `content`. It replaces only a file that begins with `magic`.
+pub fn write_bytes(path: &Path, magic: &[u8], content: &[u8]) -> Result<()> {
+    let mut draft = Draft::new(path, magic)?;
+    draft.write_all(content).with_context(|| format!("cannot write {}", path.display()))?;
+    draft.finish()
+}
+
+/// Reads an option that names an output of JSON, so that a wrong path is refused before the command has done anything.
+pub fn parse_json_output(text: &str) -> Result<PathBuf> {
+    check_replaceable(text.as_ref(), JSON).map(|()| text.into())
+}
+
+/// Fails if `path` holds anything but a file that begins with `magic`.
+pub fn check_replaceable(path: &Path, magic: &[u8]) -> Result<()> {
+    let is_replaceable = || {
+        let mut beginning = Vec::new();
+        match fs::metadata(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+            Ok(found) if !found.is_file() => return Ok(false),
+            _ => File::open(path)?.take(magic.len() as u64).read_to_end(&mut beginning)?,
+        };
+        io::Result::Ok(magic.starts_with(&beginning))
+    };
+    ensure!(
+        owner::on_file(path, is_replaceable).with_context(|| format!("cannot write {}", path.display()))?,
+        "{} holds something else, perhaps a secret key, and is left as it is; name another file, or move that one away",
+        path.display()
+    );
+    Ok(())
+}
+
+/// An output that is being written, beside the file that it will replace. It is deleted unless it is finished.
+pub struct Draft<'a> {
+    path: &'a Path,
+    magic: &'a [u8],
+    file: BufWriter<NamedTempFile>,
+}
+
+impl<'a> Draft<'a> {
+    /// Begins a file with `magic`, which tells its kind.
+    pub fn new(path: &'a Path, magic: &'a [u8]) -> Result<Self> {
+        check_replaceable(path, magic)?;
+        let begin = || {
+            let mut builder = tempfile::Builder::new();
+            builder.prefix(".epochal-draft-").permissions(fs::Permissions::from_mode(0o666));
+            let mut file = BufWriter::new(builder.tempfile_in(folder_of(path))?);
+            if let Ok(old) = fs::metadata(path) {
+                file.get_ref().as_file().set_permissions(old.permissions())?;
+            }
+            file.write_all(magic).map(|()| file)
+        };
+        let file = owner::on_file(path, begin).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, magic, file })
+    }
+
+    /// Puts the file in its place, durably and in one step.
+    pub fn finish(self) -> Result<()> {
+        let Self { path, magic, file } = self;
+        // An export can take hours.
+        check_replaceable(path, magic)?;
+        let finish = || {
+            let file = file.into_inner()?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            File::open(folder_of(path))?.sync_all()
+        };
+        owner::on_file(path, finish).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Write for Draft<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Never overwrites a file, which might be the only copy of another secret.
 pub fn write_secret(path: &Path, secret: &[u8]) -> Result<()> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let file = owner::on_file(path, || File::options().write(true).create_new(true).mode(0o600).open(path));
     write(file, secret).with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -46,7 +143,7 @@ pub fn erase(path: &Path) -> Result<()> {
     erase().with_context(|| format!("cannot erase {}", path.display()))
 }
 
-fn write(file: std::io::Result<File>, content: &[u8]) -> std::io::Result<()> {
+fn write(file: io::Result<File>, content: &[u8]) -> io::Result<()> {
     let mut file = file?;
     file.write_all(content)?;
     file.sync_all()

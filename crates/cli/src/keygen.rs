@@ -15,6 +15,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use crate::output::Output;
+use crate::owner;
 
 /// Names a file whose first line is the passphrase or PIN, for where there is no terminal to ask at.
 const PASSPHRASE_FILE: &str = "EPOCHAL_PASSPHRASE_FILE";
@@ -99,18 +100,21 @@ pub fn parse_client_key(text: &str) -> Result<PublicKey> {
 
 /// Opens a key, and asks for its passphrase or PIN if it has one.
 pub fn open(location: &Location) -> Result<SigningKey> {
-    Ok(location.open(ask)?)
+    Ok(match location {
+        Location::File(path) => owner::on_file(path, || location.open(ask)),
+        Location::Module(_) => owner::as_root(|| location.open(ask)),
+    }?)
 }
 
 /// Like [`open`], for a key whose secret is needed.
 pub fn read_file(path: &Path) -> Result<SecretKey> {
-    Ok(epochal_keys::read_file(path, ask)?)
+    Ok(owner::on_file(path, || epochal_keys::read_file(path, ask))?)
 }
 
 fn ask(prompt: &str) -> io::Result<Secret> {
     match std::env::var_os(PASSPHRASE_FILE) {
         Some(path) => {
-            let text = Secret::from(std::fs::read_to_string(path)?);
+            let text = Secret::from(owner::as_root(|| std::fs::read_to_string(path))?);
             Ok(text.lines().next().unwrap_or_default().to_owned().into())
         }
         None if io::stdin().is_terminal() => rpassword::prompt_password(prompt).map(Secret::from),

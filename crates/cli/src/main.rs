@@ -22,6 +22,7 @@ mod keygen;
 mod localnet;
 mod membership;
 mod output;
+mod owner;
 mod paying;
 mod profile;
 mod reading;
@@ -38,7 +39,7 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use epochal_protocol::Freeze;
 
 use crate::output::Output;
@@ -167,8 +168,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { json, command } = match Cli::try_parse() {
-        Ok(cli) => cli,
+    let parsed =
+        Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
+    let (Cli { json, command }, matches) = match parsed {
+        Ok(parsed) => parsed,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             Output { json: true }.fail(&error.into());
             return ExitCode::from(exit::BAD_USAGE);
@@ -176,7 +179,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = Output { json };
-    match run(command, output) {
+    match owner::assume(&matches).and_then(|()| run(command, output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {

@@ -9,7 +9,7 @@ use epochal_keys::Location;
 use epochal_protocol::{ClientId, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{files, owner};
 
 pub const FILE_NAME: &str = "epochal.toml";
 /// Where a profile is looked for, in order, before the node's home.
@@ -101,8 +101,11 @@ impl Profile {
         for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file] {
             *file = file.take().map(|file| folder.join(file));
         }
-        if let Some(Location::File(file)) = profile.key()? {
-            profile.key = Some(folder.join(file).display().to_string());
+        match profile.key()? {
+            Some(Location::File(file)) => profile.key = Some(folder.join(file).display().to_string()),
+            // Its library would run in this process, and could take root's rights back.
+            Some(Location::Module(_)) if owner::is_assumed() => profile.key = None,
+            _ => {}
         }
         profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
         Ok(profile)

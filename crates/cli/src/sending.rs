@@ -43,7 +43,7 @@ pub struct SigningArgs {
     deadline: Option<Time>,
     /// Send nothing, and write the signed request here, for `epochal submit`. With --sequence and either
     /// --network or a trust file, this needs no connection
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
     sign_to: Option<PathBuf>,
     /// The id of the network to sign for, which `epochal trust show` prints
     #[arg(long = "network", value_name = "ID", requires_all = ["sign_to", "sequence"])]

@@ -9,6 +9,7 @@ use epochal_node::Home;
 use epochal_protocol::{CertifiedCheckpoint, Hash, LightClient};
 use serde_json::json;
 
+use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::session::{Session, saved_light_client, seen_file};
@@ -58,6 +59,7 @@ impl Command {
                     .trust_file
                     .clone()
                     .context("say where to keep it, with --trust-file or --profile")?;
+                files::check_replaceable(&path, b"epochal trust ")?;
                 let old = saved_light_client(&profile).ok().flatten();
                 let (_, light_client) =
                     fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;

@@ -2,8 +2,7 @@
 //!
 //! Its file may come from anyone. The digest vouches for the checkpoint, and the checkpoint for the rest.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,11 +12,12 @@ use epochal_ledger::{MemoryPages, PAGE_BYTES, Page, PageIndex, PageSource};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Checkpoint, Hash};
 
+use crate::files::{self, Draft};
 use crate::founding::GenesisFiles;
 use crate::output::Output;
 
 /// A file is this, the checkpoint, the frontier, and then each page after its index.
-const MAGIC: &[u8; 16] = b"epochal state 1\n";
+pub const MAGIC: &[u8; 16] = b"epochal state 1\n";
 
 pub struct Base {
     pub checkpoint: Checkpoint,
@@ -28,12 +28,12 @@ pub struct Base {
 impl Base {
     pub fn of_genesis(files: &GenesisFiles, output: Output) -> Result<Self> {
         let pages = Arc::new(MemoryPages::new());
-        Ok(Self { checkpoint: files.build(Some(&pages), output)?, frontier: Frontier::default(), pages })
+        Ok(Self { checkpoint: files.build(&pages, output)?, frontier: Frontier::default(), pages })
     }
 
     pub fn read(path: &Path, digest: Hash) -> Result<Self> {
         let read = || {
-            let (mut file, mut magic) = (BufReader::new(File::open(path)?), [0; MAGIC.len()]);
+            let (mut file, mut magic) = (BufReader::new(files::open(path)?), [0; MAGIC.len()]);
             let is_state = file.read_exact(&mut magic).is_ok() && magic == *MAGIC;
             ensure!(is_state, "it is not from `epochal audit --save`");
             let (checkpoint, frontier) = <(Checkpoint, Frontier)>::deserialize_reader(&mut file)?;
@@ -51,17 +51,14 @@ impl Base {
 
     /// The file that the audit started from may be the same one, so it is replaced only by a whole one.
     pub fn write(&self, path: &Path) -> Result<()> {
-        let draft = path.with_added_extension("new");
         let write = || -> Result<()> {
-            let (mut file, mut page) = (BufWriter::new(File::create(&draft)?), [0; PAGE_BYTES]);
-            file.write_all(MAGIC)?;
+            let (mut file, mut page) = (Draft::new(path, MAGIC)?, [0; PAGE_BYTES]);
             (&self.checkpoint, &self.frontier).serialize(&mut file)?;
             for (index, _) in self.pages.hashes() {
                 self.pages.read(index, &mut page)?;
                 (index, &page).serialize(&mut file)?;
             }
-            file.into_inner()?.sync_all()?;
-            Ok(fs::rename(&draft, path)?)
+            file.finish()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }

@@ -11,6 +11,7 @@ use epochal_node::{History, Home};
 use epochal_protocol::{CurrencyStatus, Hash};
 use epochal_storage::ArchivedLog;
 
+use crate::files;
 use crate::founding::GenesisFiles;
 use crate::output::Output;
 use crate::profile::NetworkArgs;
@@ -47,6 +48,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
+        self.save.iter().try_for_each(|path| files::check_replaceable(path, base::MAGIC))?;
         let base = match self.checkpoint {
             Some(digest) => Base::read(&self.start, digest)?,
             None => Base::of_genesis(

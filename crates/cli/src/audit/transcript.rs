@@ -1,8 +1,7 @@
 //! The log with its certificates, in the order in which an audit needs them, from a network, a file or an archive.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{CertifiedCheckpoint, CommitProof, Content, Entry, Position};
 use epochal_storage::ArchivedLog;
 
+use crate::files::{self, Draft};
 use crate::session::Session;
 
 /// A file is this, and then the encoding of each item.
@@ -63,10 +63,7 @@ pub async fn fetch(
 
 /// Returns the last position written.
 pub async fn export(session: &Session, path: &Path) -> Result<Position> {
-    let mut file =
-        BufWriter::new(File::create(path).with_context(|| format!("cannot write {}", path.display()))?);
-    let mut last = Position(0);
-    file.write_all(MAGIC)?;
+    let (mut file, mut last) = (Draft::new(path, MAGIC)?, Position(0));
     let write = |item: Item| {
         if let Item::Entry(entry) = &item {
             last = entry.position;
@@ -74,7 +71,7 @@ pub async fn export(session: &Session, path: &Path) -> Result<Position> {
         Ok(item.serialize(&mut file)?)
     };
     fetch(session, Position(0), write).await?;
-    file.into_inner()?.sync_all()?;
+    file.finish()?;
     Ok(last)
 }
 
@@ -108,11 +105,11 @@ pub fn read_archive(
 
 /// Everything after that position.
 pub fn read(path: &Path, after: Position, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
-    let mut file =
-        BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?);
+    let mut file = BufReader::new(files::open(path)?);
     let (mut magic, mut last, mut has_begun) = ([0; MAGIC.len()], Position(0), after == Position(0));
     let is_log = file.read_exact(&mut magic).is_ok() && magic == *MAGIC;
     ensure!(is_log, "{} is not from `epochal log --export`", path.display());
+    let mut is_whole = false;
     while !file.fill_buf()?.is_empty() {
         let item = Item::deserialize_reader(&mut file)
             .with_context(|| format!("the file is damaged after position {last}"))?;
@@ -120,10 +117,15 @@ pub fn read(path: &Path, after: Position, mut take: impl FnMut(Item) -> Result<(
             last = entry.position;
         }
         has_begun |= last > after;
-        if has_begun || matches!(item, Item::CommitProof(_)) {
+        is_whole = matches!(item, Item::CommitProof(_));
+        if has_begun || is_whole {
             ensure!(last >= after, "the file ends at position {last}, before the audit begins");
             take(item)?;
         }
     }
+    ensure!(
+        is_whole,
+        "the file is incomplete: it ends after position {last}, without a certificate; export the log again"
+    );
     Ok(())
 }

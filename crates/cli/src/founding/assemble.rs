@@ -135,7 +135,7 @@ impl AssembleArgs {
         genesis.validate()?;
         files::write_json(&self.out, &genesis)?;
         let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv };
-        files.show(&files.build(None, output)?, output)?;
+        files.summarise(output)?.show(output)?;
         output.remark(format_args!(
             "Send {} to every bank to read. Agree on the digest where all of you hear the same one.",
             files.genesis.display()

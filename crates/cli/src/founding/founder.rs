@@ -18,6 +18,9 @@ use crate::{files, keygen};
 /// In a founder's home until `install` moves it to `keys/`, beside its signing record.
 pub const FOUNDING_KEY: &str = "founding.key";
 
+/// In a founder's home: a copy of the file that it handed over, to hold the genesis against.
+pub const OWN_FILE: &str = "founder.json";
+
 /// What a founder hands over. Only `founder` and `client_key` go into the genesis, and so into its digest.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,7 +54,7 @@ pub struct FounderArgs {
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_client_key)]
     client_key: Option<PublicKey>,
     /// Where to write the public file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
     out: PathBuf,
     #[command(flatten)]
     config: ConfigArgs,
@@ -69,6 +72,7 @@ impl FounderArgs {
         let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
         let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
+        files::write_json(&self.home.join(OWN_FILE), &file)?;
         files::write_json(&self.out, &file)?;
         output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))
     }

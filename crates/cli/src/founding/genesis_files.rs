@@ -1,15 +1,16 @@
 //! The files from which a network's first state follows.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use epochal_ledger::{Founder, Genesis, MemoryPages};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, MemoryPages};
 use epochal_node::Import;
-use epochal_protocol::Checkpoint;
+use epochal_protocol::{Checkpoint, ClientId, Currency};
 use serde_json::json;
 
-use crate::files;
 use crate::output::{self, Output};
+use crate::{files, owner};
 
 /// All that the first state follows from.
 #[derive(clap::Args)]
@@ -22,35 +23,39 @@ pub struct GenesisFiles {
 }
 
 impl GenesisFiles {
-    /// The checkpoint of epoch 0. The state's pages go into `pages`, if they are wanted.
-    pub fn build(&self, pages: Option<&MemoryPages>, output: Output) -> Result<Checkpoint> {
+    /// Puts the first state into `pages`, and returns the checkpoint of epoch 0.
+    pub fn build(&self, pages: &MemoryPages, output: Output) -> Result<Checkpoint> {
         let genesis: Genesis = files::read_json(&self.genesis)?;
         let imported = self.import(&genesis, output)?;
         genesis.build(imported.into_iter().flatten().map(|row| Ok(row?)), |index, page, _| {
-            pages.inspect(|pages| pages.insert(index, page));
+            pages.insert(index, page);
             Ok(())
         })
     }
 
-    /// Prints what the banks are agreeing to, and the digest that stands for it.
-    pub fn show(&self, checkpoint: &Checkpoint, output: Output) -> Result<()> {
-        let Genesis { name, rules, governors, governor_threshold, founders, clients, accounts, .. } =
-            files::read_json(&self.genesis)?;
-        let (network, digest) = (checkpoint.network, checkpoint.digest());
-        let mut lines = vec![format!("name       {name}")];
-        lines.extend(founders.iter().enumerate().map(|(member, Founder { name, address, stake, .. })| {
-            format!("member {member:<3} {name}, at {address}, with stake {stake}")
-        }));
-        let opening: u64 = accounts.iter().map(|run| run.count).sum();
-        let imported = self.accounts_csv.as_ref().map(|path| format!(", and those of {}", path.display()));
-        lines.extend([
-            format!("governors  {}, of whom {governor_threshold} decide", governors.len()),
-            format!("clients    {}, with {opening} accounts{}", clients.len(), imported.unwrap_or_default()),
-            format!("rules      {}", output::rules(&rules)),
-            format!("network    {network}"),
-            format!("digest     {digest}"),
-        ]);
-        output.show(json!({ "network": network, "digest": digest }), lines.join("\n"))
+    /// Works out the digest, and who owns the opening balances.
+    pub fn summarise(&self, output: Output) -> Result<Summary> {
+        let genesis: Genesis = files::read_json(&self.genesis)?;
+        let mut holdings = BTreeMap::<_, Holding>::new();
+        let mut add = |owner, currency, accounts: u64, balance: u64| {
+            let holding = holdings.entry((owner, currency)).or_default();
+            holding.accounts += accounts;
+            holding.total += u128::from(accounts) * u128::from(balance);
+        };
+        let imported = self.import(&genesis, output)?.into_iter().flatten();
+        let imported = imported.map(|row| Ok(row.inspect(|it| add(it.owner, it.currency, 1, it.balance))?));
+        let checkpoint = genesis.build(imported, |_, _, _| anyhow::Ok(()))?;
+        for &AccountRun { count, balance, currency, first_owner, owners } in &genesis.accounts {
+            for nth in (0..owners).take_while(|&nth| u64::from(nth) < count) {
+                add(
+                    ClientId(first_owner.0 + nth),
+                    currency,
+                    (count - u64::from(nth)).div_ceil(owners.into()),
+                    balance,
+                );
+            }
+        }
+        Ok(Summary { genesis, checkpoint, holdings })
     }
 
     pub fn import(&self, genesis: &Genesis, output: Output) -> Result<Option<Import>> {
@@ -58,6 +63,70 @@ impl GenesisFiles {
         let report = move |accounts, percent| {
             output.remark(format_args!("{accounts} accounts read, {percent}% of the file"))
         };
-        Ok(Some(Import::open(path, genesis.clients.len())?.reporting(report)?))
+        Ok(Some(owner::on_file(path, || Import::open(path, genesis.clients.len()))?.reporting(report)?))
+    }
+}
+
+/// What the banks are agreeing to.
+pub struct Summary {
+    pub genesis: Genesis,
+    pub checkpoint: Checkpoint,
+    holdings: BTreeMap<(ClientId, Currency), Holding>,
+}
+
+/// One client's opening accounts in one currency.
+#[derive(Default)]
+struct Holding {
+    accounts: u64,
+    total: u128,
+}
+
+impl Summary {
+    /// Prints all that the assembler chose, and the digest that stands for it.
+    pub fn show(&self, output: Output) -> Result<()> {
+        let Genesis { name, rules, governors, governor_threshold, founders, clients, currencies, .. } =
+            &self.genesis;
+        let (network, digest) = (self.checkpoint.network, self.checkpoint.digest());
+        let mut lines = vec![format!("name       {name}")];
+        for (member, Founder { name, address, stake, ceiling, operator_key, .. }) in
+            founders.iter().enumerate()
+        {
+            let ceiling = ceiling.unwrap_or(*stake);
+            lines.push(format!(
+                "member {member:<3} {name}, at {address}, with stake {stake} and ceiling {ceiling}"
+            ));
+            lines.push(format!("           operator key {operator_key}"));
+        }
+        lines.push(format!("governors  {}, of whom {governor_threshold} decide", governors.len()));
+        lines.extend(
+            governors
+                .iter()
+                .enumerate()
+                .map(|(id, key)| format!("           governor {id} has the key {key}")),
+        );
+        let mut holdings = self.holdings.iter().peekable();
+        for (id, GenesisClient { member, key }) in (0..).map(ClientId).zip(clients) {
+            lines.push(format!("client {:<3} of member {member}, with the key {key}", id.0));
+            while let Some(((_, currency), Holding { accounts, total })) =
+                holdings.next_if(|((owner, _), _)| *owner == id)
+            {
+                lines.push(format!(
+                    "           owns {total} minor units of {currency}, in {accounts} account(s)"
+                ));
+            }
+        }
+        for listed in currencies {
+            let issuer = listed.issuer.map_or("no one".into(), |client| format!("client {client}"));
+            lines.push(format!(
+                "currency   {}, with {} decimals, issued by {issuer}",
+                listed.currency, listed.decimals
+            ));
+        }
+        lines.extend([
+            format!("rules      {}", output::rules(rules)),
+            format!("network    {network}"),
+            format!("digest     {digest}"),
+        ]);
+        output.show(json!({ "network": network, "digest": digest }), lines.join("\n"))
     }
 }

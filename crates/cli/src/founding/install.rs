@@ -8,7 +8,7 @@ use epochal_node::Home;
 use epochal_protocol::{ClientId, Hash, VotingSecret};
 use zeroize::Zeroizing;
 
-use super::founder::{FOUNDING_KEY, FounderFile};
+use super::founder::{FOUNDING_KEY, FounderFile, OWN_FILE};
 use super::genesis_files::GenesisFiles;
 use crate::contact::{self, Endpoint};
 use crate::home::{NodeArgs, OWN_TOKEN};
@@ -34,24 +34,30 @@ pub struct InstallArgs {
 
 impl InstallArgs {
     pub fn run(self, output: Output) -> Result<()> {
-        let digest = self.files.build(None, output)?.digest();
+        let summary = self.files.summarise(output)?;
+        let (genesis, digest) = (&summary.genesis, summary.checkpoint.digest());
         ensure!(digest == self.digest, "these files have the digest {digest}, which is not the agreed one");
         let (home, key_file) = (Home::at(&self.node.home), self.node.home.join(FOUNDING_KEY));
-        let genesis = files::read_json(&self.files.genesis)?;
-        let founders = self.read_founders(&genesis)?;
-        let checkpoint = match home.trusted() {
-            // An earlier run got this far, and may have left the key.
-            Ok(trusted) if trusted.checkpoint.digest() == digest => trusted.checkpoint,
-            _ => home.found(&genesis, self.files.import(&genesis, output)?, read_founding_key(&key_file)?)?,
-        };
+        let founders = self.founders.iter().map(|path| read_founder(path, genesis)).collect::<Result<_>>()?;
+        let own = home.path().join(OWN_FILE);
+        ensure!(
+            own.exists(),
+            "{} is missing; it is the file that `epochal genesis founder` wrote",
+            own.display()
+        );
+        read_founder(&own, genesis)?;
+        // An earlier run may have got this far, and left the key.
+        if !home.trusted().is_ok_and(|trusted| trusted.checkpoint.network == summary.checkpoint.network) {
+            home.found(genesis, self.files.import(genesis, output)?, read_founding_key(&key_file)?)?;
+        }
         if key_file.exists() {
             files::erase(&key_file)?;
         }
         // A rerun must not undo what the operator has changed since, such as a revocation.
         if !home.path().join(profile::FILE_NAME).exists() {
-            connect(&home, &genesis, founders, digest, output)?;
+            connect(&home, genesis, founders, digest, output)?;
         }
-        self.files.show(&checkpoint, output)?;
+        summary.show(output)?;
         if self.start {
             return self.node.run();
         }
@@ -61,20 +67,22 @@ impl InstallArgs {
         ));
         Ok(())
     }
+}
 
-    fn read_founders(&self, genesis: &Genesis) -> Result<Vec<FounderFile>> {
-        let read = |path: &PathBuf| {
-            let file: FounderFile = files::read_json(path)?;
-            let is_same = |founder: &Founder| file.founder == Founder { ceiling: None, ..founder.clone() };
-            ensure!(
-                genesis.founders.iter().any(is_same),
-                "{} is not a founder in this genesis",
-                path.display()
-            );
-            Ok(file)
-        };
-        self.founders.iter().map(read).collect()
-    }
+/// Reads a founder's file, and fails unless the genesis says of that founder what the file does.
+fn read_founder(path: &Path, genesis: &Genesis) -> Result<FounderFile> {
+    let file: FounderFile = files::read_json(path)?;
+    let is_same = |founder: &Founder| file.founder == Founder { ceiling: None, ..founder.clone() };
+    let member = genesis.founders.iter().position(is_same);
+    let member = member.with_context(|| format!("{} is not a founder in this genesis", path.display()))?;
+    let first_client = genesis.clients.iter().find(|client| client.member.0 as usize == member);
+    ensure!(
+        file.client_key.is_none_or(|key| first_client.is_some_and(|client| client.key == key)),
+        "the first client of member {member} in this genesis is not the one that {} names, so another key could spend \
+         its opening balances; have the genesis assembled again",
+        path.display()
+    );
+    Ok(file)
 }
 
 /// Lets the other founders' tokens in, and writes a profile that fails over to their nodes.

@@ -32,7 +32,7 @@ impl Command {
         match self {
             Self::Founder(args) => args.run(output),
             Self::Assemble(args) => args.run(output),
-            Self::Digest(files) => files.show(&files.build(None, output)?, output),
+            Self::Digest(files) => files.summarise(output)?.show(output),
             Self::Install(args) => args.run(output),
         }
     }

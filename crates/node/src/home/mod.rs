@@ -13,7 +13,7 @@ pub mod key_file;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -174,7 +174,8 @@ impl Home {
     /// Takes an exclusive lock on the home. It lasts until the file is closed or the process ends.
     pub(crate) fn lock(&self) -> Result<File> {
         let path = self.path.join("lock");
-        let file = File::create(&path).map_err(Error::file("create", &path))?;
+        let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
+        let file = file.map_err(Error::file("create", &path))?;
         match file.try_lock() {
             Ok(()) => Ok(file),
             Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(self.path.clone())),
@@ -218,9 +219,11 @@ fn create_private(path: &Path) -> Result<()> {
 pub(crate) fn replace(path: &Path, content: &[u8]) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
-        let mut file = File::create(&draft)?;
+        // A draft that is there already may be a link to any file.
+        _ = fs::remove_file(&draft);
+        let mut file = File::create_new(&draft)?;
         // When root edits a home, the node's own user must still be able to read the file.
-        if let Ok(old) = fs::metadata(path) {
+        if let Some(old) = fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file) {
             _ = std::os::unix::fs::fchown(&file, Some(old.uid()), Some(old.gid()));
             file.set_permissions(old.permissions())?;
         }

@@ -1,0 +1,137 @@
+//! What a command may do to the files around it, and what it checks in those of a founding.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink};
+use std::path::Path;
+
+use crate::cluster::Cluster;
+use crate::command::{run, succeeds};
+
+/// The node's user, in the tests that need root.
+const NOBODY: u32 = 65534;
+
+#[test]
+fn no_output_replaces_a_secret_key_and_each_replaces_its_own_kind() {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    let (folder, key) = (cluster.path().to_owned(), cluster.keygen("other"));
+    let secret = fs::read(folder.join("operator-0.key")).unwrap();
+    let bank = format!("--name new --address a:1 --operator-key {key}");
+    let mut outputs = 0;
+    let mut check = |line: &str| {
+        let (status, _, said) = run(&folder, &line.replace("OUT", "operator-0.key"));
+        assert!(status != 0 && said.contains("perhaps a secret key"), "{line}: {said}");
+        assert_eq!(fs::read(folder.join("operator-0.key")).unwrap(), secret, "{line}");
+        outputs += 1;
+        let output = format!("output-{outputs}");
+        for _ in 0..2 {
+            succeeds(&folder, &line.replace("OUT", &output));
+            _ = fs::remove_dir_all(folder.join("new"));
+        }
+        output
+    };
+    check("validator leave --as 0 --key operator-0.key --sequence 9 --sign-to OUT");
+    check(&format!("genesis founder --home new {bank} --stake 1 --out OUT"));
+    check(&format!("genesis assemble bank-0.json --name new --governor {key} --out OUT"));
+    let application = check(&format!("apply --home new {bank} --out OUT"));
+    check(&format!("invite {application} --home node-0 --profile epochal.toml --out OUT"));
+    check("receipt get client:0 0 --out OUT");
+    check("log --export OUT");
+    check("audit genesis.json --save OUT");
+    check(&format!("trust renew {} --trust-file OUT", cluster.genesis));
+    cluster.kill(0);
+    let report = check("disaster report --home node-0 --erase-voting-keys --out OUT");
+    let plan = check(&format!("disaster plan {report} --home node-0 --out OUT"));
+    let digest = cluster.json(&format!("disaster check {plan} --home node-0"))["digest"].take();
+    check(&format!(
+        "disaster sign {plan} --digest {} --key operator-0.key --out OUT",
+        digest.as_str().unwrap()
+    ));
+}
+
+#[test]
+fn a_bank_refuses_a_genesis_in_which_the_assembler_has_swapped_one_of_its_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let command = |line: &str| succeeds(folder.path(), line);
+    let [operator, client, thief] =
+        ["operator", "client", "thief"].map(|name| command(&format!("keygen {name}.key")));
+    for name in ["a", "b"] {
+        command(&format!(
+            "genesis founder --home {name} --name {name} --address {name}:1 --stake 10 --operator-key {operator} \
+             --client-key {client} --out {name}.json"
+        ));
+    }
+    let assemble = |first: &str| {
+        let options = "--accounts 0:EUR:250:2 --accounts 1:EUR:7:1 --ceiling 1:99";
+        let summary =
+            command(&format!("genesis assemble {first} b.json --name x --governor {thief} {options}"));
+        (summary.lines().find_map(|line| line.strip_prefix("digest")).unwrap().trim().to_owned(), summary)
+    };
+    for swapped in [&client, &operator] {
+        let file = fs::read_to_string(folder.path().join("a.json")).unwrap();
+        fs::write(folder.path().join("false.json"), file.replace(&swapped[..64], &thief[..64])).unwrap();
+        let (digest, _) = assemble("false.json");
+        // The bank itself needs no file, and another needs only the true one.
+        for given in ["--home a", "false.json b.json --home a", "a.json b.json --home b"] {
+            let (status, _, said) =
+                run(folder.path(), &format!("genesis install genesis.json {given} --digest {digest}"));
+            assert!(status == 1 && said.contains("in this genesis"), "{given}: {said}");
+        }
+    }
+    let (digest, summary) = assemble("a.json");
+    for shown in ["stake 10 and ceiling 99", &client[..64], &thief[..64], "owns 500 minor units of EUR, in 2"]
+    {
+        assert!(summary.contains(shown), "{summary}");
+    }
+    command(&format!("genesis install genesis.json a.json b.json --home a --digest {digest}"));
+}
+
+#[test]
+fn a_link_in_a_home_does_not_lead_a_command_to_overwrite_another_file() {
+    let cluster = Cluster::found(&[1000], "");
+    let (home, victim) = (cluster.path().join("node-0"), cluster.path().join("victim"));
+    fs::write(&victim, "precious").unwrap();
+    fs::remove_file(home.join("lock")).unwrap();
+    for name in ["config.toml.new", "lock"] {
+        symlink(&victim, home.join(name)).unwrap();
+    }
+    cluster.succeeds("credential payroll --out payroll.token --home node-0");
+    run(cluster.path(), "verify --home node-0");
+    assert_eq!(fs::read_to_string(&victim).unwrap(), "precious");
+}
+
+fn give_away(path: &Path) {
+    lchown(path, Some(NOBODY), Some(NOBODY)).unwrap();
+    fs::read_dir(path).into_iter().flatten().for_each(|file| give_away(&file.unwrap().path()));
+}
+
+#[test]
+fn root_lends_its_rights_to_nothing_that_the_owner_of_a_home_chooses() {
+    let cluster = Cluster::found(&[1000], "");
+    let (home, victim) = (cluster.path().join("node-0"), cluster.path().join("victim"));
+    if chown(&home, Some(NOBODY), Some(NOBODY)).is_err() {
+        return println!("not checked, since only root can act as another user");
+    }
+    give_away(&home);
+    fs::set_permissions(cluster.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(&victim, "precious").unwrap();
+    fs::set_permissions(&victim, fs::Permissions::from_mode(0o600)).unwrap();
+
+    // What root names is its own, and what it makes in the home is the node's.
+    cluster.succeeds("credential payroll --out payroll.token --home node-0");
+    let owner = |path: &str| cluster.path().join(path).metadata().unwrap().uid();
+    assert_eq!((owner("payroll.token"), owner("node-0/config.toml")), (0, NOBODY));
+    let signing = format!("--network {} --sequence 0 --sign-to leave.json", "0".repeat(64));
+    cluster.succeeds(&format!(
+        "validator leave --as 0 --key operator-0.key --profile node-0/epochal.toml {signing}"
+    ));
+
+    let profile = format!("endpoints = ['{}']\ntoken_file = {victim:?}", cluster.endpoint(0));
+    fs::write(home.join("epochal.toml"), profile).unwrap();
+    cluster.fails("status --profile node-0/epochal.toml --timeout 1s", 1, "Permission denied");
+
+    fs::remove_file(home.join("keys/record")).unwrap();
+    symlink(&victim, home.join("keys/record")).unwrap();
+    cluster.fails("disaster report --home node-0 --erase-voting-keys --out report", 1, "Permission denied");
+    assert_eq!(fs::read_to_string(&victim).unwrap(), "precious");
+}
