@@ -63,6 +63,7 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
         let page = session.client.accounts(owner, from, session.timeout).await?;
         let Some((last, _)) = page.last() else { return Ok(()) };
         from = last.next();
+        session.save_progress()?;
         for (id, account) in page {
             let currency = match currencies.iter().find(|known| known.currency == account.currency) {
                 Some(&known) => known,
@@ -95,8 +96,9 @@ impl BalanceArgs {
 
     async fn print(&self, session: &Session, output: Output) -> Result<()> {
         let id = self.account;
-        let VerifiedBalance { epoch, position, account } =
+        let VerifiedBalance { epoch, position, account, .. } =
             session.client.balance(id, session.timeout).await?;
+        session.save_progress()?;
         let proved = format!("proved at position {position}, epoch {epoch}");
         let account = account.with_context(|| format!("there is no account {id} ({proved})"))?;
         let mut value = fields(id, &account);

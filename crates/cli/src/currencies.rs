@@ -45,7 +45,9 @@ impl Command {
 }
 
 async fn list(session: &Session, output: Output) -> Result<()> {
-    for status in session.client.currencies(session.timeout).await? {
+    let currencies = session.client.currencies(session.timeout).await?;
+    session.save_progress()?;
+    for status in currencies {
         let issuer = status.issuer.map_or("no issuer".into(), |client| format!("issued by client {client}"));
         let (currency, supply) = (status.currency, status.format(status.supply.try_into()?));
         output.show(

@@ -8,7 +8,7 @@ use epochal_protocol::{AccountId, ClientId, MemberId, Operation, Outcome, Sender
 
 use crate::output::Output;
 use crate::profile::{NetworkArgs, Profile};
-use crate::sending::{self, Draft};
+use crate::sending::{Draft, Settled};
 use crate::session::Session;
 use crate::{files, keygen};
 
@@ -35,10 +35,10 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<()> {
-        self.network.session(async |session| self.enrol(session, output).await).await
+        self.network.settle(output, async |session| self.enrol(session, output).await).await
     }
 
-    async fn enrol(&self, session: &Session, output: Output) -> Result<()> {
+    async fn enrol(&self, session: &Session, output: Output) -> Result<Settled> {
         let (operator_key, client_key) = (keygen::open(&self.key)?, keygen::open(&self.client_key.parse()?)?);
         let (member, operator) = (self.member, Sender::Operator(self.member));
         let (governance, name) =
@@ -63,7 +63,7 @@ impl Args {
             tokio::time::sleep(POLL_PERIOD).await;
         }
         let ask = Draft::new(operator, operator_key, Operation::SetStake { stake: self.stake, account });
-        sending::report(&ask.settle(session).await?, output)
+        ask.settle(session).await
     }
 
     /// Whether the money is there, and the node that answers is the member's own and is ready. A seat that its node
@@ -92,7 +92,7 @@ impl Args {
 }
 
 async fn create(session: &Session, draft: Draft) -> Result<u64> {
-    match draft.settle(session).await?.outcome() {
+    match draft.settle(session).await?.finish().outcome() {
         Outcome::Created(number) => Ok(*number),
         Outcome::Refused(refusal) => {
             bail!("the ledger refused: {refusal}; mend that, and enrol with a new client key")

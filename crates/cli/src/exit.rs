@@ -21,6 +21,11 @@ pub enum Unsettled {
         .0.display()
     )]
     Unknown(PathBuf),
+    /// The command failed without a receipt, and a request is stored under its idempotency key.
+    #[error(
+        "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
+    )]
+    Stored,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(
         "the batch was PARTLY paid: {made} of its {total} transfers; do not run it again, but put the refused \
@@ -40,7 +45,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         None if error.is::<clap::Error>() => (BAD_USAGE, "usage"),
         None => (1, "failed"),
         Some(Unsettled::Refused(_)) => (3, "refused"),
-        Some(Unsettled::Unknown(_)) => (4, "unknown"),
+        Some(Unsettled::Unknown(_) | Unsettled::Stored) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }
 }
@@ -83,6 +88,7 @@ fn reason_of_call(error: &Error) -> String {
         Error::Rejected { why: Rejection::Certificate, .. } => "certificate_rejected",
         Error::Rejected { why: Rejection::Scheme, .. } => "wrong_scheme",
         Error::SequenceTaken(_) => "sequence_taken",
+        Error::CalledOff(_) => "called_off",
         Error::Trust(error) => reason_of_trust(error),
         Error::UnknownDigest { .. } => "unknown_digest",
         Error::Usage(_) => "malformed",

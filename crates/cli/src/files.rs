@@ -123,7 +123,7 @@ impl Write for Draft<'_> {
     }
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
@@ -152,4 +152,12 @@ fn write(file: io::Result<File>, content: &[u8]) -> io::Result<()> {
 /// Bytes are written in base64, as the JSON API writes them, so that what `curl` saves can be read too.
 pub fn to_field(bytes: &[u8]) -> String {
     BASE64_STANDARD.encode(bytes)
+}
+
+/// Makes a file that did not exist, and returns once it would outlive a power loss.
+pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    write(File::create_new(path), text.as_bytes())
+        .and_then(|()| File::open(folder_of(path))?.sync_all())
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -27,6 +27,7 @@ mod paying;
 mod profile;
 mod reading;
 mod receipt;
+mod seen;
 mod sending;
 mod session;
 mod signed_file;
@@ -183,6 +184,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
+            let error = sending::doubt_if_key_is_used(error, Cli::command());
             output.fail(&error);
             ExitCode::from(exit::status(&error).0)
         }

@@ -57,6 +57,10 @@ pub struct Profile {
     pub client: Option<ClientId>,
     /// A file, or a `pkcs11:` URI.
     pub key: Option<String>,
+    /// Where idempotency keys are remembered. It is beside the profile whatever the options say, since a rerun that
+    /// looked elsewhere would pay again.
+    #[serde(skip)]
+    pub outbox: Option<PathBuf>,
 }
 
 impl NetworkArgs {
@@ -93,6 +97,10 @@ impl NetworkArgs {
     }
 }
 
+pub fn outbox_beside(profile: &Path) -> PathBuf {
+    profile.with_file_name("outbox")
+}
+
 impl Profile {
     pub fn read(path: &Path) -> Result<Self> {
         let mut profile: Self = toml::from_slice(&files::read(path)?)
@@ -107,6 +115,7 @@ impl Profile {
             Some(Location::Module(_)) if owner::is_assumed() => profile.key = None,
             _ => {}
         }
+        profile.outbox = Some(outbox_beside(path));
         profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
         Ok(profile)
     }

@@ -60,9 +60,7 @@ impl Command {
                         .context("the receipt is NOT verified")?;
                 let verified = match offline {
                     true => verify(receipt, &saved_light_client(&network.profile()?)?.context(NO_TRUST)?),
-                    false => {
-                        network.session(async |session| verify_online(receipt, session, output).await).await
-                    }
+                    false => network.session(async |session| verify_online(receipt, session).await).await,
                 };
                 verified.context("the receipt is NOT verified")?
             }
@@ -87,14 +85,15 @@ fn is_true(receipt: &Receipt, field: &str, value: &Value) -> bool {
 
 fn verify(receipt: Receipt, light_client: &LightClient) -> Result<Receipt> {
     receipt.verify(&light_client.verify(&receipt.commit_proof, now())?)?;
-    Ok(receipt)
+    Ok(Receipt { commit_proof: light_client.relied_on(receipt.commit_proof), ..receipt })
 }
 
-async fn verify_online(receipt: Receipt, session: &Session, output: Output) -> Result<Receipt> {
-    match session.client.refresh(session.timeout).await {
-        Err(Error::Unknown { .. }) => output.remark("No node answered, so a later close would go unnoticed."),
-        refreshed => refreshed?,
-    }
+async fn verify_online(receipt: Receipt, session: &Session) -> Result<Receipt> {
+    let unheard = "a later close would go unnoticed; to judge by the trust file as it stands, give --offline";
+    session.client.refresh(session.timeout).await.map_err(|error| match error {
+        Error::Unknown { .. } => anyhow::Error::from(error).context(unheard),
+        _ => error.into(),
+    })?;
     let light_client = session.client.network().light_client();
     let Err(TrustError::Retired { proven }) = light_client.verify(&receipt.commit_proof, now()) else {
         return verify(receipt, &light_client);

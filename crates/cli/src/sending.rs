@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use clap::FromArgMatches;
 use epochal_client::{Error, Outbox, Sequences, Signer, SigningKey, VerifiedReceipt};
 use epochal_keys::Location;
 use epochal_protocol::{
@@ -13,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::exit::{self, Unsettled};
 use crate::output::{self, Output};
-use crate::profile::NetworkArgs;
+use crate::profile::{self, NetworkArgs};
 use crate::session::{Session, saved_light_client};
 use crate::values::parse_deadline;
 use crate::{files, keygen, receipt, signed_file};
@@ -95,7 +96,7 @@ impl SigningArgs {
                 }
                 None => draft.settle(session).await,
             };
-            return report(&self.network.session(settle).await?, output);
+            return self.network.settle(output, settle).await;
         };
         let request = match (self.known_network()?, self.sequence) {
             (Some(network), Some(sequence)) => draft.sign(network, sequence)?,
@@ -106,7 +107,7 @@ impl SigningArgs {
             }
             (_, None) => self.network.session(async |session| draft.sign_for_later(session).await).await?,
         };
-        write_request(path, &request)?;
+        files::write_json(path, &request_file(&request))?;
         let text = format!(
             "Signed: {}\nSend it with `epochal submit {}`",
             output::summary(&request),
@@ -122,6 +123,21 @@ impl SigningArgs {
                 .map(|light_client| light_client.latest().network)),
         }
     }
+}
+
+/// Status 1 tells a script that it may pay again. But a command with an idempotency key can fail long before it looks at
+/// what an earlier run sent. So this judges the failure of the whole command line.
+pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> anyhow::Error {
+    let is_decided = error.is::<Unsettled>()
+        || matches!(exit::reason(&error).as_deref(), Some("called_off" | "idempotency_key_reused"));
+    let is_used = || {
+        let matches = command.try_get_matches().ok()?;
+        let leaf = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1)).last()?;
+        let key = leaf.try_get_one::<String>("idempotency_key").ok()??;
+        let path = NetworkArgs::from_arg_matches(leaf).ok()?.profile_path()?;
+        Some(Outbox::may_have_used(&profile::outbox_beside(&path), key))
+    };
+    if !is_decided && is_used() == Some(true) { error.context(Unsettled::Stored) } else { error }
 }
 
 /// Without one, two like payments that raced for a sequence would be taken for the same.
@@ -150,8 +166,8 @@ impl Draft {
         Self { idempotency_key: Some(idempotency_key), ..self }
     }
 
-    /// Signs again only when a receipt shows that the sequence went to something else.
-    pub async fn settle(&self, session: &Session) -> Result<VerifiedReceipt> {
+    /// Signs again only when a receipt shows that the sequence went to something else, and not to a void.
+    pub async fn settle(&self, session: &Session) -> Result<Settled> {
         let mut lost = None;
         for _ in 0..MAX_RACES {
             let request = self.sign_next(session, lost.as_ref()).await?;
@@ -172,7 +188,7 @@ impl Draft {
     /// so it takes a [`Signer`], whose requests cannot be mistaken for earlier ones.
     async fn sign_next(&self, session: &Session, lost: Option<&Request>) -> Result<Request> {
         let Self { operation, deadline, .. } = self;
-        let outbox = self.outbox(session);
+        let outbox = self.outbox(session)?;
         if let Some(key) = &self.idempotency_key {
             return Ok(outbox
                 .request(&session.client, key, operation, *deadline, lost, session.timeout)
@@ -191,7 +207,7 @@ impl Draft {
             return self.sign_next(session, None).await;
         }
         let used = self.used_sequences(session).await?;
-        Ok(self.outbox(session).sign_for_later(&self.operation, self.deadline, used)?)
+        Ok(self.outbox(session)?.sign_for_later(&self.operation, self.deadline, used)?)
     }
 
     async fn used_sequences(&self, session: &Session) -> Result<Sequences> {
@@ -201,13 +217,16 @@ impl Draft {
         })
     }
 
-    fn outbox(&self, session: &Session) -> Outbox {
-        Outbox::new(
-            &session.folder().join("outbox"),
-            session.client.network().id(),
-            self.key.clone(),
-            self.sender,
-        )
+    fn outbox(&self, session: &Session) -> Result<Outbox> {
+        let folder = match (&session.outbox, &self.idempotency_key) {
+            (Some(folder), _) => folder.clone(),
+            // It then only reserves sequences, and to miss a reservation costs no more than a race.
+            (None, None) => session.folder().join("outbox"),
+            (None, Some(_)) => bail!(
+                "nothing was signed; an idempotency key is remembered beside the profile, so give one with --profile"
+            ),
+        };
+        Ok(Outbox::new(&folder, session.client.network().id(), self.key.clone(), self.sender))
     }
 
     /// Signs under a sequence that the user chose. Repeating the command makes the same bytes, and so is a resend.
@@ -217,31 +236,79 @@ impl Draft {
     }
 }
 
-/// The request is on disk for as long as its outcome is unknown, even if this process is killed.
-async fn keep_and_submit(session: &Session, request: &Request) -> Result<VerifiedReceipt> {
-    let name =
-        format!("unsettled-{}-{}-{}.json", request.id().sender, request.id().sequence, std::process::id());
-    let path = session.folder().join(name.replace(':', ""));
-    write_request(&path, request)?;
-    let result = submit(session, request, &path).await;
-    if result.as_ref().err().and_then(exit::kept_request).is_none() {
-        // A leftover is harmless: sending it again changes nothing.
-        let _ = std::fs::remove_file(&path);
+impl NetworkArgs {
+    /// A session whose work ends with a request's receipt. Once there is one, nothing else decides the exit status.
+    pub async fn settle(
+        &self,
+        output: Output,
+        work: impl AsyncFnOnce(&Session) -> Result<Settled>,
+    ) -> Result<()> {
+        let session = Session::open(self.profile()?, self.timeout).await?;
+        let settled = match work(&session).await {
+            Ok(settled) => settled,
+            Err(error) => return session.close(Err(error)),
+        };
+        if let Err(error) = session.save_progress() {
+            output.remark(format_args!("Later commands may not know of this one: {error:#}"));
+        }
+        // The receipt may be of either history.
+        session.stop_on_conflict().context(Unsettled::Unknown(settled.kept_at.clone()))?;
+        match receipt::show(&settled.saved.receipt(), output) {
+            Ok(()) => verdict(&settled.finish(), output),
+            Err(error) => {
+                let file = settled.kept_at.display();
+                output.remark(format_args!(
+                    "The receipt was not shown ({error}). `epochal submit {file}` gives it."
+                ));
+                verdict(&settled.saved, output)
+            }
+        }
     }
-    result
+}
+
+/// A receipt that has not been shown yet. Until then, its request's file is the only trace of it.
+pub struct Settled {
+    saved: VerifiedReceipt,
+    kept_at: PathBuf,
+    /// Whether this command wrote the file, and not the user.
+    is_temporary: bool,
+}
+
+impl Settled {
+    pub fn finish(self) -> VerifiedReceipt {
+        if self.is_temporary {
+            // A leftover is harmless: sending it again changes nothing.
+            let _ = std::fs::remove_file(&self.kept_at);
+        }
+        self.saved
+    }
+}
+
+/// The request is on disk until its outcome has been shown, even if this process is killed or the power fails.
+async fn keep_and_submit(session: &Session, request: &Request) -> Result<Settled> {
+    // Neither a sequence nor a process id tells two commands apart.
+    let RequestId { sender, sequence } = request.id();
+    let name = format!("unsettled-{sender}-{sequence}-{:016x}.json", keygen::rng().next_u64());
+    let kept_at = session.folder().join(name.replace(':', ""));
+    files::create_json(&kept_at, &request_file(request)).context("nothing was sent")?;
+    let result = submit(session, request, &kept_at).await;
+    if result.as_ref().is_err_and(|error| exit::kept_request(error).is_none()) {
+        let _ = std::fs::remove_file(&kept_at);
+    }
+    Ok(Settled { saved: result?, kept_at, is_temporary: true })
 }
 
 /// Only a receipt ends the doubt. A validator that declines a request has its bytes, and may have passed them on.
 async fn submit(session: &Session, request: &Request, kept_at: &Path) -> Result<VerifiedReceipt> {
     match session.client.submit(request, session.timeout).await {
         Ok(saved) => Ok(saved),
-        Err(taken @ Error::SequenceTaken(_)) => Err(taken.into()),
+        Err(taken @ (Error::SequenceTaken(_) | Error::CalledOff(_))) => Err(taken.into()),
         Err(error) => Err(error).context(Unsettled::Unknown(kept_at.into())),
     }
 }
 
-fn write_request(path: &Path, request: &Request) -> Result<()> {
-    files::write_json(path, &json!({ "says": request, "request": files::to_field(request.bytes()) }))
+fn request_file(request: &Request) -> Value {
+    json!({ "says": request, "request": files::to_field(request.bytes()) })
 }
 
 fn read_request(path: &Path) -> Result<Request> {
@@ -250,8 +317,7 @@ fn read_request(path: &Path) -> Result<Request> {
         .context("nothing was sent")
 }
 
-pub fn report(saved: &VerifiedReceipt, output: Output) -> Result<()> {
-    receipt::show(&saved.receipt(), output)?;
+fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
     if saved.outcome() == &Outcome::Approvals(1) {
         output
             .remark(format_args!("The others can run `epochal governor approve {}`.", saved.entry.position));
@@ -279,10 +345,16 @@ pub struct SubmitArgs {
 impl SubmitArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let request = read_request(&self.file)?;
-        report(
-            &self.network.session(async |session| submit(session, &request, &self.file).await).await?,
-            output,
-        )
+        let resend = async |session: &Session| {
+            let saved = submit(session, &request, &self.file).await?;
+            Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false })
+        };
+        // It may have been sent before, so a failure even to connect leaves it in doubt.
+        self.network.settle(output, resend).await.map_err(|error| {
+            let is_decided = error.is::<Unsettled>()
+                || matches!(error.downcast_ref(), Some(Error::SequenceTaken(_) | Error::CalledOff(_)));
+            if is_decided { error } else { error.context(Unsettled::Unknown(self.file.clone())) }
+        })
     }
 }
 
@@ -304,6 +376,6 @@ impl VoidArgs {
         let void = async |session: &Session| {
             keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?).await
         };
-        report(&self.network.session(void).await?, output)
+        self.network.settle(output, void).await
     }
 }

@@ -1,18 +1,19 @@
 //! One command's use of a network. What it learns is kept beside the trust file, so that neither trust nor
 //! reads go backwards from one command to the next.
 
-use std::fs;
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use epochal_client::{Client, Network, Options, trust_file};
-use epochal_protocol::{Hash, LightClient, NetworkId, Position, PublicKey, Time, TrustError};
+use epochal_protocol::{Epoch, Hash, LightClient, PublicKey, Time, TrustError};
 use epochal_replica::Status;
 
+use crate::evidence;
 use crate::exit::{self, Unsettled};
 use crate::profile::{NetworkArgs, Profile};
-use crate::{evidence, files};
+use crate::seen::SeenFile;
 
 /// How long to wait for a node that is behind, before asking for its status again.
 const STATUS_RETRY: Duration = Duration::from_millis(50);
@@ -20,7 +21,11 @@ const STATUS_RETRY: Duration = Duration::from_millis(50);
 pub struct Session {
     pub client: Client,
     pub timeout: Duration,
+    /// Where idempotency keys are remembered, if there is a profile.
+    pub outbox: Option<PathBuf>,
     trust_file: Option<PathBuf>,
+    /// The latest checkpoint's epoch when this command last saved its trust.
+    saved_trust: Cell<Option<Epoch>>,
 }
 
 impl NetworkArgs {
@@ -41,9 +46,14 @@ impl Session {
         let session = Self {
             client: Client::new(network, endpoints, options),
             timeout,
+            outbox: profile.outbox,
             trust_file: profile.trust_file,
+            saved_trust: Cell::default(),
         };
-        session.client.has_seen(session.seen_before());
+        // A file that cannot be read stops no payment. A read fails on it before it shows anything.
+        if let Some(Ok(seen)) = session.seen_file().map(|file| file.read()) {
+            session.client.resume(seen);
+        }
         Ok(session)
     }
 
@@ -55,7 +65,8 @@ impl Session {
         timeout: Duration,
     ) -> Result<Self> {
         let network = Network::discover_with(digest, &endpoints, &options).await?;
-        Ok(Self { client: Client::new(network, endpoints, options), timeout, trust_file: None })
+        let client = Client::new(network, endpoints, options);
+        Ok(Self { client, timeout, outbox: None, trust_file: None, saved_trust: Cell::default() })
     }
 
     /// The number of the governor that has this key. It is a node's word, but no two governors have the same key, so
@@ -101,9 +112,19 @@ impl Session {
     }
 
     fn keep_and_check_trust<T>(self, result: Result<T>) -> Result<T> {
+        let kept = self.save_progress();
+        self.stop_on_conflict()?;
+        match self.client.network().light_client().check(epochal_client::now()) {
+            Err(expired) if result.is_err() => Err(expired).context(EXPIRED),
+            _ => result.and_then(|value| kept.map(|()| value)),
+        }
+    }
+
+    /// Fails if trust has met a conflict, once the evidence is saved.
+    pub fn stop_on_conflict(&self) -> Result<()> {
         let light_client = self.client.network().light_client();
-        let kept = self.keep(&light_client);
         if let Err(TrustError::Conflict(conflict)) = light_client.check(Time(0)) {
+            let _ = self.keep(&light_client);
             let path = evidence::save_conflict(&conflict, self.folder())?;
             let advice = format!(
                 "stopped, with evidence in {}; go on with `epochal trust renew DIGEST`",
@@ -111,10 +132,24 @@ impl Session {
             );
             return Err(TrustError::Conflict(conflict)).context(advice);
         }
-        match light_client.check(epochal_client::now()) {
-            Err(expired) if result.is_err() => Err(expired).context(EXPIRED),
-            _ => result.and_then(|value| kept.map(|()| value)),
+        Ok(())
+    }
+
+    /// Saves the trust and the position. Call it before showing what was read, since whoever sees that may at once
+    /// run another command.
+    pub fn save_progress(&self) -> Result<()> {
+        let light_client = self.client.network().light_client();
+        let latest = Some(light_client.latest().epoch());
+        let seen = self.seen_file().map_or(Ok(()), |file| file.raise(self.client.verified()));
+        if self.saved_trust.get() != latest {
+            self.keep(&light_client)?;
+            self.saved_trust.set(latest);
         }
+        seen
+    }
+
+    fn seen_file(&self) -> Option<SeenFile> {
+        Some(SeenFile::beside(self.trust_file.as_deref()?, self.client.network().id()))
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {
@@ -131,18 +166,7 @@ impl Session {
             trust_file::save(light_client, path)
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        if self.client.seen() > self.seen_before() {
-            files::write_json(&seen_file(path), &(self.client.network().id(), self.client.seen()))?;
-        }
         Ok(())
-    }
-
-    fn seen_before(&self) -> Position {
-        let bytes = self.trust_file.as_deref().and_then(|path| fs::read(seen_file(path)).ok());
-        match bytes.and_then(|bytes| serde_json::from_slice::<(NetworkId, Position)>(&bytes).ok()) {
-            Some((network, position)) if network == self.client.network().id() => position,
-            _ => Position(0),
-        }
     }
 }
 
@@ -159,8 +183,4 @@ pub fn saved_light_client(profile: &Profile) -> Result<Option<LightClient>> {
     let path = profile.trust_file.as_deref().filter(|path| path.exists());
     path.map(|path| trust_file::load(path).with_context(|| format!("cannot use {}", path.display())))
         .transpose()
-}
-
-pub fn seen_file(trust_file: &Path) -> PathBuf {
-    trust_file.with_extension("seen")
 }

@@ -1,10 +1,10 @@
 //! `epochal statement` and `epochal feed`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use epochal_client::{FeedItem, Lines};
 use epochal_protocol::{
-    AccountId, AccountStatement, ClientId, CurrencyStatus, Line, Mark, Movement, MovementKind, Position,
-    Reference, Time,
+    AccountId, AccountStatement, ClientId, CurrencyStatus, Line, Mark, Movement, MovementKind, NotCovered,
+    Position, Reference, Time,
 };
 use serde_json::json;
 
@@ -21,7 +21,7 @@ const COLUMNS: &str = "position,time,kind,other_account,reference,hold,amount,ch
 pub struct Args {
     #[arg(value_parser = AccountId::parse)]
     account: AccountId,
-    /// Only the lines from this date or time on, in UTC: 2027-01-31, or 2027-01-31T17:00:00Z
+    /// Only the lines from this date or time on: 2027-01-31 in UTC, or 2027-01-31T18:00:00+01:00
     #[arg(long, value_name = "WHEN", value_parser = parse_time)]
     since: Option<Time>,
     /// Only the lines before this date or time, such as a day's cut-off. The closing balance is as of then
@@ -57,17 +57,29 @@ impl Args {
         }
     }
 
-    async fn print_period(&self, Session { client, timeout, .. }: &Session, printer: &Printer) -> Result<()> {
-        // It is read first, so that the statement has every line up to this time.
-        let now = client.commit_proof(*timeout).await?.ledger_head().context("it commits nothing")?.time;
-        let (since, until) = (self.since.unwrap_or_default(), self.until.unwrap_or(Time::NEVER));
-        let whole = client.proved_statement(self.account, self.after.unwrap_or_default(), *timeout).await?;
-        let AccountStatement { opening, lines, closing, mark } = whole.between(since, until);
+    async fn print_period(
+        &self,
+        session @ Session { client, timeout, .. }: &Session,
+        printer: &Printer,
+    ) -> Result<()> {
+        let mut period =
+            client.proved_statement(self.account, self.after.unwrap_or_default(), *timeout).await?;
+        session.save_progress()?;
+        let now = period.time;
+        // CSV has no place to say that a closing balance is only that of the day so far.
+        let is_final = self.until.is_some_and(|until| until.0.saturating_sub(1) <= now.0);
+        ensure!(is_final || self.until.is_none() || !self.csv, NotCovered::NotOver);
+        if let Some(until) = self.until.filter(|_| is_final) {
+            period = period.before(until)?;
+        }
+        if let Some(since) = self.since {
+            period = period.since(since)?;
+        }
+        let AccountStatement { opening, lines, closing, mark, .. } = period;
 
         printer.heading()?;
         printer.total("opening", opening)?;
         lines.iter().try_for_each(|line| printer.line(line))?;
-        let is_final = until <= now;
         let summary = json!({
             "opening_balance": opening, "closing_balance": closing, "currency": printer.currency.currency,
             "lines": lines.len(), "mark": mark, "final": is_final,
@@ -87,12 +99,13 @@ impl Args {
 
     async fn print_selection(
         &self,
-        Session { client, timeout, .. }: &Session,
+        session @ Session { client, timeout, .. }: &Session,
         printer: &Printer,
     ) -> Result<()> {
         let id = self.account;
         let reading = client.balance(id, *timeout).await?;
         let balance = reading.account.with_context(|| format!("there is no account {id}"))?.balance;
+        session.save_progress()?;
         let (mut next, mut count) = (Some(self.from.unwrap_or(Position(1))), 0);
         printer.heading()?;
         while let Some(from) = next.filter(|from| *from <= reading.position) {
@@ -228,7 +241,7 @@ impl FeedArgs {
 
     async fn print(
         &self,
-        Session { client, timeout, .. }: &Session,
+        session @ Session { client, timeout, .. }: &Session,
         owner: ClientId,
         output: Output,
     ) -> Result<()> {
@@ -239,6 +252,7 @@ impl FeedArgs {
             if items.is_empty() {
                 break;
             }
+            session.save_progress()?;
             items.iter().try_for_each(|item| output.show(item, feed_line(item)))?;
         }
         output.remark(format_args!("To go on from here, give --from {}", feed.position()));

@@ -12,7 +12,8 @@ use serde_json::json;
 use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
-use crate::session::{Session, saved_light_client, seen_file};
+use crate::seen::SeenFile;
+use crate::session::{Session, saved_light_client};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -63,12 +64,13 @@ impl Command {
                 let old = saved_light_client(&profile).ok().flatten();
                 let (_, light_client) =
                     fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;
-                let is_same = old.is_none_or(|old| old.latest().network == light_client.latest().network);
+                let is_same =
+                    old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
+                // This comes first, since a rerun after a crash needs the old trust to judge by.
+                SeenFile::beside(&path, light_client.latest().network).renew(old.as_ref(), &light_client)?;
                 trust_file::save(&light_client, &path)
                     .with_context(|| format!("cannot write {}", path.display()))?;
-                // What was seen may have been part of a rival history.
-                let _ = std::fs::remove_file(seen_file(&path));
                 light_client
             }
         };

@@ -87,16 +87,52 @@ impl Session {
     }
 }
 
-/// Reads a date, which stands for its first moment, or a date and time. Both are in UTC.
+/// Reads a date, which stands for its first moment, or a date and time. It is in UTC unless it ends with an offset.
 pub fn parse_time(text: &str) -> Result<Time, String> {
-    let time = humantime::parse_rfc3339_weak(text)
-        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
-    let time =
-        time.map_err(|_| format!("`{text}` is not a time; write 2027-01-31 or 2027-01-31T17:00:00Z"))?;
-    Ok(Time(0) + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    microseconds_since_1970(text).map(|micros| Time(micros.max(0).unsigned_abs())).ok_or_else(|| {
+        format!("`{text}` is not a time; write 2027-01-31, 2027-01-31T17:00:00Z or 2027-01-31T18:00:00+01:00")
+    })
+}
+
+fn microseconds_since_1970(text: &str) -> Option<i64> {
+    let (date, rest) = text.split_at_checked("2027-01-31".len())?;
+    let clock = if rest.is_empty() { "00:00:00" } else { rest.strip_prefix(['T', ' '])? };
+    // The library skips some zones unread, so it is given none.
+    let is_of_zone = |c: char| !(c.is_ascii_digit() || c == ':' || c == '.');
+    let (clock, zone) = clock.split_at(clock.find(is_of_zone).unwrap_or(clock.len()));
+    let local =
+        humantime::parse_rfc3339(&format!("{date}T{clock}Z")).ok()?.duration_since(UNIX_EPOCH).ok()?;
+    let minutes_ahead = match *zone.as_bytes() {
+        [] | [b'Z'] => 0,
+        [
+            sign @ (b'+' | b'-'),
+            h1 @ b'0'..=b'2',
+            h2 @ b'0'..=b'9',
+            b':',
+            m1 @ b'0'..=b'5',
+            m2 @ b'0'..=b'9',
+        ] => {
+            let number = |tens: u8, ones: u8| i64::from((tens - b'0') * 10 + (ones - b'0'));
+            (number(h1, h2) * 60 + number(m1, m2)) * if sign == b'+' { 1 } else { -1 }
+        }
+        _ => return None,
+    };
+    Some(i64::try_from(local.as_micros()).ok()? - minutes_ahead * 60_000_000)
 }
 
 /// Reads a time, or a duration from now.
 pub fn parse_deadline(text: &str) -> Result<Time, String> {
     humantime::parse_duration(text).map(|span| epochal_client::now() + span).or_else(|_| parse_time(text))
+}
+
+#[test]
+fn an_offset_is_applied_and_any_other_ending_is_refused() {
+    let utc = parse_time("2027-01-31T17:00:00.5Z").unwrap();
+    for same in ["T19:00:00.5+02:00", " 11:30:00.500000000-05:30", "T17:00:00.5", "T17:00:00.5+00:00"] {
+        assert_eq!(parse_time(&format!("2027-01-31{same}")), Ok(utc), "{same}");
+    }
+    assert_eq!(parse_time("2027-02-01T01:00:00+01:00"), parse_time("2027-02-01"));
+    for ending in ["+0200", "+02", "+ab:cd", "+02:00Z", "Z+02:00", " CET", "+02:60"] {
+        assert!(parse_time(&format!("2027-01-31T17:00:00.5{ending}")).is_err(), "{ending}");
+    }
 }

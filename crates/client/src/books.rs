@@ -99,7 +99,7 @@ impl Client {
 
     /// All of an account's lines after a mark, with proof that none is missing and that every balance is true.
     ///
-    /// Cut a business day out of it with [`AccountStatement::between`], and keep that day's mark for the next call.
+    /// Cut a business day out of it with [`AccountStatement::before`], and keep that day's mark for the next call.
     /// `Mark::default()` reads the account's whole history. `deadline` applies to each page.
     pub async fn proved_statement(
         &self,
@@ -107,8 +107,7 @@ impl Client {
         since: Mark,
         deadline: Duration,
     ) -> Result<AccountStatement, StatementError> {
-        self.has_seen(since.position);
-        let reading = self.balance(id, deadline).await?;
+        let (reading, _) = self.read(id, since.position, deadline).await?;
         let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
         let (mut lines, mut next) = (Vec::new(), Some(since.position.next()));
         while let Some(from) = next.filter(|from| *from <= reading.position) {
@@ -116,6 +115,6 @@ impl Client {
             lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
             next = page.next;
         }
-        Ok(AccountStatement::prove(&account, reading.position, since, lines)?)
+        Ok(AccountStatement::prove(&account, reading.position, reading.time, since, lines)?)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochal_api::problem::Code;
 use epochal_api::{GetLogRequest, GetReceiptRequest, GetStatementRequest, GetStatusRequest, StatusResponse};
 use epochal_protocol::{
-    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, Line, LogPage, Position, Posting,
+    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, Line, LogPage, Operation, Position, Posting,
     ProvedEntries, Receipt, Reference, Request, RequestId, Sender, codec, lines_of, state_tree,
 };
 use tokio::time::timeout;
@@ -23,9 +23,9 @@ use crate::transport::reads::Read;
 use crate::transport::submissions::Submission;
 use crate::transport::unary;
 use crate::trust::cross_check;
-use crate::trust::verifier::Verifier;
+use crate::trust::verifier::{Seen, Verifier};
 use crate::verified::Run;
-use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt, limits};
+use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt};
 
 /// One service's access to the network.
 ///
@@ -56,7 +56,8 @@ pub struct Lines {
 impl Client {
     /// Endpoints are `http://host:port` or `https://host:port`.
     pub fn new(network: Network, endpoints: Vec<String>, options: Options) -> Self {
-        let (verifier, pool) = (Arc::new(Verifier::new(network)), Arc::new(Pool::new(options)));
+        let pool = Arc::new(Pool::new(options));
+        let verifier = Arc::new(Verifier::new(network, pool.clone()));
         let submissions = Pipeline::new(verifier.clone(), pool.clone());
         let reads = Pipeline::new(verifier.clone(), pool.clone());
         let client = Self(Arc::new(Shared { verifier, pool, submissions, reads }));
@@ -81,9 +82,23 @@ impl Client {
         self.0.verifier.seen()
     }
 
-    /// Raises [`Self::seen`], to carry it across a restart or over from another client.
+    /// Raises [`Self::seen`] for good, to a position that the caller knows the log to have reached.
     pub fn has_seen(&self, position: Position) {
         self.0.verifier.has_seen(position);
+    }
+
+    /// What to save for [`Self::resume`].
+    pub fn verified(&self) -> Seen {
+        self.0.verifier.verified()
+    }
+
+    /// As [`Self::has_seen`], except that a position which a checkpoint later shows to be forged is disregarded.
+    pub fn resume(&self, seen: Seen) {
+        self.0.verifier.resume(seen);
+    }
+
+    pub(crate) fn has_verified(&self, position: Position) {
+        self.0.verifier.has_verified(position);
     }
 
     /// How flow control stands for submissions: the backlog, the timeout, and each stream's credit and health.
@@ -131,6 +146,11 @@ impl Client {
         let saved = self.0.submissions.call(submission, route, deadline).await?;
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
+            Some((logged, _))
+                if logged.operation() == Operation::Void && request.operation() != Operation::Void =>
+            {
+                Err(Error::CalledOff(Box::new(saved)))
+            }
             _ => Err(Error::SequenceTaken(Box::new(saved))),
         }
     }
@@ -150,9 +170,10 @@ impl Client {
                 .map_err(|error| error.excused_if(answer.position < seen.0))?;
             let Receipt { entry, proof, commit_proof } = codec::decode(&answer.receipt)?;
             let head = self.0.verifier.verify(&commit_proof, &connection).await?;
+            let commit_proof = self.network().current().relied_on(commit_proof);
             let run = Run::verify(ProvedEntries { entries: vec![entry], proof }, commit_proof, &head)?;
             let saved = run.receipt(0, id)?;
-            self.has_seen(head.position);
+            self.has_verified(head.position);
             Ok(saved)
         };
         match self.ask(deadline, attempt).await {
@@ -164,24 +185,34 @@ impl Client {
 
     /// A proved balance, no older than anything that this client had verified when it was called.
     pub async fn balance(&self, account: AccountId, deadline: Duration) -> Result<VerifiedBalance, Error> {
-        if state_tree::address_of(account).is_none() {
-            return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
-        }
-        Ok(self.read(account, deadline).await?.0)
+        Ok(self.read(account, Position(0), deadline).await?.0)
     }
 
     /// A verified commit proof of the whole ledger, no older than anything that this client has verified.
     pub async fn commit_proof(&self, deadline: Duration) -> Result<CommitProof, Error> {
-        Ok(self.read(AccountId(0), deadline).await?.1)
+        self.commit_proof_from(Position(0), deadline).await
     }
 
-    async fn read(
+    /// The same, and no older than that position either. The position binds no later call, so it need not be trusted.
+    pub async fn commit_proof_from(
+        &self,
+        position: Position,
+        deadline: Duration,
+    ) -> Result<CommitProof, Error> {
+        Ok(self.read(AccountId(0), position, deadline).await?.1)
+    }
+
+    pub(crate) async fn read(
         &self,
         account: AccountId,
+        at_least: Position,
         deadline: Duration,
     ) -> Result<(VerifiedBalance, CommitProof), Error> {
+        if state_tree::address_of(account).is_none() {
+            return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
+        }
         self.keep_trust_fresh()?;
-        self.0.reads.call(Read { account, seen: self.seen() }, Route::Usual, deadline).await
+        self.0.reads.call(Read { account, seen: self.seen().max(at_least) }, Route::Usual, deadline).await
     }
 
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
@@ -198,7 +229,7 @@ impl Client {
             if limit > 0 {
                 proved.entries.truncate(limit as usize);
             }
-            self.has_seen(proved.entries[proved.entries.len() - 1].position);
+            self.has_verified(proved.entries[proved.entries.len() - 1].position);
             Ok(proved.entries)
         };
         Ok(self.ask(deadline, attempt).await?.0)
@@ -238,7 +269,7 @@ impl Client {
                     "the statement is older than was asked, or does not go on".into(),
                 ));
             }
-            self.has_seen(last.unwrap_or_default());
+            self.has_verified(last.unwrap_or_default());
             Ok(Lines { lines, through, next })
         };
         Ok(self.ask(deadline, attempt).await?.0)
@@ -315,20 +346,8 @@ impl Client {
 
     /// Starts a poll for checkpoints if one is due. It fails once trust has, since no answer could then be verified.
     fn keep_trust_fresh(&self) -> Result<(), Error> {
-        let (network, now) = (self.network(), tokio::time::Instant::now());
-        network.check_trust()?;
-        if !network.polls().is_due(now) {
-            return Ok(());
-        }
-        let all = self.0.pool.endpoints();
-        if !all.is_empty()
-            && let Some(nth) = network.polls().claim(now)
-        {
-            let turn = all.iter().cycle().skip(nth * limits::POLL_WIDTH % all.len());
-            let some = turn.take(limits::POLL_WIDTH.min(all.len())).cloned().collect();
-            let (network, access) = (network.clone(), self.0.pool.access().clone());
-            tokio::spawn(async move { cross_check::poll(&network, some, &access).await });
-        }
+        self.network().check_trust()?;
+        self.0.verifier.poll_if_due();
         Ok(())
     }
 }

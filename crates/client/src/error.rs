@@ -52,6 +52,9 @@ pub enum Error {
         .0.entry.position
     )]
     SequenceTaken(Box<VerifiedReceipt>),
+    /// Final: a void got the sequence, which calls the request off. The receipt is the void's. Do not sign it again.
+    #[error("it was called off: its sequence was voided at position {}, so it will never settle", .0.entry.position)]
+    CalledOff(Box<VerifiedReceipt>),
     /// Trust has expired, or has met a conflict and holds the evidence. Every call fails until it is renewed.
     #[error(transparent)]
     Trust(#[from] TrustError),

@@ -99,7 +99,7 @@ impl Feed {
             if answer.position < seen.0 {
                 return Err(AttemptError::Invalid("the feed is older than was asked".into()));
             }
-            notices.last().inspect(|last| client.has_seen(last.receipt.entry.position));
+            notices.last().inspect(|last| client.has_verified(last.receipt.entry.position));
             Ok(notices)
         });
         Ok(fetched.await?.0)

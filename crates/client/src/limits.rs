@@ -30,10 +30,13 @@ pub const SECOND_OPINIONS: usize = 2;
 pub const SECOND_OPINION_TIMEOUT: Duration = ms(500);
 /// Commit proofs whose verification is remembered.
 pub const COMMIT_PROOFS: usize = 512;
-/// How many validators are asked for their checkpoints, how often, and how long the slower ones are awaited.
+/// How many validators are asked for their checkpoints, how often, and how long the rest are awaited once most have
+/// answered.
 pub const POLL_WIDTH: usize = 7;
 pub const POLL_GAP: Duration = ms(5_000);
 pub const POLL_GRACE: Duration = ms(200);
+/// Nothing is believed on a poll that began longer ago than this.
+pub const POLL_STALE: Duration = ms(30_000);
 /// Endpoints that are asked at once for a first checkpoint, and the time that each gets.
 pub const DISCOVERY_WIDTH: usize = 16;
 pub const DISCOVERY_TIMEOUT: Duration = ms(15_000);

@@ -68,10 +68,22 @@ impl Outbox {
         Self { folder, network, key: key.into(), sender }
     }
 
+    /// Whether some sender's outbox under `folder` has a request under the key, or cannot be read. If not, nothing has
+    /// been sent under that key.
+    pub fn may_have_used(folder: &Path, idempotency_key: &str) -> bool {
+        let Ok(name) = file_name(idempotency_key) else { return false };
+        match fs::read_dir(folder) {
+            Ok(mut senders) => senders.any(|sender| {
+                sender.and_then(|sender| fs::exists(sender.path().join(&name))).unwrap_or(true)
+            }),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
     /// Has the operation executed once, however often this is called with the same key, and returns its receipt.
     ///
-    /// A refusal by the ledger is as final as a payment: to try again, use a new key. `until` is the request's
-    /// [deadline](Signer::sign_until), of which the first call's counts. `timeout` applies to each call that this makes.
+    /// A refusal by the ledger is as final as a payment, and so is [`Error::CalledOff`]: to try again, use a new key.
+    /// `until` is the request's [deadline](Signer::sign_until), of which the first call's counts. `timeout` applies to each call that this makes.
     pub async fn submit(
         &self,
         client: &Client,
@@ -95,7 +107,8 @@ impl Outbox {
 
     /// The request that is stored under the key. If there is none, it is signed and stored first.
     ///
-    /// So it is if the stored one is `lost`. Pass a request there only once a receipt has given its sequence to another.
+    /// So it is if the stored one is `lost`, whose deadline then stays. Pass a request there only after
+    /// [`Error::SequenceTaken`].
     pub async fn request(
         &self,
         client: &Client,
@@ -106,11 +119,17 @@ impl Outbox {
         timeout: Duration,
     ) -> Result<Request, OutboxError> {
         let path = self.path_of(idempotency_key)?;
-        let stored = || match read(&path)?.map(|bytes| Request::parse(bytes.into())).transpose()? {
-            Some(request) if request.operation() != *operation => Err(OutboxError::KeyReused(request)),
-            request => Ok(request.filter(|request| Some(request) != lost)),
+        let until = lost.map_or(until, Request::deadline);
+        let stored = || {
+            let Some(bytes) = read(&path)? else { return Ok(None) };
+            let request = Request::parse(bytes.into())?;
+            if request.operation() != *operation {
+                return Err(OutboxError::KeyReused(request));
+            }
+            // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
+            File::open(&self.folder)?.sync_all()?;
+            Ok(Some(request).filter(|request| Some(request) != lost))
         };
-        // Whoever stored it may still be syncing it, so even this read takes the lock.
         if let Some(request) = self.locked(stored)? {
             return Ok(request);
         }
@@ -164,11 +183,7 @@ impl Outbox {
     }
 
     fn path_of(&self, idempotency_key: &str) -> Result<PathBuf, Malformed> {
-        if !(1..=MAX_KEY_BYTES).contains(&idempotency_key.len()) {
-            return Err(Malformed(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
-        }
-        let name: String = idempotency_key.bytes().map(|byte| format!("{byte:02x}")).collect();
-        Ok(self.folder.join(name + ".request"))
+        Ok(self.folder.join(file_name(idempotency_key)?))
     }
 
     fn locked<T>(&self, work: impl FnOnce() -> Result<T, OutboxError>) -> Result<T, OutboxError> {
@@ -197,6 +212,13 @@ impl Outbox {
         file.persist(path)?;
         File::open(&self.folder)?.sync_all()
     }
+}
+
+fn file_name(idempotency_key: &str) -> Result<String, Malformed> {
+    if !(1..=MAX_KEY_BYTES).contains(&idempotency_key.len()) {
+        return Err(Malformed(format!("an idempotency key takes 1 to {MAX_KEY_BYTES} bytes")));
+    }
+    Ok(idempotency_key.bytes().map(|byte| format!("{byte:02x}")).collect::<String>() + ".request")
 }
 
 /// The floor, so that gaps are filled, unless it is reserved. Of the sequences above it, only those from `next` on are

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::log_tree::{RangeProof, Subtree, cover};
 use epochal_protocol::{
     Account, CommitProof, Domain, Entry, Epoch, Hash, Invalid, LedgerHead, Outcome, Position, ProvedEntries,
-    Receipt, RequestId,
+    Receipt, RequestId, Time,
 };
 
 /// An account as it stood after the entry at `position`.
@@ -17,6 +17,8 @@ pub struct VerifiedBalance {
     pub epoch: Epoch,
     /// The last entry that it reflects.
     pub position: Position,
+    /// The ledger's time there. Every later entry has a later one.
+    pub time: Time,
     /// `None` if it is proved that there is no such account.
     pub account: Option<Account>,
 }

@@ -18,6 +18,20 @@ pub struct Mark {
     pub position: Position,
     /// How many lines the account had through that position.
     pub postings: u64,
+    /// The time of the last of those lines, or zero if there is none. Only a period that begins later can be cut from a
+    /// statement that starts here.
+    pub last_line: Time,
+}
+
+/// Why a period cannot be cut from a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotCovered {
+    /// The account has lines in the period, or after it, that lie before the mark from which the statement was read.
+    #[error("the mark lies inside the period or after it; give an earlier mark, or none")]
+    LateMark,
+    /// The account was read before the period ended, so it may have more lines in it.
+    #[error("the period is not over as far as the node has proved; ask again later, or ask another node")]
+    NotOver,
 }
 
 /// A statement in which the lines, their completeness and every balance are proved.
@@ -31,14 +45,24 @@ pub struct AccountStatement {
     pub closing: u64,
     /// Where it ends.
     pub mark: Mark,
+    /// Where it begins.
+    pub start: Mark,
+    /// No line after `mark` can have this time or an earlier one.
+    pub time: Time,
 }
 
 impl AccountStatement {
     /// Checks that `lines` are all that the account has after `since` and through `at`.
     ///
-    /// The caller must have verified `account` at position `at`, and the receipt of each line. It must have taken each
+    /// The caller must have verified `account` at position `at`, where the ledger's time is `time`, and the receipt of each line. It must have taken each
     /// entry's lines once, by [`lines_of`](crate::lines_of), from pages that do not overlap.
-    pub fn prove(account: &Account, at: Position, since: Mark, lines: Vec<Line>) -> Result<Self, Invalid> {
+    pub fn prove(
+        account: &Account,
+        at: Position,
+        time: Time,
+        since: Mark,
+        lines: Vec<Line>,
+    ) -> Result<Self, Invalid> {
         let is_within = |line: &Line| since.position < line.position && line.position <= at;
         let is_ordered = lines.is_sorted_by_key(|line| line.position) && lines.iter().all(is_within);
         require(is_ordered && since.position <= at, Invalid::Shape("the lines are not those of the period"))?;
@@ -51,40 +75,77 @@ impl AccountStatement {
             require(line.balance == balance, unbalanced)?;
             balance = u64::try_from(i128::from(balance) - line.change).or(Err(unbalanced))?;
         }
-        let mark = Mark { position: at, postings: account.postings };
-        Ok(Self { opening: balance, lines, closing: account.balance, mark })
+        let last_line = lines.last().map_or(since.last_line, |line| line.time);
+        let mark = Mark { position: at, postings: account.postings, last_line };
+        Ok(Self { opening: balance, lines, closing: account.balance, mark, start: since, time })
     }
 
-    /// The part from `since` and before `until`. With a cut-off as `until`, the closing balance is that day's.
-    #[must_use]
-    pub fn between(mut self, since: Time, until: Time) -> Self {
+    /// The part from `since` and before `until`. Fails unless the statement covers all of that period.
+    pub fn between(self, since: Time, until: Time) -> Result<Self, NotCovered> {
+        self.before(until)?.since(since)
+    }
+
+    /// The part before `until`. With a cut-off as that, the closing balance is that day's.
+    pub fn before(mut self, until: Time) -> Result<Self, NotCovered> {
+        self.check_covers(until)?;
         let end = self.lines.partition_point(|line| line.time < until);
         let later = self.lines.split_off(end);
         if let Some(first) = later.first() {
             self.closing = self.lines.last().map_or(self.opening, |line| line.balance);
-            let postings = self.mark.postings - later.len() as u64;
-            self.mark = Mark { position: Position(first.position.0 - 1), postings };
+            self.mark = Mark {
+                position: Position(first.position.0 - 1),
+                postings: self.mark.postings - later.len() as u64,
+                last_line: self.lines.last().map_or(self.start.last_line, |line| line.time),
+            };
         }
-        let start = self.lines.partition_point(|line| line.time < since);
-        self.opening = self.lines.drain(..start).next_back().map_or(self.opening, |line| line.balance);
-        self
+        self.time = Time(until.0.saturating_sub(1));
+        Ok(self)
+    }
+
+    /// The part from that time on.
+    pub fn since(mut self, since: Time) -> Result<Self, NotCovered> {
+        self.check_covers(since)?;
+        let earlier = self.lines.partition_point(|line| line.time < since);
+        if let Some(last) = self.lines.drain(..earlier).next_back() {
+            let postings = self.start.postings + earlier as u64;
+            self.start = Mark { position: last.position, postings, last_line: last.time };
+            self.opening = last.balance;
+        }
+        Ok(self)
+    }
+
+    /// Whether the statement shows the balance just before that time.
+    fn check_covers(&self, time: Time) -> Result<(), NotCovered> {
+        if self.start.postings > 0 && time <= self.start.last_line {
+            Err(NotCovered::LateMark)
+        } else if time.0.saturating_sub(1) > self.time.0 {
+            Err(NotCovered::NotOver)
+        } else {
+            Ok(())
+        }
     }
 }
 
 impl std::fmt::Display for Mark {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}:{}", self.position, self.postings)
+        write!(f, "{}:{}:{}", self.position, self.postings, self.last_line.0)
     }
 }
 
 impl std::str::FromStr for Mark {
     type Err = String;
     fn from_str(text: &str) -> Result<Self, String> {
-        let mark = text.split_once(':').and_then(|(position, postings)| {
-            Some(Self { position: position.parse().ok()?, postings: postings.parse().ok()? })
-        });
+        let numbers: Option<Vec<u64>> = text.split(':').map(|number| number.parse().ok()).collect();
+        let mark = match numbers.as_deref() {
+            Some(&[position, postings, time]) => {
+                Some(Self { position: Position(position), postings, last_line: Time(time) })
+            }
+            _ => None,
+        };
         mark.ok_or_else(|| {
-            format!("`{text}` is not a mark; copy the one that ends a statement, such as 1042:17")
+            format!(
+                "`{text}` is not a mark; copy the one that ends a statement, such as 1042:17:1798855385653873"
+            )
         })
     }
 }
@@ -119,7 +180,7 @@ mod tests {
     #[test]
     fn omissions_that_cancel_out_and_a_shifted_balance_are_caught() {
         let (account, lines) = history();
-        let prove = |lines| AccountStatement::prove(&account, Position(9), Mark::default(), lines);
+        let prove = |lines| AccountStatement::prove(&account, Position(9), Time(90), Mark::default(), lines);
         assert_eq!(prove(lines.clone()).unwrap().opening, 100);
         assert!(prove(vec![lines[0], lines[3]]).is_err());
         assert!(
@@ -128,17 +189,37 @@ mod tests {
     }
 
     #[test]
+    fn a_period_that_the_statement_does_not_span_is_refused() {
+        let (account, lines) = history();
+        let prove = |since, lines: &[Line]| {
+            AccountStatement::prove(&account, Position(9), Time(90), since, lines.into()).unwrap()
+        };
+        let mark = prove(Mark::default(), &lines).before(Time(50)).unwrap().mark;
+        assert_eq!(mark.to_string().parse(), Ok(mark));
+        let cut = |since, until| {
+            prove(mark, &lines[2..]).between(Time(since), Time(until)).map(|day| (day.opening, day.closing))
+        };
+        assert_eq!(cut(41, 91), Ok((102, 107)));
+        assert_eq!(cut(40, 91), Err(NotCovered::LateMark));
+        assert_eq!(cut(41, 92), Err(NotCovered::NotOver));
+        assert_eq!(prove(mark, &lines[2..]).before(Time(40)), Err(NotCovered::LateMark));
+        // A mark that ends a statement without lines still knows of the last one.
+        assert_eq!(prove(mark, &lines[2..]).before(Time(55)).unwrap().mark, mark);
+    }
+
+    #[test]
     fn one_days_mark_begins_the_next_days_statement() {
         let (account, lines) = history();
-        let prove =
-            |since, lines: &[Line]| AccountStatement::prove(&account, Position(9), since, lines.into());
-        let day = prove(Mark::default(), &lines).unwrap().between(Time(21), Time(60));
+        let prove = |since, lines: &[Line]| {
+            AccountStatement::prove(&account, Position(9), Time(90), since, lines.into())
+        };
+        let day = prove(Mark::default(), &lines).unwrap().between(Time(21), Time(60)).unwrap();
         assert_eq!((day.opening, &day.lines[..], day.closing), (105, &lines[1..2], 102));
         assert_eq!(prove(day.mark, &lines[2..]).unwrap().opening, day.closing);
         // A line from before the mark cannot stand in for one that is left out.
         assert!(prove(day.mark, &[Line { balance: 105, ..lines[0] }, lines[3]]).is_err());
 
-        let quiet = prove(Mark::default(), &lines).unwrap().between(Time(41), Time(42));
+        let quiet = prove(Mark::default(), &lines).unwrap().between(Time(41), Time(42)).unwrap();
         assert_eq!((quiet.opening, quiet.lines.len(), quiet.closing), (102, 0, 102));
     }
 }

@@ -211,6 +211,17 @@ impl LightClient {
         }
     }
 
+    /// What vouches for a commit proof that [`Self::verify`] accepted. It accepts a checkpoint's ledger head without
+    /// looking at the signatures that came with it, so those must be neither shown nor passed on.
+    pub fn relied_on(&self, commit_proof: CommitProof) -> CommitProof {
+        let is_closing =
+            |head: &&LedgerHead| self.known(head.epoch).is_some_and(|known| known.ledger_head == **head);
+        match commit_proof.ledger_head().filter(is_closing) {
+            Some(head) => CommitProof::Checkpoint(Arc::new(*head)),
+            None => commit_proof,
+        }
+    }
+
     /// The checkpoint of an epoch, if it lies between the pinned one and the latest.
     pub fn known(&self, epoch: Epoch) -> Option<&Checkpoint> {
         let pinned = (epoch == self.pinned.epoch()).then_some(&*self.pinned);

@@ -67,14 +67,16 @@ class Payments:
                 return receipt
             try:
                 encoded = epochal.encode(self._client.submit(request))
+            except epochal.CalledOff as error:
+                encoded = epochal.encode(error.receipt)
             except epochal.SequenceTaken:
                 # Only a receipt that gives its sequence to something else makes it safe to sign again.
                 with self._lock:
                     if self._load(name)[0] == request:
                         self._sign_and_store(name, request.operation)
-            else:
-                with self._lock:
-                    self._db.execute("UPDATE payments SET receipt = ? WHERE id = ?", (encoded, name))
+                continue
+            with self._lock:
+                self._db.execute("UPDATE payments SET receipt = ? WHERE id = ?", (encoded, name))
 
     def _load(self, name: str) -> tuple[epochal.Request | None, epochal.Receipt | None]:
         row = self._db.execute("SELECT request, receipt FROM payments WHERE id = ?", (name,)).fetchone()
@@ -103,8 +105,9 @@ def serve(payments: Payments, port: int) -> None:
             except epochal.EpochalError as error:
                 self.answer(503, {"error": str(error), "advice": "send the same PUT again"})
             else:
-                [(_, refusal)] = entry.transfers()
-                self.answer(200, {"outcome": refusal or "paid", "position": entry.position})
+                # The entry of a payment that was called off is the void's, which has no transfer.
+                outcomes = [refusal or "paid" for _, refusal in entry.transfers()] or ["called_off"]
+                self.answer(200, {"outcome": outcomes[0], "position": entry.position})
 
         def answer(self, status: int, body: dict[str, Any]) -> None:
             self.send_response(status)

@@ -3,6 +3,7 @@
 import base64
 import threading
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from vectors import VECTORS, blob
 
 import epochal
 from epochal import Client, Profile, Receipt, decode
+from epochal.certificates import LedgerHead, Qc
 
 GENESIS = VECTORS["scenarios"]["true answers"]["digest"]
 FIRST = VECTORS["scenarios"]["a pinned checkpoint overrules a fork"]["digest"]
@@ -185,3 +187,14 @@ def test_a_longer_rival_history_is_exposed_by_a_validator_that_seems_behind(
 def test_an_unknown_digest_is_no_start(serve: Serve) -> None:
     with pytest.raises(epochal.Declined, match="no checkpoint has the digest"):
         Client(Profile([serve(validator(None))], "00" * 32))
+
+
+def test_signatures_that_were_never_checked_are_not_passed_on(serve: Serve) -> None:
+    true, qc = (decode(Receipt, blob(name)) for name in ("receipt under checkpoint 1", "receipt in epoch 1"))
+    assert isinstance(qc.commit_proof, Qc) and (commit := qc.commit_proof.vote_data.commits)
+    assert isinstance(true.commit_proof, LedgerHead) and true.entry.request
+    vote = replace(qc.commit_proof.vote_data, commits=replace(commit, ledger_head=true.commit_proof))
+    forged = replace(true, commit_proof=replace(qc.commit_proof, vote_data=vote))
+    answer = {"receipt": base64.b64encode(epochal.encode(forged)).decode()}
+    with Client(Profile([serve(validator(answer, history=TRUE_HISTORY))], GENESIS)) as client:
+        assert client.submit(true.entry.request) == true

@@ -88,8 +88,11 @@ def test_a_service_killed_between_paying_and_hearing_of_it_pays_once(
         assert put(url, "rent", 71).status_code == 400
         # Someone else takes the service's next sequence.
         client.seen = first["position"]
-        client.submit(localnet.signer(client).sign(epochal.Void()))
+        client.submit(localnet.signer(client).transfer(Transfer(0, 1, 1)))
         client.seen = put(url, "water", 5).json()["position"]
+        # A void calls its payment off.
+        client.submit(localnet.signer(client).sign(epochal.Void()))
+        assert [put(url, "gas", 9).json()["outcome"] for _ in range(2)] == ["called_off"] * 2
     assert balance_of(client, 3) == before + 75
 
 

@@ -33,6 +33,12 @@ def new_payee(localnet: Localnet, client: Client) -> tuple[Signer, int]:
     return payee, opened.number
 
 
+def take_sequence(localnet: Localnet, client: Client, sequence: int) -> None:
+    signer = localnet.signer(client)
+    signer.next_sequence = sequence
+    client.submit(signer.transfer(Transfer(0, 1, 1)))
+
+
 def outbox_of(localnet: Localnet, client: Client) -> epochal.Outbox:
     key = SecretKey.read(localnet.folder / "client.key")
     return epochal.Outbox(localnet.folder / "outbox", client.light_client.network, key, Sender.client(0))
@@ -112,13 +118,62 @@ def test_an_idempotency_key_pays_once_across_crashes_and_races(localnet: Localne
         Transfers.of([Transfer(0, 9, 7, epochal.reference_of("e"))]),
     )
     stored = outbox_of(localnet, client).sign("e", unsent, None, (used.floor, used.next), None)
-    client.submit(localnet.signer(client).void(stored.sequence))
+    take_sequence(localnet, client, stored.sequence)
     assert pay("e") == pay("e")
 
     # The command shares the folder, and finds the same payment.
     command = ["transfer", "--from", "0", "--to", "9", "--amount", "7", "--idempotency-key", "e"]
     subprocess.run([os.environ["EPOCHAL"], *command], cwd=Path(localnet.folder), check=True)
     assert balance_of(client, 9) == before + 5 * 7
+
+
+def store(localnet: Localnet, client: Client, key: str, until: int | None = None) -> epochal.Request:
+    """As a run does that is killed before it sends."""
+    used, payment = client.sequences(Sender.client(0)), Transfers.of([Transfer(0, 9, 7)])
+    return outbox_of(localnet, client).sign(key, payment, until, (used.floor, used.next), None)
+
+
+def test_a_payment_that_was_called_off_is_never_made(localnet: Localnet, client: Client) -> None:
+    stored, before = store(localnet, client, "voided"), balance_of(client, 9)
+    client.submit(localnet.signer(client).void(stored.sequence))
+    for _ in range(2):
+        with pytest.raises(epochal.EpochalError, match="called off"):
+            client.submit_once(outbox_of(localnet, client), "voided", stored.operation)
+    assert balance_of(client, 9) == before
+
+
+def test_a_request_that_is_signed_again_keeps_its_deadline(localnet: Localnet, client: Client) -> None:
+    stored = store(localnet, client, "late", client.balance(0).time)
+    take_sequence(localnet, client, stored.sequence)
+    receipt = client.submit_once(outbox_of(localnet, client), "late", stored.operation, 1 << 60)
+    assert receipt.entry.outcome == Refused(Refusal.LATE)
+
+
+def test_the_folder_is_synced_before_a_stored_request_is_given_out(
+    localnet: Localnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stored, outbox, synced = store(localnet, client, "unsynced"), outbox_of(localnet, client), []
+    client.submit(stored)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    assert outbox.stored("unsynced", stored.operation) == stored
+    assert next((localnet.folder / "outbox").glob("*-client-0")).stat().st_ino in synced
+
+
+def test_a_period_that_the_mark_cuts_into_is_refused(localnet: Localnet, client: Client) -> None:
+    payer, (_, account) = localnet.signer(client), new_payee(localnet, client)
+    monday, tuesday = (client.submit(payer.transfer(Transfer(0, account, n))).entry.time for n in (5, 70))
+    client.submit(payer.transfer(Transfer(0, 1, 1)))
+    later = client.proved_statement(account, client.proved_statement(account).mark)
+    for until in tuesday, tuesday + 1:
+        with pytest.raises(ValueError, match="the mark"):
+            later.between(monday, until)
+    assert later.between(tuesday + 1, tuesday + 2).opening == 75
+
+
+def test_a_mistyped_mark_stops_no_later_read(client: Client) -> None:
+    with pytest.raises(epochal.OutcomeUnknown):
+        client.proved_statement(1, epochal.Mark(10**9), deadline=1)
+    assert client.balance(1).account
 
 
 def test_a_node_cannot_hide_lines_or_pass_off_anothers_payment(

@@ -38,8 +38,7 @@ pub async fn fetch(
     mut take: impl FnMut(Item) -> Result<()>,
 ) -> Result<()> {
     let Session { client, timeout, .. } = session;
-    client.has_seen(after);
-    let commit_proof = client.commit_proof(*timeout).await?;
+    let commit_proof = client.commit_proof_from(after, *timeout).await?;
     let head = *commit_proof.ledger_head().context("the commit proof has no ledger head")?;
     let (mut next, mut checkpoints) = (after.next(), VecDeque::new());
     while next <= head.position {

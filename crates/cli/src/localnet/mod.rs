@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Output;
 use crate::profile::Profile;
-use crate::sending::{Draft, random_reference};
+use crate::sending::{Draft, Settled, random_reference};
 use crate::session::Session;
 use crate::{files, receipt};
 use folder::Folder;
@@ -163,6 +163,6 @@ async fn first_transfer(folder: &Folder) -> Result<VerifiedReceipt> {
         Operation::Transfers { all_or_nothing: false, transfers: vec![transfer] },
     );
     let session = Session::open(profile, START_TIMEOUT).await?;
-    let saved = draft.settle(&session).await;
+    let saved = draft.settle(&session).await.map(Settled::finish);
     session.close(saved)
 }

@@ -2,12 +2,13 @@
 
 use std::fs;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_api::problem::Code;
 use epochal_api::{
     CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, SequenceResponse, StatusResponse,
 };
 use epochal_node::Home;
-use epochal_protocol::{CertifiedCheckpoint, Epoch, codec};
+use epochal_protocol::{CertifiedCheckpoint, CommitProof, Epoch, Operation, codec};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -78,6 +79,28 @@ fn a_home_is_never_given_a_checkpoint_with_spoiled_signatures() {
     cluster.succeeds(&format!("{renew} --endpoint {}", cluster.endpoint(0)));
     assert_eq!(Home::at(cluster.path().join("node-0")).trusted().unwrap(), truth);
     cluster.fails(&format!("{renew} --timeout 1s"), 1, "gave a false answer");
+}
+
+#[test]
+fn signatures_that_were_never_checked_are_not_named_as_a_proof() {
+    let mut cluster = Cluster::running(&[1000], "");
+    let client = cluster.client([0]);
+    let request = cluster.signer(&client).sign(&Operation::Void).unwrap();
+    let early = cluster.runtime.block_on(client.submit(&request, DEADLINE)).unwrap().receipt();
+    let CommitProof::Commit(qc) = early.commit_proof else { panic!("the epoch has closed") };
+    cluster.close_epoch();
+    cluster.runtime.block_on(client.refresh(DEADLINE)).unwrap();
+
+    // Nothing has been logged since the close, so a receipt's Merkle proof also leads to the checkpoint's root.
+    let mut receipt = cluster.runtime.block_on(client.submit(&request, DEADLINE)).unwrap().receipt();
+    let mut forged = qc.as_ref().clone();
+    forged.vote_data.commits.as_mut().unwrap().ledger_head =
+        client.network().light_client().latest().ledger_head;
+    receipt.commit_proof = CommitProof::Commit(forged.into());
+    let file = json!({ "receipt": BASE64_STANDARD.encode(codec::encode(&receipt)) });
+    fs::write(cluster.path().join("forged.json"), file.to_string()).unwrap();
+    let said = cluster.succeeds("receipt verify forged.json");
+    assert!(said.contains("the certified checkpoint of epoch 1"), "{said}");
 }
 
 fn epoch_of(bytes: &[u8]) -> Epoch {

@@ -310,7 +310,7 @@ impl<M: Method> State<M> {
                 (Reply::Proved(evidence), Some(call)) => {
                     let (answer, head) = call.call.accept(evidence)?;
                     if let Some(sends) = self.policy.on_answer(now, endpoint, tag, head) {
-                        verifier.has_seen(head);
+                        verifier.has_verified(head);
                         self.finish(tag, Ok(M::with_retries(answer, sends - 1)));
                     }
                 }

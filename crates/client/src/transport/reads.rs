@@ -65,7 +65,8 @@ impl Method for Read {
                 AttemptError::if_any(answer.problem)?;
                 let balance: Balance = codec::decode(&answer.proof)?;
                 let head = verifier.verify(&balance.commit_proof, sender).await?;
-                Ok::<_, AttemptError>((balance, head))
+                let commit_proof = verifier.network.current().relied_on(balance.commit_proof);
+                Ok::<_, AttemptError>((Balance { commit_proof, ..balance }, head))
             };
             let reply = match evidence.await {
                 Ok(evidence) => Reply::Proved(evidence),
@@ -82,7 +83,8 @@ impl Method for Read {
             return Err(AttemptError::Invalid("the balance is older than was asked".into()));
         }
         let account = balance.proof.account(self.account, &head.state_root)?;
-        let verified = VerifiedBalance { epoch: head.epoch, position: head.position, account };
+        let verified =
+            VerifiedBalance { epoch: head.epoch, position: head.position, time: head.time, account };
         Ok(((verified, balance.commit_proof), head.position))
     }
 

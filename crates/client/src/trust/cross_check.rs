@@ -18,7 +18,8 @@ use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::{Network, limits};
 
-/// Returns whether anyone answered. Those that are much slower than the first are compared in the background.
+/// Ends when most of the endpoints have answered, or all have answered or failed. A forger may well be the fastest, so
+/// the first answer shows nothing. Returns whether anyone answered. The slowest are compared in the background.
 pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> bool {
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
@@ -30,14 +31,17 @@ pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Acc
             matches!(compared, Ok(()) | Err(AttemptError::Final(_)))
         })
     };
+    let (began, majority) = (crate::now(), endpoints.len() / 2 + 1);
     let mut comparisons: FuturesUnordered<_> = endpoints.into_iter().map(compare).collect();
-    let mut answered = false;
-    while !answered && let Some(compared) = comparisons.next().await {
-        answered = compared.unwrap_or(false);
+    let mut answers = 0;
+    while answers < majority
+        && let Some(compared) = comparisons.next().await
+    {
+        answers += usize::from(compared.unwrap_or(false));
     }
     let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
-    network.polls().ended();
-    answered
+    network.polls().ended(began);
+    answers > 0
 }
 
 async fn compare(network: &Network, connection: &Connection) -> Result<(), AttemptError> {

@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use tokio::sync::SetOnce;
+use epochal_protocol::Time;
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
 use crate::limits;
@@ -12,12 +14,20 @@ pub struct CheckpointPoller {
     /// When the next is due, in milliseconds from the origin. Every call on every thread looks, so it has no lock.
     due: AtomicU64,
     begun: AtomicUsize,
-    first_ended: SetOnce<()>,
+    /// When the poll that last ended began. It is by the system's clock, which also runs while the machine is suspended.
+    heard_since: AtomicU64,
+    ended: Notify,
 }
 
 impl CheckpointPoller {
     pub fn new() -> Self {
-        Self { origin: Instant::now(), due: 0.into(), begun: 0.into(), first_ended: SetOnce::new() }
+        Self {
+            origin: Instant::now(),
+            due: 0.into(),
+            begun: 0.into(),
+            heard_since: 0.into(),
+            ended: Notify::new(),
+        }
     }
 
     fn millis(&self, time: Instant) -> u64 {
@@ -39,13 +49,18 @@ impl CheckpointPoller {
         self.due.store(0, Relaxed);
     }
 
-    pub fn ended(&self) {
-        let _ = self.first_ended.set(());
+    pub fn ended(&self, began: Time) {
+        self.heard_since.store(began.0, Relaxed);
+        self.ended.notify_waiters();
     }
 
-    /// Trust may have slept through a close, after which retired keys could forge receipts. So nothing is
-    /// believed until several validators have had the chance to say so.
-    pub async fn first_ended(&self) {
-        self.first_ended.wait().await;
+    pub fn next_end(&self) -> Notified<'_> {
+        self.ended.notified()
+    }
+
+    /// Whether a poll that began lately has ended.
+    pub fn is_fresh(&self, now: Time) -> bool {
+        let began = Time(self.heard_since.load(Relaxed));
+        (began..began + limits::POLL_STALE).contains(&now)
     }
 }

@@ -26,7 +26,7 @@ async fn a_sequence_that_went_to_another_request_is_not_saved() {
     let opening = scene.signer.sign(&Operation::OpenAccount { currency: "EUR".parse().unwrap() }).unwrap();
     let void = client.submit(&scene.signer.void(Sequence(0)).unwrap(), DEADLINE).await.unwrap();
     let error = client.submit(&opening, DEADLINE).await.unwrap_err();
-    assert!(matches!(error, Error::SequenceTaken(other) if other.entry == void.entry));
+    assert!(matches!(error, Error::CalledOff(other) if other.entry == void.entry));
 }
 
 #[tokio::test]

@@ -30,7 +30,16 @@ from .entry import (
     RollCall,
     Scheduled,
 )
-from .errors import Declined, EpochalError, Invalid, KeyReused, Malformed, OutcomeUnknown, SequenceTaken
+from .errors import (
+    CalledOff,
+    Declined,
+    EpochalError,
+    Invalid,
+    KeyReused,
+    Malformed,
+    OutcomeUnknown,
+    SequenceTaken,
+)
 from .movement import Kind, Movement, movements
 from .operations import (
     MAX_TRANSFERS,
@@ -66,6 +75,7 @@ __all__ = [
     "Approvals",
     "AsyncClient",
     "BatchRefused",
+    "CalledOff",
     "CertifiedCheckpoint",
     "Checkpoint",
     "Client",

@@ -42,7 +42,7 @@ class Client:
     @seen.setter
     def seen(self, position: int) -> None:
         async def advance() -> None:
-            self._client.seen = max(self._client.seen, position)
+            self._client.seen = position
 
         self._wait(advance())
 

@@ -5,7 +5,7 @@ import base64
 import contextlib
 import functools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import median_high
 from typing import Any, Self, TypeVar
 
@@ -15,14 +15,14 @@ from .codec import decode, require
 from .cross_check import CrossCheck
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
-from .errors import Declined, Invalid, OutcomeUnknown, SequenceTaken
+from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .flow import Flow
 from .limits import DEADLINE, MAX_RACES, MIN_TIMEOUT, READS_AT_ONCE, SECOND_OPINIONS
 from .movement import movements
-from .operations import Operation
+from .operations import Operation, Void
 from .outbox import Outbox
 from .profile import Profile
-from .proofs import MAX_ACCOUNTS, Balance, LeafProof, LogPage, Receipt
+from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Receipt
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
 from .request import Request, Sender
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
@@ -75,10 +75,23 @@ class AsyncClient:
         """Use `connect`."""
         self._endpoints, self._cross_check = endpoints, cross_check
         self.light_client = cross_check.light_client
-        self.seen = 0
-        """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
+        self._given = 0
+        self._verified_epoch = self._verified = 0
         self._owners: dict[int, int] = {}
         self._flow = Flow(len(endpoints))
+
+    @property
+    def seen(self) -> int:
+        """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
+        closed, verified = self.light_client.latest.ledger_head, self._verified
+        # Retired keys can vouch for any position, but their epoch's checkpoint shows where it truly ended.
+        return max(
+            self._given, min(verified, closed.position) if self._verified_epoch <= closed.epoch else verified
+        )
+
+    @seen.setter
+    def seen(self, position: int) -> None:
+        self._given = max(self._given, position)
 
     @classmethod
     async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
@@ -107,9 +120,12 @@ class AsyncClient:
             return await self._verify_receipt(answer, request.sender, request.sequence, endpoint)
 
         receipt = await self._ask(attempt, deadline, self._flow)
-        if receipt.entry.request != request:
-            raise SequenceTaken(receipt)
-        return receipt
+        logged = receipt.entry.request
+        if logged == request:
+            return receipt
+        if logged is not None and logged.operation == Void() != request.operation:
+            raise CalledOff(receipt)
+        raise SequenceTaken(receipt)
 
     async def submit_once(
         self,
@@ -123,7 +139,9 @@ class AsyncClient:
 
         Every call must give the same operation, so take its reference from `reference_of` or your records.
         After any error it is safe to call again. A refusal by the ledger is as final as a payment: to try
-        again, use a new key. `until` is the request's own deadline, of which the first call's counts.
+        again, use a new key. So is `CalledOff`.
+
+        `until` is the request's own deadline, of which the first call's counts.
         """
         request, races = await asyncio.to_thread(outbox.stored, idempotency_key, operation), 0
         while True:
@@ -160,8 +178,11 @@ class AsyncClient:
 
     async def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
         """A proved reading, no older than anything that this client had verified when it was called."""
+        return await self._balance(account, 0, deadline)
+
+    async def _balance(self, account: int, at_least: int, deadline: float) -> VerifiedBalance:
         require(0 <= account < MAX_ACCOUNTS, "an account's number is below 2^40")
-        found, head = await self._read(account, LeafProof.account, deadline)
+        found, head = await self._read(account, LeafProof.account, deadline, at_least)
         return VerifiedBalance(head.epoch, head.position, found, head.time)
 
     async def currencies(self, deadline: float = DEADLINE) -> dict[str, CurrencyStatus]:
@@ -175,18 +196,22 @@ class AsyncClient:
         return known
 
     async def _read(
-        self, account: int, verify: Callable[[LeafProof, int, LedgerHead], T], deadline: float
+        self,
+        account: int,
+        verify: Callable[[LeafProof, int, LedgerHead], T],
+        deadline: float,
+        at_least: int = 0,
     ) -> tuple[T, LedgerHead]:
-        seen = self.seen
+        seen = max(self.seen, at_least)
 
         async def attempt(endpoint: Endpoint) -> tuple[T, LedgerHead]:
             answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
             balance = decode(Balance, unbase64(answer.get("proof")))
-            head = await self._cross_check.verify_commit(balance.commit_proof, endpoint)
+            head = await self._verify_commit(balance.commit_proof, endpoint)
             if head.position < seen:
                 raise Invalid("the reading is older than was asked")
             found = verify(balance.proof, account, head)
-            self.seen = max(self.seen, head.position)
+            self._verified = max(self._verified, head.position)
             return found, head
 
         return await self._ask(attempt, deadline)
@@ -198,12 +223,12 @@ class AsyncClient:
         async def attempt(endpoint: Endpoint) -> list[Entry]:
             answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
             page = decode(LogPage, unbase64(answer.get("page")))
-            head = await self._cross_check.verify_commit(page.commit_proof, endpoint)
+            head = await self._verify_commit(page.commit_proof, endpoint)
             page.proof.verify(page.entries, head)
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
             entries = list(page.entries[: limit or None])
-            self.seen = max(self.seen, entries[-1].position)
+            self._verified = max(self._verified, entries[-1].position)
             return entries
 
         return await self._ask(attempt, deadline)
@@ -239,13 +264,13 @@ class AsyncClient:
             answer = await endpoint.call("get_statement", fields)
             page = decode(Postings, unbase64(answer.get("postings"))).page
             for receipt in (posting.receipt for posting in page):
-                head = await self._cross_check.verify_commit(receipt.commit_proof, endpoint)
+                head = await self._verify_commit(receipt.commit_proof, endpoint)
                 receipt.proof.verify([receipt.entry], head)
             lines = lines_of(page, account, start, reference)
             through, following = number(answer, "position"), number(answer, "next")
             if through < seen or (following and (not lines or following <= lines[-1].position)):
                 raise Invalid("the statement is older than was asked, or does not go on")
-            self.seen = max(self.seen, lines[-1].position if lines else 0)
+            self._verified = max(self._verified, lines[-1].position if lines else 0)
             return Lines(lines, through, following or None)
 
         return await self._ask(attempt, deadline)
@@ -255,12 +280,11 @@ class AsyncClient:
     ) -> AccountStatement:
         """All of an account's lines after a mark, with proof that none is missing, and of every balance.
 
-        Cut a business day out of it with `between`, and keep that day's `mark` for the next call. Without a
+        Cut a business day out of it with `before`, and keep that day's `mark` for the next call. Without a
         mark it reads the account's whole history. It raises `Invalid` if a node leaves a line out.
         """
         since = since or Mark()
-        self.seen = max(self.seen, since.position)
-        reading = await self.balance(account, deadline)
+        reading = await self._balance(account, since.position, deadline)
         if reading.account is None:
             raise LookupError(f"there is no account {account}")
         lines: list[Line] = []
@@ -304,7 +328,7 @@ class AsyncClient:
             page, lowest = decode(Notices, unbase64(answer.get("notices"))).page, start
             for notice in page:
                 entry = notice.receipt.entry
-                head = await self._cross_check.verify_commit(notice.receipt.commit_proof, endpoint)
+                head = await self._verify_commit(notice.receipt.commit_proof, endpoint)
                 notice.receipt.proof.verify([entry], head)
                 named = {account for each in movements(entry) for account in accounts_named(each)}
                 if entry.position < lowest or not named.issuperset(notice.accounts):
@@ -317,7 +341,7 @@ class AsyncClient:
         page = await self._ask(attempt, deadline)
         # Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
         last = page[-1].receipt.entry.position if page else start - 1
-        self.seen = max(self.seen, last if page else 0)
+        self._verified = max(self._verified, last if page else 0)
         named = {account for notice in page for account in notice.accounts}
         unproved = await self._read_all(sorted(named - self._owners.keys()), deadline)
         self._owners |= {each: account.owner for each, account in unproved.items()}
@@ -380,15 +404,24 @@ class AsyncClient:
         self._cross_check.poll_if_due()
         return await RetryLoop(self._endpoints, self.seen, attempt, flow).run(deadline)
 
+    async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
+        head = await self._cross_check.verify_commit(commit_proof, by)
+        if head.epoch > self._verified_epoch:
+            self._verified_epoch, self._verified = head.epoch, min(self._verified, head.position)
+        return head
+
     async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:
         receipt = decode(Receipt, unbase64(answer.get("receipt")))
         logged = receipt.entry.request
         if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
             raise Invalid("the receipt is for another sequence")
-        head = await self._cross_check.verify_commit(receipt.commit_proof, by)
+        head = await self._verify_commit(receipt.commit_proof, by)
         receipt.proof.verify([receipt.entry], head)
-        self.seen = max(self.seen, head.position)
-        return receipt
+        self._verified = max(self._verified, head.position)
+        # A checkpoint's ledger head is accepted without a look at the signatures that came with it.
+        return (
+            replace(receipt, commit_proof=head) if head == self.light_client.latest.ledger_head else receipt
+        )
 
 
 async def _first_light_client(

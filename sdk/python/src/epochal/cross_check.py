@@ -25,7 +25,9 @@ class CrossCheck:
         self._turns, self._width = itertools.cycle(endpoints), min(len(endpoints), limits.POLL_WIDTH)
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
-        self._due = self._stale = -math.inf
+        self._due = -math.inf
+        self._heard_since = -math.inf
+        """When the poll that last ended began, by the system's clock, which runs through a suspension."""
 
     def poll_if_due(self) -> asyncio.Task[None]:
         """Returns the latest poll."""
@@ -37,7 +39,8 @@ class CrossCheck:
     async def verify_commit(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
         """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
         # The light client may have slept through a close, after which retired keys could forge answers.
-        if time.monotonic() >= self._stale:
+        while not 0 <= time.time() - self._heard_since < limits.POLL_STALE:
+            self._due = -math.inf
             await asyncio.shield(self.poll_if_due())
         while True:
             try:
@@ -55,16 +58,21 @@ class CrossCheck:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _run_poll(self) -> None:
-        """Those that are much slower than the first to answer are compared in the background."""
+        """Ends when most have answered, or all have answered or failed: a forger may well be the fastest."""
+        began, epoch, answers = time.time(), self.light_client.latest.epoch, 0
         for endpoint in itertools.islice(self._turns, self._width):
             if endpoint not in self._comparisons or self._comparisons[endpoint].done():
                 self._comparisons[endpoint] = asyncio.create_task(self._try_to_compare(endpoint))
         running = [task for task in self._comparisons.values() if not task.done()]
         for answered in asyncio.as_completed(running):
-            if await answered:
+            answers += await answered
+            if answers > len(running) // 2:
                 await asyncio.wait(running, timeout=limits.POLL_GRACE)
                 break
-        self._stale = time.monotonic() + limits.POLL_STALE
+        else:
+            if self.light_client.latest.epoch > epoch:
+                return  # Time may have run out in the middle of a long list of checkpoints.
+        self._heard_since = began
 
     async def _try_to_compare(self, endpoint: Endpoint) -> bool:
         try:

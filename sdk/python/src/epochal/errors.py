@@ -40,6 +40,17 @@ class Declined(EpochalError):
         self.code = code
 
 
+class CalledOff(EpochalError):
+    """Final: a void got the request's sequence. The receipt is the void's. Do not sign it again."""
+
+    def __init__(self, receipt: Receipt) -> None:
+        super().__init__(
+            f"it was called off: its sequence was voided at position {receipt.entry.position}, "
+            "so it will never settle"
+        )
+        self.receipt = receipt
+
+
 class SequenceTaken(EpochalError):
     """Final: these bytes will never get an entry. The receipt shows what got their sequence instead."""
 

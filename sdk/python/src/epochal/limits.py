@@ -27,10 +27,10 @@ MAX_ANSWER_BYTES = 24 << 20
 POLL_WIDTH, POLL_GAP = 7, 5.0
 """How many validators are asked for their checkpoints, and how often."""
 POLL_GRACE = 0.2
-"""How long the rest are awaited once one has answered."""
+"""How long the rest are awaited once most have answered."""
 POLL_TIMEOUT = 3.0
 POLL_STALE = 30.0
-"""After this long without a poll, nothing is believed until the next has ended."""
+"""Nothing is believed on a poll that began longer ago than this."""
 
 SECOND_OPINIONS = 2
 """Validators beyond the first that are asked which sequences are used. Two outvote one that lies."""

@@ -58,7 +58,11 @@ class Outbox:
         used: tuple[int, int],
         lost: Request | None,
     ) -> Request:
-        """Signs and stores a request, unless one other than `lost` is stored. `used` is (floor, next)."""
+        """Signs and stores a request, unless one other than `lost` is stored. `used` is (floor, next).
+
+        One that takes the place of `lost` keeps its deadline.
+        """
+        until = until if lost is None else lost.deadline
         with self._locked():
             request = self._read(idempotency_key, operation)
             if request is not None and request != lost:
@@ -76,9 +80,13 @@ class Outbox:
 
     def _read(self, idempotency_key: str, operation: Operation) -> Request | None:
         path = self._path_of(idempotency_key)
-        request = Request(path.read_bytes()) if path.exists() else None
-        if request is not None and request.operation != operation:
+        if not path.exists():
+            return None
+        request = Request(path.read_bytes())
+        if request.operation != operation:
             raise KeyReused(f"the idempotency key was already used, for {request}; nothing was sent")
+        # Its writer may have been killed before it synced the folder, and a power loss would forget the key.
+        _sync_folder(self._folder)
         return request
 
     def _path_of(self, idempotency_key: str) -> Path:

@@ -1,10 +1,10 @@
 """An account statement is made of postings: the entries whose movements name the account."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
-from .codec import U64
+from .codec import U64, require
 from .entry import Entry, PlacedHold
 from .errors import Invalid
 from .movement import Movement, movements
@@ -88,6 +88,11 @@ class Mark:
 
     position: int = 0
     postings: int = 0
+    last_line: int = 0
+    """The time of the last of those lines. Only a period that begins later can be cut from what follows."""
+
+    def __post_init__(self) -> None:
+        require(self.postings == 0 or self.last_line > 0, "a mark needs the time of its last line")
 
 
 @dataclass(frozen=True)
@@ -101,6 +106,8 @@ class AccountStatement:
     """Where it ends. Keep it, and the next statement has to read only what came after."""
     time: int
     """No line that is missing here can have this time or an earlier one."""
+    start: Mark
+    """Where it begins."""
 
     @classmethod
     def prove(cls, account: Account, position: int, time: int, since: Mark, lines: list[Line]) -> Self:
@@ -112,17 +119,38 @@ class AccountStatement:
             if line.balance != balance:
                 raise Invalid("the running balance does not lead to the proved one")
             balance -= line.change
-        return cls(balance, lines, account.balance, Mark(position, account.postings), time)
+        mark = Mark(position, account.postings, lines[-1].time if lines else since.last_line)
+        return cls(balance, lines, account.balance, mark, time, since)
 
     def between(self, since: int, until: int) -> Self:
-        """The part from `since` and before `until`, in microseconds since 1970. That must have passed."""
-        if until > self.time + 1:
-            raise ValueError(f"the period is not over: the statement reaches only to time {self.time}")
+        """The part from `since` and before `until`, in microseconds since 1970.
+
+        It raises `ValueError` unless the statement covers all of that period.
+        """
+        day = self.before(until)
+        day._check_covers(since)
+        earlier = [line for line in day.lines if line.time < since]
+        if not earlier:
+            return day
+        start = Mark(earlier[-1].position, day.start.postings + len(earlier), earlier[-1].time)
+        return replace(day, opening=earlier[-1].balance, lines=day.lines[len(earlier) :], start=start)
+
+    def before(self, until: int) -> Self:
+        """The part before a cut-off, which must have passed, and must lie after the mark that it began at."""
+        self._check_covers(until)
         kept = [line for line in self.lines if line.time < until]
-        later, earlier = self.lines[len(kept) :], [line for line in kept if line.time < since]
-        opening, closing = (each[-1].balance if each else self.opening for each in (earlier, kept))
-        mark = Mark(later[0].position - 1, self.mark.postings - len(later)) if later else self.mark
-        return type(self)(opening, kept[len(earlier) :], closing, mark, until - 1)
+        later, mark = self.lines[len(kept) :], self.mark
+        if later:
+            last_line = kept[-1].time if kept else self.start.last_line
+            mark = Mark(later[0].position - 1, mark.postings - len(later), last_line)
+        closing = kept[-1].balance if kept else self.opening
+        return replace(self, lines=kept, closing=closing, mark=mark, time=until - 1)
+
+    def _check_covers(self, time: int) -> None:
+        if self.start.postings > 0 and time <= self.start.last_line:
+            raise ValueError("the mark lies inside the period or after it; give an earlier mark, or none")
+        if time > self.time + 1:
+            raise ValueError(f"the period is not over: the statement reaches only to time {self.time}")
 
 
 @dataclass(frozen=True)

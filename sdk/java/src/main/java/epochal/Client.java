@@ -122,7 +122,8 @@ public final class Client implements AutoCloseable {
      * Sends a request, again and elsewhere if need be, until it holds a verified receipt. A request that already has
      * its entry gets the receipt of that entry, so sending it again never pays twice.
      *
-     * @throws SequenceTakenException if a receipt gives its sequence to another request
+     * @throws CalledOffException if a receipt gives its sequence to a void
+     * @throws SequenceTakenException if it gives it to any other request
      */
     public Receipt submit(Request request) {
         try {
@@ -174,9 +175,14 @@ public final class Client implements AutoCloseable {
 
     /** Reads an account. The reading is never older than anything that this client had verified before. */
     public VerifiedBalance balance(long account) {
+        return balance(account, 0);
+    }
+
+    private VerifiedBalance balance(long account, long atLeast) {
         require(account >= 0 && account < LeafProof.MAX_ACCOUNTS, "an account's number is below 2^40");
         return read(
                 account,
+                atLeast,
                 (proof, head) ->
                         new VerifiedBalance(head.epoch(), head.position(), head.time(), proof.account(account, head)));
     }
@@ -185,7 +191,7 @@ public final class Client implements AutoCloseable {
     public Map<String, CurrencyStatus> currencies() {
         return LongStream.range(0, LeafProof.MAX_CURRENCIES)
                 .map(index -> LeafProof.FIRST_SUPPLY_ACCOUNT + index)
-                .mapToObj(account -> read(account, (proof, head) -> proof.currency(account, head)))
+                .mapToObj(account -> read(account, 0, (proof, head) -> proof.currency(account, head)))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get)
                 .collect(Collectors.toUnmodifiableMap(CurrencyStatus::currency, status -> status));
@@ -236,8 +242,7 @@ public final class Client implements AutoCloseable {
      * @throws VerificationException if the mark is wrong, or the node left a line out
      */
     public Statement statement(long account, Statement.Mark since) {
-        hasSeen(since.position());
-        VerifiedBalance reading = balance(account);
+        VerifiedBalance reading = balance(account, since.position());
         var call = GetStatementRequest.newBuilder().setAccount(account);
         List<Entry> entries = postings(call, since.position() + 1, reading.position());
         return Statement.prove(account, since, entries, reading);
@@ -353,8 +358,8 @@ public final class Client implements AutoCloseable {
         endpoints.forEach(Endpoint::close);
     }
 
-    private <T> T read(long account, BiFunction<LeafProof, LedgerHead, T> verify) {
-        long seen = verifier.begin();
+    private <T> T read(long account, long atLeast, BiFunction<LeafProof, LedgerHead, T> verify) {
+        long seen = Math.max(verifier.begin(), atLeast);
         var call = GetBalanceRequest.newBuilder()
                 .setAccount(account)
                 .setMinPosition(seen)

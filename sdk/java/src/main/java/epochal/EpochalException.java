@@ -2,7 +2,8 @@ package epochal;
 
 /** Why a call has no verified answer. A refusal by the ledger is no exception, but the outcome in a receipt. */
 public abstract sealed class EpochalException extends RuntimeException
-        permits DeclinedException,
+        permits CalledOffException,
+                DeclinedException,
                 KeyReusedException,
                 MalformedException,
                 OutcomeUnknownException,

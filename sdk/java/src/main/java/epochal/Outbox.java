@@ -72,6 +72,7 @@ public final class Outbox {
      * Has the operation executed once, however often this is called with the same key. After any exception it is safe
      * to call again. A refusal by the ledger is as final as a payment, so to try again, use a new key.
      *
+     * @throws CalledOffException if its sequence was voided, which is as final
      * @throws KeyReusedException if the key was used for another operation
      */
     public Receipt submit(String idempotencyKey, Operation operation) throws IOException {
@@ -140,6 +141,8 @@ public final class Outbox {
         if (!request.operation().equals(operation)) {
             throw new KeyReusedException(request);
         }
+        // Its writer may have been killed before it synced the folder, and a power loss would then forget the key.
+        DurableFiles.syncFolder(file.getParent());
         return Optional.of(request);
     }
 

@@ -16,12 +16,13 @@ import java.util.List;
  *
  * @param mark where it ends; keep it, and the next statement has to read only what came after
  * @param time no line that is missing here can have this time or an earlier one
+ * @param start where it begins
  */
-public record Statement(BigInteger opening, List<Line> lines, BigInteger closing, Mark mark, Instant time) {
-    /** A position, and how many lines the account is known to have had through it. */
-    public record Mark(long position, long postings) {
+public record Statement(BigInteger opening, List<Line> lines, BigInteger closing, Mark mark, Instant time, Mark start) {
+    /** A position, how many lines the account is known to have had through it, and the time of the last of those. */
+    public record Mark(long position, long postings, Instant lastLine) {
         /** The mark before any account's first line. */
-        public static final Mark START = new Mark(0, 0);
+        public static final Mark START = new Mark(0, 0, Instant.EPOCH);
     }
 
     /** One movement, by how much it changed the account's balance, and the balance after it. */
@@ -46,20 +47,31 @@ public record Statement(BigInteger opening, List<Line> lines, BigInteger closing
         verifyThat(
                 lines.size() == account.postings() - since.postings,
                 "the lines are not as many as the account's postings; check the mark, or the node");
-        var mark = new Mark(reading.position(), account.postings());
-        return new Statement(balance, List.copyOf(lines), account.balance(), mark, reading.time());
+        var mark = new Mark(
+                reading.position(), account.postings(), lines.isEmpty() ? since.lastLine : lines.getLast().time);
+        return new Statement(balance, List.copyOf(lines), account.balance(), mark, reading.time(), since);
     }
 
-    /** Returns the part before a cut-off, such as the end of a business day, which must have passed. */
+    /**
+     * Returns the part before a cut-off, such as the end of a business day.
+     *
+     * @throws IllegalArgumentException if that has not passed, or lies before the mark that the statement began at
+     */
     public Statement before(Instant cutoff) {
-        Instant last = cutoff.minus(1, ChronoUnit.MICROS);
+        if (start.postings > 0 && !cutoff.isAfter(start.lastLine)) {
+            throw new IllegalArgumentException("the mark lies after the cut-off; give an earlier mark");
+        }
+        // Lines have whole microseconds, and a cut-off may not.
+        Instant last = cutoff.minusNanos(1).truncatedTo(ChronoUnit.MICROS);
         if (last.isAfter(time)) {
             throw new IllegalArgumentException("the period is not over: the statement reaches only to " + time);
         }
         List<Line> kept =
                 lines.stream().takeWhile(line -> line.time.isBefore(cutoff)).toList();
         int later = lines.size() - kept.size();
-        Mark end = later == 0 ? mark : new Mark(lines.get(kept.size()).position - 1, mark.postings - later);
-        return new Statement(opening, kept, kept.isEmpty() ? opening : kept.get(kept.size() - 1).balance, end, last);
+        Instant lastLine = kept.isEmpty() ? start.lastLine : kept.get(kept.size() - 1).time;
+        Mark end = later == 0 ? mark : new Mark(lines.get(kept.size()).position - 1, mark.postings - later, lastLine);
+        BigInteger balance = kept.isEmpty() ? opening : kept.get(kept.size() - 1).balance;
+        return new Statement(opening, kept, balance, end, last, start);
     }
 }

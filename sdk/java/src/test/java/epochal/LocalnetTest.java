@@ -23,13 +23,16 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +42,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -190,15 +195,8 @@ class LocalnetTest {
         assertThrows(KeyReusedException.class, () -> pay("a", 8));
 
         // One run stores its request and cannot send it. Another program then takes its sequence.
-        try (var mute = new Proxy(net.endpoints[0], response -> response).withoutSubmissions();
-                Client crashed =
-                        net.through(mute.url).timeout(Duration.ofSeconds(10)).connect()) {
-            crashed.hasSeen(client.seen());
-            Outbox outbox = crashed.outbox(net.file("outbox"), net.key, PAYER);
-            assertThrows(OutcomeUnknownException.class, () -> outbox.transfer("e", 0, 9, 7));
-        }
-        var stored = new Request(Files.readAllBytes(outboxFolder().resolve("65.request")));
-        client.submit(client.signer(net.key, PAYER).cancel(stored.sequence()));
+        Request stored = storeUnsent("e");
+        client.submit(new Signer(client.network(), net.key, PAYER, stored.sequence()).transfer(Transfer.of(0, 1, 1)));
         Receipt paid = pay("e", 7);
         assertNotEquals(stored, paid.request());
 
@@ -219,6 +217,51 @@ class LocalnetTest {
         assertEquals(
                 paid.position(), Vectors.JSON.readTree(printed).get("position").asLong());
         assertEquals(before.add(BigInteger.valueOf(5 * 7)), client.balance(9).balance());
+    }
+
+    @Test
+    void aPaymentThatWasCalledOffIsNeverMade() throws Exception {
+        BigInteger before = client.balance(9).balance();
+        client.submit(client.signer(net.key, PAYER).cancel(storeUnsent("v").sequence()));
+        assertThrows(CalledOffException.class, () -> pay("v", 7));
+        assertThrows(CalledOffException.class, () -> pay("v", 7));
+        assertEquals(before, client.balance(9).balance());
+    }
+
+    @Test
+    void theFolderIsSyncedBeforeAStoredRequestIsSent() throws Exception {
+        Outbox outbox = client.outbox(net.file("outbox"), net.key, PAYER);
+        outbox.transfer("synced", 0, 8, 1);
+        Path events = net.folder.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            outbox.transfer("synced", 0, 8, 1);
+            recording.dump(events);
+        }
+        String folder = outboxFolder().toRealPath().toString();
+        assertTrue(
+                RecordingFile.readAllEvents(events).stream().anyMatch(sync -> folder.equals(sync.getString("path"))));
+    }
+
+    @Test
+    void aCutOffBeforeTheMarkIsRefused() throws Exception {
+        Instant paid = pay("marked", 7).entry().time();
+        Statement later =
+                client.statement(9, client.statement(9, Statement.Mark.START).mark());
+        assertThrows(IllegalArgumentException.class, () -> later.before(paid));
+        assertEquals(
+                client.balance(9).balance(), later.before(paid.plusNanos(1)).closing());
+    }
+
+    @Test
+    void aMistypedMarkStopsNoLaterRead() throws Exception {
+        try (Client hasty =
+                net.through(net.endpoints).timeout(Duration.ofSeconds(10)).connect()) {
+            var mistyped = new Statement.Mark(1_000_000_000, 0, Instant.EPOCH);
+            assertThrows(OutcomeUnknownException.class, () -> hasty.statement(1, mistyped));
+            assertTrue(hasty.balance(1).account().isPresent());
+        }
     }
 
     @Test
@@ -279,6 +322,18 @@ class LocalnetTest {
 
     private Receipt pay(String key, long amount) throws IOException {
         return client.outbox(net.file("outbox"), net.key, PAYER).transfer(key, 0, 9, amount);
+    }
+
+    private Request storeUnsent(String key) throws Exception {
+        try (var mute = new Proxy(net.endpoints[0], response -> response).withoutSubmissions();
+                Client crashed =
+                        net.through(mute.url).timeout(Duration.ofSeconds(10)).connect()) {
+            crashed.hasSeen(client.seen());
+            Outbox outbox = crashed.outbox(net.file("outbox"), net.key, PAYER);
+            assertThrows(OutcomeUnknownException.class, () -> outbox.transfer(key, 0, 9, 7));
+        }
+        String name = HexFormat.of().formatHex(key.getBytes(StandardCharsets.UTF_8)) + ".request";
+        return new Request(Files.readAllBytes(outboxFolder().resolve(name)));
     }
 
     private Path outboxFolder() {

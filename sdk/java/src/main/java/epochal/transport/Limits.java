@@ -54,11 +54,11 @@ final class Limits {
     static final int POLL_WIDTH = 7;
     /** The time between polls, while the client is in use. */
     static final long POLL_GAP = 5_000;
-    /** How long a poll awaits the rest, once one validator has answered. */
+    /** How long a poll awaits the rest, once most have answered. */
     static final long POLL_GRACE = 200;
     /** How long a page of checkpoints may take. */
     static final long POLL_TIMEOUT = 3_000;
-    /** After this long without a poll, nothing is believed until the next has ended. */
+    /** Nothing is believed on a poll that began longer ago than this. */
     static final long POLL_STALE = 30_000;
 
     private Limits() {}

@@ -3,6 +3,7 @@ package epochal.transport;
 import static epochal.VerificationException.verifyThat;
 
 import com.google.protobuf.ByteString;
+import epochal.CalledOffException;
 import epochal.EpochalException;
 import epochal.OutcomeUnknownException;
 import epochal.Receipt;
@@ -10,6 +11,7 @@ import epochal.SequenceTakenException;
 import epochal.VerificationException;
 import epochal.codec.Borsh;
 import epochal.ledger.Entry;
+import epochal.ledger.Operation;
 import epochal.ledger.Request;
 import epochal.trust.CommitProof;
 import epochal.trust.LedgerHead;
@@ -140,6 +142,9 @@ public final class Submissions implements AutoCloseable {
             return;
         } else if (receipt.request().equals(sent)) {
             completions.execute(() -> future.complete(receipt));
+        } else if (receipt.request().operation() instanceof Operation.Void
+                && !(sent.operation() instanceof Operation.Void)) {
+            completions.execute(() -> future.completeExceptionally(new CalledOffException(receipt)));
         } else {
             completions.execute(() -> future.completeExceptionally(new SequenceTakenException(receipt)));
         }

@@ -11,12 +11,16 @@ import epochal.trust.LightClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -25,11 +29,16 @@ import java.util.function.Consumer;
  */
 public final class Verifier {
     private static final System.Logger LOG = System.getLogger("epochal");
+    private static final BinaryOperator<LedgerHead> FURTHER = BinaryOperator.maxBy(
+            Comparator.nullsFirst(Comparator.comparingLong(LedgerHead::epoch).thenComparingLong(LedgerHead::position)));
 
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
     private final Path trustFile;
-    private final AtomicLong seen = new AtomicLong();
+    /** The highest position that the caller has vouched for. */
+    private final AtomicLong given = new AtomicLong();
+    /** The furthest ledger head that has been verified, by epoch and then by position. It is null at first. */
+    private final AtomicReference<LedgerHead> verified = new AtomicReference<>();
     /** Held from a change of the light client until it is saved. */
     private final Object updating = new Object();
 
@@ -39,7 +48,8 @@ public final class Verifier {
     private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
     private int nextToPoll;
     private volatile long pollDue;
-    private volatile long staleAt;
+    /** When the poll that last ended began. It is by the system's clock, which runs through a suspension. */
+    private volatile long heardSince;
 
     /** Creates one that saves the light client whenever it changes, unless the file is null. */
     public Verifier(LightClient lightClient, List<Endpoint> endpoints, Path trustFile) {
@@ -50,12 +60,19 @@ public final class Verifier {
 
     /** Returns the highest position verified. */
     public long seen() {
-        return seen.get();
+        LedgerHead head = verified.get();
+        if (head == null) {
+            return given.get();
+        }
+        // Retired keys can vouch for any position, but their epoch's checkpoint shows where it truly ended.
+        LedgerHead closed = lightClient.latest().ledgerHead();
+        long position = head.epoch() <= closed.epoch() ? Math.min(head.position(), closed.position()) : head.position();
+        return Math.max(given.get(), position);
     }
 
     /** Raises that position. */
     public void hasSeen(long position) {
-        seen.accumulateAndGet(position, Math::max);
+        given.accumulateAndGet(position, Math::max);
     }
 
     /** Begins a call, and returns the position that its answer must reach. It throws if no answer could verify. */
@@ -84,14 +101,15 @@ public final class Verifier {
     /** Returns the ledger head that a proof makes final. Whoever sent it must have the checkpoints that it needs. */
     public LedgerHead verify(CommitProof proof, Endpoint sender) {
         // The client may have slept through a close, after which retired keys could forge answers.
-        if (Scheduling.now() >= staleAt) {
+        while (!isPollFresh()) {
+            pollDue = 0;
             pollIfDue().join();
         }
         while (true) {
             long next = lightClient.latest().epoch() + 1;
             try {
                 LedgerHead head = lightClient.verify(proof);
-                hasSeen(head.position());
+                verified.accumulateAndGet(head, FURTHER);
                 return head;
             } catch (VerificationException e) {
                 check();
@@ -105,7 +123,16 @@ public final class Verifier {
         }
     }
 
-    /** Returns the latest poll. Validators that are much slower than the first are compared in the background. */
+    private boolean isPollFresh() {
+        long began = heardSince;
+        long age = System.currentTimeMillis() - began;
+        return age >= 0 && age < Limits.POLL_STALE;
+    }
+
+    /**
+     * Returns the latest poll. It ends when most of those asked have answered, or all have answered or failed, since a
+     * forger may well be the fastest. The slowest are compared in the background.
+     */
     private synchronized CompletableFuture<Void> pollIfDue() {
         if (!poll.isDone() || Scheduling.now() < pollDue) {
             return poll;
@@ -113,19 +140,26 @@ public final class Verifier {
         pollDue = Scheduling.now() + Limits.POLL_GAP;
         var ended = new CompletableFuture<Void>();
         var running = new ArrayList<CompletableFuture<Void>>();
-        for (int i = 0; i < Math.min(endpoints.size(), Limits.POLL_WIDTH); i++) {
+        long began = System.currentTimeMillis();
+        int width = Math.min(endpoints.size(), Limits.POLL_WIDTH);
+        var answers = new AtomicInteger();
+        for (int i = 0; i < width; i++) {
             Endpoint endpoint = endpoints.get(nextToPoll);
             nextToPoll = (nextToPoll + 1) % endpoints.size();
             if (!comparisons.containsKey(endpoint) || comparisons.get(endpoint).isDone()) {
                 comparisons.put(endpoint, CompletableFuture.runAsync(() -> compare(endpoint), Scheduling.WORKERS));
             }
             CompletableFuture<Void> comparison = comparisons.get(endpoint);
-            comparison.thenRun(() -> ended.completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS));
+            comparison.thenRun(() -> {
+                if (answers.incrementAndGet() > width / 2) {
+                    ended.completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS);
+                }
+            });
             running.add(comparison);
         }
         CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((all, error) -> ended.complete(null));
-        poll = ended.thenRun(() -> staleAt = Scheduling.now() + Limits.POLL_STALE);
+        poll = ended.thenRun(() -> heardSince = began);
         return poll;
     }
 

@@ -1,0 +1,58 @@
+//! What an outbox does with a request that an earlier run stored.
+
+use std::fs;
+use std::mem::MaybeUninit;
+use std::path::Path;
+
+use epochal_client::{Error, Outbox, OutboxError};
+use epochal_protocol::{ClientId, Operation, Request, SecretKey, Sender, Time};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+use crate::history::NETWORK;
+use crate::{DEADLINE, Scene};
+
+fn opening() -> Operation {
+    Operation::OpenAccount { currency: "EUR".parse().unwrap() }
+}
+
+/// An outbox with a request under the key `a`, which has not been sent.
+async fn stored(scene: &Scene, folder: &Path, until: Option<Time>) -> (Outbox, Request) {
+    let outbox = Outbox::new(folder, NETWORK, SecretKey::from_seed(&[1; 32]), Sender::Client(ClientId(0)));
+    let request = outbox.request(&scene.client(0), "a", &opening(), until, None, DEADLINE).await.unwrap();
+    (outbox, request)
+}
+
+#[tokio::test]
+async fn a_request_that_was_called_off_is_never_signed_again() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let ((outbox, request), client) = (stored(&scene, folder.path(), None).await, scene.client(0));
+    client.submit(&scene.signer.void(request.id().sequence).unwrap(), DEADLINE).await.unwrap();
+    for _ in 0..2 {
+        let result = outbox.submit(&client, "a", &opening(), None, DEADLINE).await;
+        assert!(matches!(result, Err(OutboxError::Call(Error::CalledOff(_)))), "{result:?}");
+    }
+    assert_eq!(scene.history().entries.len(), 1);
+}
+
+#[tokio::test]
+async fn a_request_that_is_signed_again_keeps_its_deadline() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let ((outbox, lost), client) = (stored(&scene, folder.path(), Some(Time(5))).await, scene.client(0));
+    let again = outbox.request(&client, "a", &opening(), None, Some(&lost), DEADLINE).await.unwrap();
+    assert!(again != lost && again.deadline() == Some(Time(5)), "{again:?}");
+}
+
+/// A sync cannot be watched, but the opening of the folder can, and nothing else opens it.
+#[tokio::test]
+async fn the_folder_is_synced_before_a_stored_request_is_given_out() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (outbox, _) = stored(&scene, folder.path(), None).await;
+    let senders = fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
+    let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, senders, WatchFlags::OPEN).unwrap();
+    outbox.request(&scene.client(0), "a", &opening(), None, None, DEADLINE).await.unwrap();
+
+    let mut buffer = [MaybeUninit::uninit(); 4096];
+    let mut events = inotify::Reader::new(watcher, &mut buffer);
+    while events.next().expect("the folder was never opened").file_name().is_some() {}
+}
