@@ -130,9 +130,10 @@ impl ByzantineNode {
                 self.told += 1;
                 return self.swallowed.push(event);
             }
-            Event::Message { message: Message::Forward { .. } | Message::Answer(_), .. }
-                if self.tells(Lie::Censor) =>
-            {
+            Event::Message {
+                message: Message::Forward { .. } | Message::Overdue(_) | Message::Answer(_),
+                ..
+            } if self.tells(Lie::Censor) => {
                 self.told += 1;
                 return;
             }

@@ -47,6 +47,7 @@ pub(crate) enum Work {
 pub(crate) enum Checker {
     Mempool { job: u64 },
     ProposalQueue,
+    Overdue,
 }
 
 /// The result of a [`Job`], to be given back in [`Event::JobDone`](crate::Event::JobDone).

@@ -14,6 +14,8 @@ pub(crate) const FORWARD_BYTES: usize = 256 << 10;
 pub(crate) const PROPOSAL_QUEUE_BYTES: usize = 64 << 20;
 /// Answers and accusations that a leader puts in one block. Each delays every vote by a pairing or two.
 pub(crate) const COSTLY_PER_BLOCK: usize = 4;
+/// Overdue requests that every validator keeps for one node: so many of its own, and so many of its clients'.
+pub(crate) const OVERDUE_REQUESTS: usize = 8;
 
 /// The number of pending blocks that could be evicted, and their payloads' bytes. Certified blocks do not count.
 /// A payload that has been decoded takes up to three times its bytes.

@@ -124,6 +124,9 @@ pub enum Message {
         /// Its view.
         view: View,
     },
+    /// The few requests that the sender has long waited to see placed, for every validator to keep. It replaces the
+    /// sender's last such list.
+    Overdue(Payload),
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -151,6 +154,14 @@ impl Message {
                 Err(Invalid::Shape("a report holds at most three certificates"))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// The requests that it asks the recipient to propose, if it is of a kind that does.
+    pub fn forwarded(&self) -> Option<&Payload> {
+        match self {
+            Self::Forward { requests, .. } | Self::Overdue(requests) => Some(requests),
+            _ => None,
         }
     }
 

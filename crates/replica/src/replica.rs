@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::epoch::{self, CheckpointFetcher, EpochState};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
-use crate::mempool::{Forwarder, Leader, Mempool, ProposalQueue, Unchecked};
+use crate::mempool::{Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, ProposalQueue, Unchecked};
 use crate::mode::{Mode, ReplayEnd};
 use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
@@ -66,6 +66,8 @@ pub struct Replica {
     mempool: Mempool,
     forwarder: Forwarder,
     proposal_queue: ProposalQueue,
+    overdue_sender: OverdueSender,
+    overdue: OverdueRequests,
     timing: Timing,
     lag: Lag,
     election: Election,
@@ -127,6 +129,8 @@ impl Replica {
             mempool,
             forwarder: Forwarder::default(),
             proposal_queue: ProposalQueue::default(),
+            overdue_sender: OverdueSender::default(),
+            overdue: OverdueRequests::default(),
             timing: Timing::default(),
             lag: Lag::default(),
             election: Election::default(),
@@ -240,6 +244,7 @@ impl Replica {
         self.serve_new_calls();
         self.run_mempool();
         self.check_proposal_queue();
+        self.exchange_overdue();
         self.serve_postponed_calls();
         self.serve_balances();
         // Background work.
@@ -314,6 +319,7 @@ impl Replica {
             Message::Forward { requests, light } => {
                 self.proposal_queue.push(flow(), requests, light as usize, self.cx.now, &mut self.out.secrets)
             }
+            Message::Overdue(list) => self.overdue.on_list(flow().key, from, list.requests())?,
             Message::Block(block) => self.on_block(from, block)?,
             Message::Shard(shard) => self.on_shard(from, shard)?,
             Message::Header(proposal) => _ = self.on_header(proposal.header.reference(), &proposal)?,
@@ -387,6 +393,7 @@ impl Replica {
             Finding::Requests(Checker::ProposalQueue, checked) => {
                 self.proposal_queue.on_costly_checked(checked)
             }
+            Finding::Requests(Checker::Overdue, checked) => self.overdue.on_checked(checked, self.cx.now),
             Finding::Batch(batch) => self.proposal_queue.on_batch_checked(batch),
             Finding::Built(slot, body) => self.epoch.builder.on_built(slot, body),
             Finding::Entries(from, page) => match self.mode.replay_mut().filter(|replay| replay.awaits(from))
@@ -585,13 +592,26 @@ impl Replica {
         let succeeds = || self.is_term_ending() && self.cx.leads(self.safety.view().next());
         let is_next = || self.next_leader().key == self.cx.me || succeeds();
         if !self.epoch.proposer.is_leading() && !is_next() {
-            self.proposal_queue.expire(&mut self.out);
+            self.proposal_queue.expire(self.cx.now, &mut self.out);
             return;
         }
         let (pace, block_bytes) = (self.timing.pace(&self.cx), self.epoch.block_size.bytes());
         self.proposal_queue.check_signatures(&self.cx, pace, block_bytes, &mut self.out);
         let Some(executor) = self.mode.executor_mut() else { return };
         self.proposal_queue.check_costly(executor.directory(), &mut self.out);
+    }
+
+    /// Lists our overdue requests with every validator, and has those checked that are listed with us.
+    fn exchange_overdue(&mut self) {
+        let own_requests = &self.epoch.governance.own_requests;
+        let list = || [own_requests.listed(self.cx.now), self.mempool.listed()].concat();
+        if let Some(message) = self.overdue_sender.poll(&self.cx, list, &mut self.out) {
+            self.out.send_all(self.peers.connected_seats(&self.cx), message.clone());
+            self.deliver(self.cx.me, message);
+        }
+        if let Some(executor) = self.mode.executor_mut() {
+            self.overdue.poll(|request| executor.directory().why_skipped(request).is_some(), &mut self.out);
+        }
     }
 
     /// Why the committed ledger would give the request no entry, if that is known. Otherwise execution will judge.
@@ -643,6 +663,7 @@ impl Replica {
             &self.peers,
             &mut self.out,
         );
+        self.overdue.begin_term();
         for answer in self.epoch.governance.roll_call.heard() {
             self.proposal_queue.push_answer(answer.clone(), self.cx.now);
         }
@@ -676,7 +697,8 @@ impl Replica {
         };
         let on_branch =
             executor.tip().is_none_or(|tip| tip == parent || self.epoch.tree.descends(parent, tip));
-        let requests = self.proposal_queue.fill_block(executor, on_branch, self.epoch.block_size.bytes());
+        let block_bytes = self.epoch.block_size.bytes();
+        let requests = self.proposal_queue.fill_block(&mut self.overdue, executor, on_branch, block_bytes);
         let (weight, is_backlogged) =
             (requests.iter().map(Request::weight).sum(), self.proposal_queue.has_full_block());
         let timeout = self.peer_timeout();
@@ -1624,6 +1646,7 @@ impl Replica {
 
     fn on_disconnected(&mut self, peer: PublicKey) {
         self.peers.on_disconnected(&peer);
+        self.overdue.on_disconnected(&peer);
         self.participation.remove_rival(&peer);
         if let Some(client) = self.mode.state_sync_mut() {
             client.disconnected(self.cx.now, peer);
@@ -1728,7 +1751,7 @@ impl Replica {
         let is_building = self.open_slot().is_some_and(|slot| self.epoch.builder.has_begun(slot));
         Supply {
             has_full_block: queue.has_full_block(),
-            has_ready: is_building || queue.has_ready(),
+            has_ready: is_building || queue.has_ready() || self.overdue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
             unplaced_since: queue.unplaced_since(),

@@ -76,6 +76,7 @@ fn summary(message: &Message) -> String {
     };
     match message {
         Message::Forward { requests, .. } => format!("Forward {:?}", requests.requests()),
+        Message::Overdue(requests) => format!("Overdue {:?}", requests.requests()),
         Message::Block(block) => format!("Block {}", header(block.header())),
         Message::Shard(shard) => format!("Shard {} of {}", shard.index, header(&shard.proposal.header)),
         Message::Header(proposal) => format!("Header {}", header(&proposal.header)),

@@ -95,6 +95,7 @@ fn samples() -> Vec<(&'static str, Message)> {
     let equivocation = Equivocation::TwoCheckpoints(epoch, Box::new([(hash(70), share), (hash(71), share)]));
     vec![
         ("forward", Message::Forward { requests: payload.clone(), light: 1500 }),
+        ("overdue", Message::Overdue(payload.clone())),
         ("header", Message::Header(Box::new(proposal.clone()))),
         ("block", Message::Block(Block { proposal, payload })),
         ("stripe", Message::Shard(shard)),

@@ -9,7 +9,7 @@ use epochal_protocol::{MemberId, Operation, Payload, Request, RequestId, Sender,
 
 use crate::Message;
 use crate::context::Context;
-use crate::mempool::Leader;
+use crate::mempool::{Leader, overdue};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::sync::Vouchable;
@@ -24,6 +24,8 @@ pub(crate) struct OwnRequests {
     uncommitted: Vec<Request>,
     sent_to: Option<Leader>,
     next_resend: Time,
+    /// Since when there has been any.
+    waiting_since: Time,
     /// The ledger has changed since they were last held against it.
     is_stale: bool,
     has_claimed_history: bool,
@@ -129,9 +131,24 @@ impl OwnRequests {
     }
 
     pub fn add(&mut self, request: Request, now: Time, out: &mut Outbox) {
+        if self.uncommitted.is_empty() {
+            self.waiting_since = now;
+        }
         self.uncommitted.push(request);
         (self.sent_to, self.next_resend) = (None, now);
         out.wake();
+    }
+
+    /// The oldest few, for every validator to keep, once leaders have had a period in which to place them.
+    pub fn listed(&self, now: Time) -> Vec<Request> {
+        let mut listed = Vec::new();
+        for request in &self.uncommitted {
+            if now < self.waiting_since + RESEND_PERIOD || !overdue::has_room(&listed, request) {
+                break;
+            }
+            listed.push(request.clone());
+        }
+        listed
     }
 
     /// Returns what to forward to the leader, if that is new or it is time to send again. Our own answer goes to every

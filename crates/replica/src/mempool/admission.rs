@@ -158,9 +158,15 @@ impl Mempool {
     ) -> Vec<Request> {
         if out.poll_every(REVIEW_PERIOD, &mut self.next_review) && is_live {
             let seen_until = Time(now.0.saturating_sub(lag.as_micros() as u64));
+            self.pool.fill_list(seen_until);
             return self.pool.review(seen_until, std::mem::take(&mut self.reviews_all));
         }
         Vec::new()
+    }
+
+    /// The few requests that every validator should keep, since they are long overdue.
+    pub fn listed(&self) -> Vec<Request> {
+        self.pool.listed()
     }
 
     /// Tells the shell how much to take from clients, whenever that has changed by more than an eighth.

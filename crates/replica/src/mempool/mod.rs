@@ -2,13 +2,17 @@
 //!
 //! There is no gossip. The node that takes a request checks it, holds it until it has an entry, and forwards it to each
 //! leader in turn. So nothing in a leader's queue is precious, and a client whose node fails sends the request elsewhere.
+//! What is overdue also goes to every validator, a few requests at a time, and [that](overdue) is what progress rests on.
 
 mod admission;
 mod forwarder;
+mod name;
+pub(crate) mod overdue;
 mod pool;
 pub(crate) mod proposal_queue;
 mod window;
 
 pub(crate) use admission::{Mempool, Unchecked};
 pub(crate) use forwarder::{Forwarder, Leader};
+pub(crate) use overdue::{OverdueRequests, OverdueSender};
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch, ProposalQueue};

@@ -325,7 +325,7 @@ impl Kind {
 
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::Forward { .. } => Self::Forward,
+            Message::Forward { .. } | Message::Overdue(_) => Self::Forward,
             Message::Block(_) | Message::Shard(_) | Message::Header(_) => Self::Block,
             Message::Vote(_) => Self::Vote,
             Message::Certificate(_) => Self::Certificate,
@@ -344,7 +344,7 @@ impl Kind {
 
 /// Whether a message carries evidence of equivocation.
 pub(super) fn is_accusation(message: &Message) -> bool {
-    let Message::Forward { requests, .. } = message else { return false };
+    let Some(requests) = message.forwarded() else { return false };
     let mut costly = requests.requests().iter().filter(|request| request.is_costly());
     costly.any(|request| matches!(request.operation(), Operation::Accuse(_)))
 }

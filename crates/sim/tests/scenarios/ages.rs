@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_protocol::Entry;
-use epochal_replica::{Message, Tuning};
+use epochal_replica::Tuning;
 use epochal_sim::{Attack, Plan, Verdict, ms};
 
 use crate::script::*;
@@ -28,7 +28,7 @@ fn shares_of_the_truly_eldest(attacks: &[Attack]) -> Verdict<[f64; 2]> {
     let honest = others.next().expect("there are enough");
 
     // So all of it sets out for the next leader at once.
-    world.lose_messages(Box::new(|_, to, message| to == 0 && matches!(message, Message::Forward { .. })));
+    world.lose_messages(Box::new(|_, to, message| to == 0 && message.forwarded().is_some()));
     world.delay_link(honest, ms(EARLY as u64));
     let patient: BTreeSet<_> = (0..PATIENT).map(|_| world.pay(Some(honest))).collect();
     world.run_for(ms(300))?;

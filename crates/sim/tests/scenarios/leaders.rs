@@ -157,7 +157,7 @@ fn while_views_fail_each_leader_is_sent_only_what_its_small_blocks_could_use() -
     world.lose_messages({
         let forwarded = forwarded.clone();
         Box::new(move |_, _, message| match message {
-            Message::Forward { requests, .. } => {
+            Message::Forward { requests, .. } | Message::Overdue(requests) => {
                 forwarded.set(forwarded.get() + requests.requests().len());
                 true
             }
@@ -211,9 +211,7 @@ fn a_censor_that_leads_just_after_everyone_has_stalled_keeps_nobody_waiting_five
 fn one_leader_cannot_stretch_the_terms_of_an_idle_network() -> Verdict {
     let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&[25; 4]) })?;
     world.delay_link(SLOW, ms(80));
-    world.lose_messages(Box::new(|from, _, message| {
-        from == SLOW && matches!(message, Message::Forward { .. })
-    }));
+    world.lose_messages(Box::new(|from, _, message| from == SLOW && message.forwarded().is_some()));
     for _ in 0..9 {
         let payment = world.pay(Some(SLOW));
         world.stop_retrying();

@@ -92,7 +92,7 @@ fn a_leader_that_answers_pings_and_does_nothing_else_costs_one_timeout() -> Verd
 fn a_leader_that_censors_and_never_ends_its_term_is_timed_out() -> Verdict {
     let mut world = World::new(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
     world.retune(0, Tuning { term_ms: 1 << 30, ..world.plan.tuning.clone() })?;
-    world.lose_messages(Box::new(|_, to, message| to == 0 && matches!(message, Message::Forward { .. })));
+    world.lose_messages(Box::new(|_, to, message| to == 0 && message.forwarded().is_some()));
     settle(&mut world, Some(1))?;
     wait(&mut world, "the censor leads", |world| leader(world, 1) == 0)?;
     settle(&mut world, Some(1)).map(drop)

@@ -186,7 +186,7 @@ fn the_close_of_a_validator_whose_round_trip_outlasts_a_term_reaches_the_log() -
         ATTACKERS.contains(&from)
             && match message {
                 Message::Block(block) => block.header().payload_len > 0,
-                _ => matches!(message, Message::Answer(_) | Message::Forward { .. }),
+                _ => matches!(message, Message::Answer(_) | Message::Forward { .. } | Message::Overdue(_)),
             }
     }));
     world.run_until("the epoch closes", seconds(10), |world| world.history.epoch() > epoch)
@@ -200,7 +200,7 @@ fn requests_whose_key_is_revoked_after_they_were_admitted_are_refused() -> Verdi
     let mut world = running(quiet(&[25; 4]))?;
     let is_transfer = |request: &Request| request.transfer_count() > 0;
     world.lose_messages(Box::new(move |_, _, message| {
-        matches!(message, Message::Forward { requests, .. } if requests.requests().iter().all(is_transfer))
+        message.forwarded().is_some_and(|requests| requests.requests().iter().all(is_transfer))
     }));
     wait_for_a_fresh_term_of_m0(&mut world)?;
     wait(&mut world, "another leads", |world| leader(world, HOLDER) != HOLDER)?;

@@ -69,7 +69,7 @@ fn clear_a_backlog(disturb: impl Fn(&mut World)) -> Verdict {
     let all = world.history.position().0 + BACKLOG;
     (0..BACKLOG).for_each(|_| _ = world.pay(Some(HOLDER)));
     world.stop_retrying();
-    world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Forward { .. })));
+    world.lose_messages(Box::new(|_, _, message| message.forwarded().is_some()));
     world.run_for(ms(50))?;
     world.heal_network();
     world.machines().for_each(|id| world.delay_checking(id, Duration::from_micros(4)));
@@ -121,9 +121,7 @@ fn pay_behind_forgeries(terms_attacked_before: usize) -> Verdict {
     let requests = Payload::new(std::iter::repeat_n(&forgery, 2 * JOB + JOB / 4));
     let delay = ms(245) / (JOB * forgery.bytes().len()) as u32;
     world.machines().for_each(|id| world.delay_checking(id, delay));
-    world.lose_messages(Box::new(|_, to, message| {
-        to == BYZANTINE && matches!(message, Message::Forward { .. })
-    }));
+    world.lose_messages(Box::new(|_, to, message| to == BYZANTINE && message.forwarded().is_some()));
 
     let attack = |world: &mut World| {
         let (present, next) = (leader(world, HOLDER), world.next_leaders(HOLDER).next().expect("endless"));
@@ -168,9 +166,7 @@ fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
         let requests = Payload::new(std::iter::repeat_n(&forgery, 6 * JOB));
         let delay = job_time / (JOB * forgery.bytes().len()) as u32;
         world.machines().for_each(|id| world.delay_checking(id, delay));
-        world.lose_messages(Box::new(|_, to, message| {
-            to == BYZANTINE && matches!(message, Message::Forward { .. })
-        }));
+        world.lose_messages(Box::new(|_, to, message| to == BYZANTINE && message.forwarded().is_some()));
 
         let view = |world: &World| world.status(HOLDER).expect("running").view;
         let attack = |world: &mut World| {

@@ -15,12 +15,15 @@ use epochal_protocol::{Entry, Request, RequestId, Sender, Time, Verified};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
+use super::overdue;
 use super::window::Placed;
 use crate::call::ByConnection;
 use crate::{CallId, ConnectionId};
 
 /// A request that has been in no block for this long was lost on the way, or skipped.
 const OVERDUE: Duration = Duration::from_millis(750);
+/// After twice that, it may be listed with every validator.
+const LONG_OVERDUE: Duration = Duration::from_millis(1500);
 /// A table this small is not worth shrinking once a backlog has cleared.
 const MIN_CAPACITY: usize = 128;
 
@@ -38,6 +41,8 @@ pub(super) struct Pool {
     queued: usize,
     sent: usize,
     placed: usize,
+    /// Those that every validator is asked to keep.
+    listed: Vec<RequestId>,
 }
 
 #[derive(Debug)]
@@ -127,6 +132,7 @@ impl Pool {
     /// Lets a request go, and says who was waiting for it.
     pub fn remove(&mut self, id: RequestId) -> Vec<CallId> {
         let Some(held) = self.held.swap_remove(&id) else { return Vec::new() };
+        self.listed.retain(|listed| *listed != id);
         if self.held.capacity() > 8 * self.held.len().max(MIN_CAPACITY) {
             self.held.shrink_to(2 * self.held.len());
         }
@@ -215,6 +221,39 @@ impl Pool {
             }
         }
         overdue
+    }
+
+    /// The requests that every validator should keep. One stays on the list until it is let go, or it would lose its place
+    /// with them.
+    pub fn listed(&self) -> Vec<Request> {
+        self.listed.iter().map(|id| Request::clone(&self.held[id].request)).collect()
+    }
+
+    /// Fills the list up from those requests that are long overdue. Each place goes to the credential that has the fewest,
+    /// and among those to the oldest request, so none waits for ever.
+    pub fn fill_list(&mut self, now: Time) {
+        let mut waiting = BTreeMap::<_, BinaryHeap<_>>::new();
+        for (id, held) in self.held.iter().filter(|(_, held)| held.stage != Stage::Placed) {
+            if let Some(sent) = held.first_sent.filter(|&sent| now - sent >= LONG_OVERDUE)
+                && !self.listed.contains(id)
+            {
+                waiting.entry(held.connection.credential).or_default().push(Reverse((sent, *id)));
+            }
+        }
+        loop {
+            let places = |credential| {
+                self.listed.iter().filter(|id| self.held[*id].connection.credential == credential).count()
+            };
+            let turns = waiting.iter().filter_map(|(&credential, requests)| {
+                Some((places(credential), requests.peek()?.0, credential))
+            });
+            let Some((_, (_, id), credential)) = turns.min() else { return };
+            if !overdue::has_room(&self.listed(), &self.held[&id].request) {
+                return;
+            }
+            self.listed.push(id);
+            waiting.entry(credential).or_default().pop();
+        }
     }
 
     /// Returns the stage that the request was at, if it is held.

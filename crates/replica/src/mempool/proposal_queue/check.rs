@@ -6,25 +6,11 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use epochal_protocol::{
-    BatchVerifier, NetworkId, Request, RequestId, SeededRng, Sender, Sequence, Time, Verified,
-};
+use epochal_protocol::{BatchVerifier, NetworkId, Request, SeededRng, Time, Verified};
 
 use super::secret_seed::SecretSeed;
 use super::unchecked::Slice;
-
-/// Of requests with one name, at most one can get an entry.
-pub(super) type Name = (u64, RequestId);
-
-/// With the key in a name, only a request's own signer could shadow it. A node has no sequences, so a part of its
-/// signature stands in for one.
-pub(super) fn name(request: &Request) -> Name {
-    let (mut id, bytes) = (request.id(), request.bytes());
-    if matches!(id.sender, Sender::Node(_)) {
-        id.sequence = Sequence(u64::from_le_bytes(*bytes[..bytes.len() - 8].last_chunk().expect("signed")));
-    }
-    (u64::from_le_bytes(*request.key().0.first_chunk().expect("a key")), id)
-}
+use crate::mempool::name::{Name, name};
 
 /// The names of the requests that have been verified for one term. The jobs of that term share it, and the ordering
 /// thread uses it only at a handover. A name goes in only after its signature is verified, so a forgery keeps nothing out.

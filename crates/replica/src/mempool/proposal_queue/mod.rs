@@ -18,9 +18,11 @@ use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::{Payload, Request, SeededRng, Time, Verified};
 use rand::Rng;
 
+use self::check::VerifiedNames;
 pub(crate) use self::check::{BatchCheck, CheckedBatch};
-use self::check::{Name, VerifiedNames, name};
 use self::unchecked::Unchecked;
+use super::name::{Name, name};
+use super::overdue::OverdueRequests;
 use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::job::{Checker, Work};
@@ -44,7 +46,7 @@ const BLOCKS_AHEAD: usize = 4;
 #[derive(Debug, Default)]
 pub(crate) struct ProposalQueue {
     unchecked: Unchecked,
-    /// When the oldest unchecked request came.
+    /// When anything was last pushed.
     since: Option<Time>,
     jobs: usize,
     /// The requests in those of the jobs that began after the queue was last cleared.
@@ -81,7 +83,7 @@ pub(crate) struct ProposalQueue {
 impl ProposalQueue {
     /// Queues what a peer has forwarded, under its member's flow. The first `light` go ahead of the rest of that flow.
     pub fn push(&mut self, flow: Flow, batch: Payload, light: usize, now: Time, secrets: &mut SeededRng) {
-        self.since = self.since.or(Some(now));
+        self.since = Some(now);
         for request in batch.requests().iter().filter(|request| request.is_costly()) {
             let waiting = self.costly.entry(flow.key).or_default();
             if waiting.len() < limits::COSTLY_PER_BLOCK && !waiting.contains(request) {
@@ -92,12 +94,12 @@ impl ProposalQueue {
             self.next_due = now;
         }
         if !batch.requests().iter().all(Request::is_costly) {
-            self.unchecked.push(flow, batch.into_requests(), light, secrets);
+            self.unchecked.push(flow, batch.into_requests(), light, now, secrets);
         }
     }
 
     pub fn push_answer(&mut self, answer: Request, now: Time) {
-        self.since = self.since.or(Some(now));
+        self.since = Some(now);
         self.answers.push_back(answer);
     }
 
@@ -106,7 +108,7 @@ impl ProposalQueue {
     pub fn push_carried(&mut self, payload: &Payload, now: Time, rng: &mut SeededRng) {
         meter::note(Usage::Screen(payload.requests().len()));
         if self.names(rng).add_if_mostly_new(payload.requests()) {
-            self.since = self.since.or(Some(now));
+            self.since = Some(now);
             self.carried.push_back(payload.clone());
         }
     }
@@ -158,16 +160,21 @@ impl ProposalQueue {
         self.ready_bytes >= FULL_BLOCK_BYTES
     }
 
-    /// Takes requests until they weigh `room`, and leaves out those that are `skipped`. A carried payload is taken as it is,
-    /// or the others would not recognise it.
-    fn take_ready(&mut self, room: usize, mut skipped: impl FnMut(&Request) -> bool) -> Vec<Request> {
+    /// Adds requests to those `taken` until they weigh `room`, and leaves out those that are `skipped`. A carried payload is
+    /// taken as it is, or the others would not recognise it.
+    fn take_ready(
+        &mut self,
+        mut taken: Vec<Request>,
+        room: usize,
+        mut skipped: impl FnMut(&Request) -> bool,
+    ) -> Vec<Request> {
         if let Some(payload) = self.carried.pop_front() {
             return payload.requests().to_vec();
         }
         let costly = self.ready_costly.len().min(limits::COSTLY_PER_BLOCK);
         let costly: Vec<_> = self.ready_costly.drain(..costly).map(Verified::into_inner).collect();
-        let mut bytes: usize = costly.iter().map(Request::weight).sum();
-        let (waiting, mut taken) = (self.ready.len(), Vec::new());
+        let mut bytes: usize = costly.iter().chain(&taken).map(Request::weight).sum();
+        let waiting = self.ready.len();
         while let Some(request) =
             self.ready.pop_front_if(|request| bytes < room && bytes + request.weight() <= MAX_PAYLOAD_BYTES)
         {
@@ -224,10 +231,13 @@ impl ProposalQueue {
         self.since.is_none()
     }
 
-    /// Called while we neither lead nor are about to. Drops what has by now proved to be misdirected.
-    pub fn expire(&mut self, out: &mut Outbox) {
+    /// Called while we neither lead nor are about to. Drops what has by now proved to be misdirected. Each batch goes by its own
+    /// age, or any peer could choose the moment at which everyone's are dropped.
+    pub fn expire(&mut self, now: Time, out: &mut Outbox) {
         if self.since.is_some_and(|since| out.poll(since + SHELF_LIFE)) {
             self.clear();
+        } else {
+            self.unchecked.expire(|came| came + SHELF_LIFE <= now);
         }
     }
 
@@ -282,23 +292,27 @@ impl ProposalQueue {
     /// validator a signature check. A node that lags forwards again what the last leader has placed already, and a
     /// Byzantine one can forward requests of senders that do not exist.
     ///
-    /// Speculative blocks are taken into account if they are `on_branch`, that is, ancestors of the new block.
+    /// Speculative blocks are taken into account if they are `on_branch`, that is, ancestors of the new block. The
+    /// `overdue` requests have the first quarter of the room.
     pub fn fill_block(
         &mut self,
+        overdue: &mut OverdueRequests,
         executor: &mut ExecutorHandle,
         on_branch: bool,
         block_bytes: usize,
     ) -> Vec<Request> {
         let room = executor.room_for_block().saturating_mul(BYTES_PER_PAGE).min(block_bytes);
         let directory = executor.directory();
-        self.take_ready(room, |request| {
+        let mut skipped = |request: &Request| {
             let skip = if on_branch {
                 directory.why_skipped_speculatively(request)
             } else {
                 directory.why_skipped(request)
             };
             skip.is_some()
-        })
+        };
+        let first = if self.has_carried() { Vec::new() } else { overdue.take(room / 4, &mut skipped) };
+        self.take_ready(first, room, |request| skipped(request) || overdue.has_taken(request))
     }
 }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_flow::FairQueue;
-use epochal_protocol::{Request, SeededRng};
+use epochal_protocol::{Request, SeededRng, Time};
 use rand::Rng;
 
 use super::secret_seed::SecretSeed;
@@ -29,6 +29,7 @@ const LEAST_SEATS: usize = 25;
 pub(super) struct Slice {
     batch: Arc<[Request]>,
     range: Range<usize>,
+    came: Time,
 }
 
 impl Slice {
@@ -47,7 +48,7 @@ impl Slice {
         }
         let range = self.range.start..self.range.start + taken;
         self.range.start = range.end;
-        (Self { batch: self.batch.clone(), range }, bytes)
+        (Self { batch: self.batch.clone(), range, came: self.came }, bytes)
     }
 }
 
@@ -83,7 +84,14 @@ impl Unchecked {
 
     /// Queues a batch, whose first `light` requests pass the member's others. If memory is short, the member that holds
     /// the most for its weight loses its newest batches.
-    pub fn push(&mut self, flow: Flow, batch: Arc<[Request]>, light: usize, secrets: &mut SeededRng) {
+    pub fn push(
+        &mut self,
+        flow: Flow,
+        batch: Arc<[Request]>,
+        light: usize,
+        now: Time,
+        secrets: &mut SeededRng,
+    ) {
         let rank = self.order.get_or_insert_with(|| SecretSeed(secrets.next_u64())).hash_one(flow.key);
         let flow = epochal_flow::Flow { key: (rank, flow.key), weight: flow.weight };
         // Any part of a batch holds on to all its memory, and is counted so until the last of it has left.
@@ -92,11 +100,17 @@ impl Unchecked {
         for (range, is_light) in [(0..light, true), (light..batch.len(), false)] {
             if !range.is_empty() {
                 self.requests += range.len();
-                let slice = Slice { batch: batch.clone(), range };
+                let slice = Slice { batch: batch.clone(), range, came: now };
                 let dropped = self.queue.push_or_pass(flow, slice, size, is_light);
                 self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
             }
         }
+    }
+
+    /// Drops the batches that came at a time which `is_stale`.
+    pub fn expire(&mut self, is_stale: impl Fn(Time) -> bool) {
+        let dropped = self.queue.expire(|slice| is_stale(slice.came));
+        self.requests -= dropped.iter().map(|slice| slice.range.len()).sum::<usize>();
     }
 
     /// The requests for one job, of about `room` bytes at most. A batch that outlasts its member's turn is split, so a
