@@ -19,6 +19,9 @@ pub struct BlockNode {
     pub at: BlockRef,
     /// The block itself.
     pub block: Block,
+    /// The bytes of its payload, and of those of its ancestors in the same view. After a restart or a replay, committed
+    /// ancestors are not known and count for nothing.
+    pub view_bytes: usize,
     /// The ledger after this block, once it has been executed.
     ledger_head: Option<LedgerHead>,
 }
@@ -113,7 +116,10 @@ impl BlockTree {
     /// The caller must append the block to its log before any later pledge, since a vote promises that the
     /// block can be fetched from this validator.
     pub fn insert(&mut self, at: BlockRef, block: Block) -> bool {
-        let node = BlockNode { at, block, ledger_head: None };
+        let view_bytes = block.header().payload_len as usize;
+        let mut node = BlockNode { at, block, view_bytes, ledger_head: None };
+        let parent = self.get(node.parent()).filter(|parent| parent.header().view == node.header().view);
+        node.view_bytes += parent.map_or(0, |parent| parent.view_bytes);
         let fits = self.holds(node.parent()) && node.header().time > self.time_of(node.parent());
         if fits {
             self.head = self.head.max(Some((node.header().rank(), at)));

@@ -19,6 +19,9 @@ pub const MAX_SHARDS: usize = 256;
 pub const MAX_RELAY_BYTES: usize = 4 << 20;
 /// How many blocks a leader may propose above the highest that is certified.
 pub const WINDOW: u64 = 16;
+/// The most bytes of payloads that one view may add to a chain. Validators vote for no block beyond that, so a longer turn
+/// leaves no more to catch up with.
+pub const MAX_VIEW_BYTES: usize = WINDOW as usize * MAX_PAYLOAD_BYTES;
 /// The longest `host:port` of a validator.
 pub const MAX_ADDRESS_BYTES: usize = 96;
 /// The longest name of a member or a network.

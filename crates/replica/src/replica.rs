@@ -1194,6 +1194,8 @@ impl Replica {
     fn on_governance(&mut self) {
         self.choose_peers();
         self.state_server.share_with(self.cx.seats());
+        let seats = self.cx.committee.seats().iter();
+        self.block_server.set_seats(seats.map(|seat| (seat.node_key, self.peers.flow(&seat.node_key))));
         self.read_governance();
     }
 

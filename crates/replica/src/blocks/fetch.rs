@@ -1,5 +1,9 @@
-//! Asks peers for the blocks near the head that did not come by themselves, one missing block at a time.
+//! Asks peers for the blocks near the head that did not come by themselves.
+//!
+//! The lowest missing block is asked for again and again, of one peer at a time. Those above it that a leader has withheld
+//! are asked for meanwhile, each of another peer, since Byzantine members can leave us only a small share of any one server.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochal_consensus::{BlockTree, Safety};
@@ -21,6 +25,16 @@ const FIRST_ALLOWANCE: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(crate) struct BlockFetcher {
     fetch: Option<Fetch>,
+    /// The other blocks that have been asked for. No two of the same peer, which keeps only our latest request.
+    ahead: BTreeMap<BlockRef, Ahead>,
+}
+
+#[derive(Debug)]
+struct Ahead {
+    peer: PublicKey,
+    since: Time,
+    /// How long the peer is given. It doubles with each that is asked.
+    patience: Duration,
 }
 
 #[derive(Debug)]
@@ -46,6 +60,12 @@ fn is_withheld(safety: &Safety, earlier: Option<&Fetch>, missing: BlockRef, is_s
     is_ancestor || (is_overdue && !is_seen)
 }
 
+/// Those who signed the high QC.
+fn connected_voters(cx: &Context, safety: &Safety, peers: &Peers) -> Vec<PublicKey> {
+    let voters = safety.high_qc().quorum.signers().map(|seat| cx.committee[seat].node_key);
+    voters.filter(|key| peers.is_connected(key)).collect()
+}
+
 impl BlockFetcher {
     /// Whether several peers have been asked for one block in vain.
     pub fn is_failing(&self) -> bool {
@@ -54,6 +74,7 @@ impl BlockFetcher {
 
     pub fn cancel(&mut self) {
         self.fetch = None;
+        self.ahead.clear();
     }
 
     /// Whether to [ask](Self::ask) for it now. Shards that are merely slow keep coming, for up to a few QC latencies,
@@ -111,9 +132,45 @@ impl BlockFetcher {
             if pending.contains(newest) { 1 } else { newest.height.0.saturating_sub(tree.head().height.0) };
         if let Some(peer) = fetch.choose_peer(cx, safety, peers, out).filter(|peer| *peer != cx.me) {
             fetch.asked = Some((peer, cx.now));
+            self.ahead.retain(|_, ahead| ahead.peer != peer);
             out.send(peer, Message::FetchBlocks { epoch: cx.epoch(), newest, count: count.max(1) });
         }
         out.reached(Milestone::FetchedBlock);
+        self.ask_ahead(cx, safety, pending, peers, out);
+    }
+
+    /// Asks for each withheld block that is not on its way, as long as there are voters who have not been asked for another.
+    fn ask_ahead(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        pending: &PendingBlocks,
+        peers: &mut Peers,
+        out: &mut Outbox,
+    ) {
+        let Some(fetch) = &self.fetch else { return };
+        let interval = SERVICE_TIME + cx.round_trip + FIRST_ALLOWANCE;
+        let quiet_since = Time(cx.now.0.saturating_sub(interval.as_micros() as u64));
+        let withheld = Vec::from_iter(pending.withheld(safety, quiet_since));
+        self.ahead.retain(|block, _| withheld.contains(block));
+        let mut idle = connected_voters(cx, safety, peers);
+        idle.retain(|voter| {
+            fetch.asked.is_none_or(|(asked, _)| asked != *voter)
+                && self.ahead.values().all(|ahead| ahead.peer != *voter)
+        });
+        for newest in withheld.into_iter().filter(|&block| block != fetch.block) {
+            let patience = match self.ahead.get(&newest) {
+                Some(ahead) if cx.now - ahead.since < ahead.patience => continue,
+                Some(ahead) => 2 * ahead.patience,
+                None => interval,
+            };
+            let Some(peer) = peers.draw_by_stake(cx, Service::Blocks, &idle, &mut out.rng) else { return };
+            idle.retain(|voter| *voter != peer);
+            if let Some(silent) = self.ahead.insert(newest, Ahead { peer, since: cx.now, patience }) {
+                peers.on_not_served(Service::Blocks, &silent.peer, cx.now - silent.since);
+            }
+            out.send(peer, Message::FetchBlocks { epoch: cx.epoch(), newest, count: 1 });
+        }
     }
 
     /// A whole block has come. If it answers our request, its sender is credited with it.
@@ -122,6 +179,9 @@ impl BlockFetcher {
             && fetch.block == block
             && let Some((_, since)) = fetch.asked.take_if(|(asked, _)| *asked == from)
         {
+            peers.on_served(cx, Service::Blocks, &from, cx.now - since);
+        }
+        if let Some(Ahead { since, .. }) = self.ahead.remove(&block).filter(|ahead| ahead.peer == from) {
             peers.on_served(cx, Service::Blocks, &from, cx.now - since);
         }
     }
@@ -147,8 +207,7 @@ impl Fetch {
         if self.attempts.is_multiple_of(3) {
             return peers.pick_fallback_server(cx, Service::Blocks, &mut out.rng);
         }
-        let voters = high_qc.quorum.signers().map(|seat| cx.committee[seat].node_key);
-        let voters: Vec<_> = voters.filter(|key| peers.is_connected(key)).collect();
+        let voters = connected_voters(cx, safety, peers);
         let voter = match self.attempts {
             1 => peers.quickest(Service::Blocks, &voters, &mut out.rng),
             _ => peers.draw_by_stake(cx, Service::Blocks, &voters, &mut out.rng),

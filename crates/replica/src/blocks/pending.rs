@@ -375,6 +375,18 @@ impl PendingBlocks {
         goals.into_iter().flatten().find_map(lowest)
     }
 
+    /// The certified blocks that are known only by their headers, lowest first, if we have given up on their leaders and
+    /// no shard has been relayed after `quiet_since`.
+    pub fn withheld(&self, safety: &Safety, quiet_since: Time) -> impl Iterator<Item = BlockRef> {
+        let is_withheld = move |pending: &Pending| {
+            pending.is_certified
+                && pending.lacks_body()
+                && safety.has_timed_out_since(pending.header().view)
+                && pending.last_shard <= quiet_since
+        };
+        self.blocks.iter().filter(move |(_, pending)| is_withheld(pending)).map(|(at, _)| *at)
+    }
+
     /// A whole block to serve to a peer, from here or from the tree, and its parent.
     pub fn whole_block(&self, at: BlockRef, tree: &BlockTree) -> Option<(Block, BlockRef)> {
         if let Some(node) = tree.get(at) {

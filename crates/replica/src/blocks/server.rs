@@ -2,12 +2,17 @@
 //!
 //! When links are congested everyone asks at once, and answering them all would congest ours until no vote got out.
 //! Each node key has at most one request of each kind waiting.
+//!
+//! A quorum may need the vote of a validator with little stake, and so wait for the blocks that it lacks. Each seat's first
+//! request for a block therefore has the weight of the heaviest seat. Byzantine seats can ask for the same blocks, but
+//! they too have that weight only once for each.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 
 use epochal_consensus::{BlockTree, Safety};
 use epochal_flow::{FairQueue, RateLimiter};
-use epochal_protocol::{Block, BlockRef, PublicKey, Time};
+use epochal_protocol::{BlockRef, PublicKey, Time};
 
 use super::pending::PendingBlocks;
 use crate::context::Context;
@@ -45,7 +50,7 @@ impl BlockRequest {
                 match safety.commit_qc() {
                     // If the blocks are forgotten, our commit certificate tells the peer to replay entries instead.
                     Some(qc) if blocks.is_empty() => vec![Message::certificate(qc)],
-                    _ => blocks.into_iter().map(Message::Block).collect(),
+                    _ => blocks,
                 }
             }
             Self::LatestCheckpoint => vec![Message::Checkpoints(vec![cx.checkpoint.clone()])],
@@ -56,15 +61,19 @@ impl BlockRequest {
     }
 }
 
-/// As many of a block and its ancestors as we hold and as fit in one reply, newest first.
-fn held_blocks(tree: &BlockTree, pending: &PendingBlocks, newest: BlockRef, count: u64) -> Vec<Block> {
+/// As many of a block and its ancestors as we hold, newest first. Those that do not fit in one reply go as headers, by which
+/// the peer can ask others for them.
+fn held_blocks(tree: &BlockTree, pending: &PendingBlocks, newest: BlockRef, count: u64) -> Vec<Message> {
     let (mut blocks, mut at, mut bytes) = (Vec::new(), newest, 0);
     while (blocks.len() as u64) < count.min(limits::FETCH_BLOCKS)
-        && bytes < limits::PAGE_BYTES
         && let Some((block, parent)) = pending.whole_block(at, tree)
     {
-        bytes += block.payload.bytes().len();
-        blocks.push(block);
+        if bytes < limits::PAGE_BYTES {
+            bytes += block.payload.bytes().len();
+            blocks.push(Message::Block(block));
+        } else {
+            blocks.push(Message::Header(Box::new(block.proposal)));
+        }
         at = parent;
     }
     blocks
@@ -75,6 +84,9 @@ fn held_blocks(tree: &BlockTree, pending: &PendingBlocks, newest: BlockRef, coun
 pub(crate) struct BlockServer {
     waiting: FairQueue<FlowKey, (PublicKey, BlockRequest)>,
     limiter: RateLimiter,
+    /// The latest blocks that each seat has been sent, newest first, and the weight of its request for any other.
+    sent: BTreeMap<PublicKey, VecDeque<BlockRef>>,
+    heaviest: u32,
 }
 
 impl Default for BlockServer {
@@ -82,13 +94,30 @@ impl Default for BlockServer {
         Self {
             waiting: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::WAITING_PEER_REQUESTS),
             limiter: RateLimiter::new(limits::SERVED_BLOCKS_MIB_PER_SECOND),
+            sent: BTreeMap::new(),
+            heaviest: 0,
         }
     }
 }
 
 impl BlockServer {
+    /// Takes the node keys of the committee, each with its member's flow.
+    pub fn set_seats(&mut self, seats: impl Iterator<Item = (PublicKey, Flow)>) {
+        let mut earlier = std::mem::take(&mut self.sent);
+        self.heaviest = 0;
+        for (key, flow) in seats {
+            self.sent.insert(key, earlier.remove(&key).unwrap_or_default());
+            self.heaviest = self.heaviest.max(flow.weight);
+        }
+    }
+
     /// Queues a request, in place of the peer's earlier one of the same kind.
-    pub fn ask(&mut self, flow: Flow, peer: PublicKey, request: BlockRequest) {
+    pub fn ask(&mut self, mut flow: Flow, peer: PublicKey, request: BlockRequest) {
+        if let BlockRequest::Blocks { newest, .. } = request
+            && self.sent.get(&peer).is_some_and(|sent| !sent.contains(&newest))
+        {
+            flow.weight = self.heaviest;
+        }
         let kind = discriminant(&request);
         self.waiting
             .remove(flow.key, |(requester, earlier)| *requester == peer && discriminant(earlier) == kind);
@@ -107,6 +136,13 @@ impl BlockServer {
         {
             let messages = reply(request);
             let bytes = OVERHEAD_BYTES * messages.len().max(1) + borsh::object_length(&messages).unwrap_or(0);
+            if let (BlockRequest::Blocks { newest, .. }, Some(Message::Block(_))) =
+                (request, messages.first())
+                && let Some(sent) = self.sent.get_mut(&peer).filter(|sent| !sent.contains(&newest))
+            {
+                sent.push_front(newest);
+                sent.truncate(limits::FETCH_BLOCKS as usize);
+            }
             self.waiting.charge(flow, bytes);
             self.limiter.charge(now, bytes);
             sends.extend(messages.into_iter().map(|message| (peer, message)));

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_consensus::{BlockTree, Safety, SafetyError, ViewCertificate};
+use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_VIEW_BYTES};
 use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View};
 
 use super::timing::Timing;
@@ -53,8 +54,9 @@ struct Term {
     /// Whether the last leader handed over in good order, and neither it nor we have left any request uncommitted. Such a
     /// term needs only its first block and its `last`, whose votes commit the first.
     is_idle: bool,
-    /// The requests in our blocks so far.
+    /// The requests in our blocks so far, and the bytes of their payloads.
     placed: usize,
+    bytes: usize,
     /// Whether we have yet to see if the term is leaving a backlog.
     is_unjudged: bool,
     /// Whether the `last` block has been proposed.
@@ -127,7 +129,7 @@ impl Supply {
         let is_stuck =
             |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
         let is_held = self.unplaced_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
-        !self.awaits_first_check && !is_held && !self.is_closed
+        term.is_full() || (!self.awaits_first_check && !is_held && !self.is_closed)
     }
 }
 
@@ -137,7 +139,13 @@ impl Term {
     fn next_is_empty(&self, cx: &Context, safety: &Safety, timing: &Timing) -> bool {
         let after_timeout = matches!(safety.view_certificate(), ViewCertificate::Tc(_));
         let is_hurried = after_timeout && timing.window(cx, false) > 1;
-        self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(safety.view()))
+        self.is_full()
+            || (self.proposed_at.is_none() && (is_hurried || !self.base.opens_window(safety.view())))
+    }
+
+    /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
+    fn is_full(&self) -> bool {
+        self.bytes + MAX_PAYLOAD_BYTES > MAX_VIEW_BYTES
     }
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
@@ -197,6 +205,7 @@ impl Proposer {
             left_empty: false,
             awaited: VecDeque::new(),
             placed: 0,
+            bytes: 0,
             is_unjudged: true,
             is_over: false,
             confirmed_at: Time(0),
@@ -304,6 +313,10 @@ impl Proposer {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
         let has_own_qc = high_qc.vote_data.view == view;
+        term.bytes += content.body.payload.bytes().len();
+        if term.is_full() {
+            term.ends = term.ends.min(cx.now);
+        }
         let last = cx.now >= term.ends && content.left.lets_term_end(term) && has_own_qc;
         let has_requests = !content.body.payload.requests().is_empty();
         term.is_idle &= !has_requests;

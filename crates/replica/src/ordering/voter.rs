@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use epochal_consensus::{BlockTree, Safety};
+use epochal_protocol::limits::MAX_VIEW_BYTES;
 use epochal_protocol::{BlockRef, Commit, Header, Height, Position, Qc, Rank, Tc, Time, Verified, View};
 
 use crate::context::Context;
@@ -139,6 +140,11 @@ impl Voter {
             let (header, justify) = (node.header(), &node.header().justify.vote_data);
             if header.view != safety.view() || header.rank() <= settled {
                 break;
+            }
+            // Timeouts grow until a validator that was kept short of blocks has caught up. That would never be if Byzantine
+            // leaders could use the longer turns to leave it more.
+            if node.view_bytes > MAX_VIEW_BYTES {
+                continue;
             }
             // Block time never goes back, so it stays ahead of clocks that were all fast and have been corrected.
             // A block that adds only the least step to a certified time is in order whatever our clock says.
