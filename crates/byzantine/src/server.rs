@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochal_protocol::{Content, Entry, Outcome, PublicKey, Refusal, View, codec};
+use epochal_protocol::{Content, Entry, Outcome, PublicKey, Refusal, Time, View, codec};
 use epochal_replica::{Message, PeerStatus, Response, StateSyncMessage};
 
 use crate::byzantine_node::Sending;
@@ -70,6 +70,8 @@ impl ByzantineNode {
             checkpoint: last.digest(),
             view: View(1),
             can_lead: true,
+            delay_ms: 0,
+            clock: Time(0),
         };
         self.announce(Message::Checkpoints(rival));
         self.announce(Message::Pong(None, theirs));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochal_consensus::{Signed, ViewCertificate};
 use epochal_protocol::{
     BlockId, BlsKey, BlsSignature, Certifiable, Checkpoint, Epoch, Hash, Header, Height, Operation, Payload,
-    PublicKey, Qc, Rank, Request, Timeout, View, Vote, VoteData, VotingKey,
+    PublicKey, Qc, Rank, Request, Time, Timeout, View, Vote, VoteData, VotingKey,
 };
 use epochal_replica::{Message, PeerStatus};
 
@@ -136,7 +136,14 @@ impl ByzantineNode {
             });
             self.announce(Message::Pong(
                 None,
-                PeerStatus { epoch, checkpoint: Hash::ZERO, view, can_lead: true },
+                PeerStatus {
+                    epoch,
+                    checkpoint: Hash::ZERO,
+                    view,
+                    can_lead: true,
+                    delay_ms: 0,
+                    clock: Time(0),
+                },
             ));
         }
         Some(())

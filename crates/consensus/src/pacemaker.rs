@@ -2,8 +2,8 @@
 //! TC.
 //!
 //! It affects only liveness. The caller estimates the timeouts from the latency of QCs. Here they back off
-//! exponentially after repeated failures, so that they come to exceed the network's real delay (within the cap
-//! below). Byzantine leaders can slow QCs and fail views at will, so both work only below [`Timeouts::ceiling`].
+//! exponentially after repeated failures, up to a cap. Beyond that they follow [`Timeouts::needed`], which has none.
+//! Byzantine leaders can slow QCs and fail views at will, so all this works only below [`Timeouts::ceiling`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub struct Timeouts {
     pub ceiling: Duration,
     /// How long a QC would take if every validator were as slow as this one. No timeout is shorter than this.
     pub least: Duration,
+    /// How long a QC is thought to need where the back-off is not enough. It has no limit but the ceiling.
+    pub needed: Duration,
 }
 
 /// One validator's view timer, and the timeouts that it has received.
@@ -137,7 +139,8 @@ impl Pacemaker {
 
     /// The current stall timeout: how long a leader, or a peer that was pinged, may be silent.
     pub fn wait(&self, view_timeouts: Timeouts) -> Duration {
-        self.back_off(view_timeouts.stall).min(view_timeouts.ceiling).max(view_timeouts.least)
+        let Timeouts { stall, needed, ceiling, least, .. } = view_timeouts;
+        self.back_off(stall).max(needed).min(ceiling).max(least)
     }
 
     /// Lengthens a duration by the current back-off.
@@ -153,9 +156,9 @@ impl Pacemaker {
 
     /// When to time out: once the leader has stalled or has overstayed its term, whichever comes first.
     pub fn deadline(&self, view_timeouts: Timeouts) -> Time {
-        let Timeouts { stall, term, grace, ceiling, least } = view_timeouts;
+        let Timeouts { stall, term, grace, ceiling, least, needed } = view_timeouts;
         // Opening a term and ending it take two QCs, and each gets what the back-off has added to the wait for one.
-        let turn = (term + grace + 2 * (self.back_off(stall) - stall)).min(ceiling);
+        let turn = (term + grace + 2 * (self.back_off(stall) - stall)).max(3 * needed).min(ceiling);
         // Our own delays excuse a third, for the block that the view builds on.
         let turn = turn.max(term + 3 * least);
         let waits = if self.stage == Stage::Proposed { FIRST_QC_WAITS } else { 1 };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochal_protocol::limits::MAX_EXPANSION;
 use epochal_protocol::{
     BatchVerifier, BlockRef, Header, LedgerHead, NetworkId, Payload, Position, ProvedEntries, PublicKey,
-    Receipt, Request, SeededRng, Verified,
+    Receipt, Request, SeededRng, Time, Verified,
 };
 use rand::SeedableRng;
 
@@ -22,6 +22,7 @@ use crate::sync::state::{StateSyncJob, StateSyncJobResult};
 #[derive(Debug)]
 pub struct Job {
     network: NetworkId,
+    began: Time,
     rng: Box<SeededRng>,
     work: Work,
 }
@@ -54,6 +55,8 @@ pub(crate) enum Checker {
 #[derive(Debug)]
 pub struct JobResult {
     pub(crate) finding: Finding,
+    /// When the replica asked for it.
+    pub(crate) began: Time,
     /// How long the job waited for a processor. Whoever runs the job fills this in, if it can tell.
     pub waited: Duration,
 }
@@ -82,8 +85,8 @@ pub(crate) enum Finding {
 }
 
 impl Job {
-    pub(crate) fn new(network: NetworkId, rng: &mut SeededRng, work: Work) -> Self {
-        Self { network, rng: Box::new(SeededRng::from_rng(rng)), work }
+    pub(crate) fn new(network: NetworkId, began: Time, rng: &mut SeededRng, work: Work) -> Self {
+        Self { network, began, rng: Box::new(SeededRng::from_rng(rng)), work }
     }
 
     /// Whether a vote or a receipt waits for this job. Other jobs only add to the load, so it should run before them.
@@ -142,7 +145,8 @@ impl Job {
                 blocks::decode(&header, &held).map_or(Verdict::Undecodable, Verdict::Valid),
             ),
             Work::Payload(at, payload) => {
-                let part = |part| Self::new(self.network, &mut self.rng, Work::PayloadPart(at, part));
+                let part =
+                    |part| Self::new(self.network, self.began, &mut self.rng, Work::PayloadPart(at, part));
                 let mut parts: Vec<_> =
                     PayloadPart::split(payload, 1 + idle_workers).into_iter().map(part).collect();
                 return if parts.len() == 1 {
@@ -168,6 +172,6 @@ impl Job {
             }
             Work::StateSync(job) => Finding::StateSync(job.run()),
         };
-        JobStep::Done(JobResult { finding, waited: Duration::ZERO })
+        JobStep::Done(JobResult { finding, began: self.began, waited: Duration::ZERO })
     }
 }

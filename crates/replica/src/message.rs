@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
-    ProvedEntries, Qc, Request, SignatureShare, Timeout, View, Vote,
+    ProvedEntries, Qc, Request, SignatureShare, Time, Timeout, View, Vote,
 };
 
 use crate::limits;
@@ -141,6 +141,10 @@ pub struct PeerStatus {
     pub view: View,
     /// Whether it would propose if it were the leader. If not, others time out of its views at once.
     pub can_lead: bool,
+    /// The longest that its disk, its workers or its executor have lately taken for one step, in milliseconds.
+    pub delay_ms: u32,
+    /// What its clock shows.
+    pub clock: Time,
 }
 
 impl Message {

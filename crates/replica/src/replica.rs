@@ -382,9 +382,10 @@ impl Replica {
         Ok(())
     }
 
-    fn on_job_done(&mut self, JobResult { finding, waited }: JobResult) {
+    fn on_job_done(&mut self, JobResult { finding, began, waited }: JobResult) {
         match finding {
             Finding::Payload(block, verdict) => {
+                self.timing.on_step(began, self.cx.now);
                 self.timing.on_block_checked(waited, self.cx.now);
                 self.epoch.pending.on_checked(block, verdict);
             }
@@ -413,7 +414,9 @@ impl Replica {
         match result {
             TaskResult::Logged { written, synced } => self.out.on_logged(written, synced),
             TaskResult::Signed(all) => {
-                self.timing.on_delay(self.out.on_pledges_saved(all.len()), self.cx.now);
+                let began = self.out.on_pledges_saved(all.len());
+                self.timing.on_delay(began, self.cx.now);
+                self.timing.on_step(began, self.cx.now);
                 all.into_iter().for_each(|signed| self.on_signed(signed));
             }
             TaskResult::Receipt { requester, receipt } => {
@@ -454,6 +457,7 @@ impl Replica {
             // The rest is about a ledger that we have given up meanwhile.
             (_, None) => {}
             (Report::Executed(serial, execution, update), Some(executor)) => {
+                self.timing.on_step(executor.take_start(serial, self.cx.now), self.cx.now);
                 if let Some((at, execution)) = executor.on_executed(serial, execution, update, &mut self.out)
                 {
                     let at = *at;
@@ -997,6 +1001,12 @@ impl Replica {
             return;
         }
         self.epoch.view_timer.enter(&self.cx, &self.timing, view);
+        if let ViewCertificate::Qc(qc) = self.safety.view_certificate()
+            && qc.vote_data.last
+        {
+            self.epoch.view_timer.on_handed_over(&self.cx, qc.vote_data.view);
+            self.timing.on_handed_over();
+        }
         self.timing.on_views_ended(
             view.0 - left.0,
             self.safety.high_qc().vote_data.view >= left,
@@ -1085,7 +1095,12 @@ impl Replica {
         }
         let executor = self.mode.executor_mut().expect("live");
         for &at in &branch[sent..] {
-            executor.execute(at, &self.epoch.tree.get(at).expect("on the branch").block, &mut self.out);
+            executor.execute(
+                at,
+                &self.epoch.tree.get(at).expect("on the branch").block,
+                self.cx.now,
+                &mut self.out,
+            );
         }
     }
 
@@ -1669,6 +1684,7 @@ impl Replica {
             self.choose_peers();
         }
         self.ping(watched);
+        self.timing.measure_quorum(&self.cx, &self.peers);
         self.cx.distance = self.peers.quorum_round_trip(&self.cx);
         self.cx.round_trip = self.cx.distance.min(MAX_ROUND_TRIP);
     }
@@ -1682,7 +1698,7 @@ impl Replica {
 
     fn on_pong(&mut self, from: PublicKey, number: Option<u64>, status: PeerStatus) {
         if let Some(nonce) = number
-            && let Some(queueing) = self.peers.on_pong(&from, nonce, self.cx.now)
+            && let Some(queueing) = self.peers.on_pong(&from, nonce, status.clock, self.cx.now)
         {
             match self.mode.state_sync_mut() {
                 Some(client) => client.delayed(queueing),
@@ -1805,7 +1821,15 @@ impl Replica {
 
     fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
-        PeerStatus { epoch, checkpoint, view: self.safety.view(), can_lead: self.can_lead() }
+        let delay_ms = self.timing.own_delay().as_millis().try_into().unwrap_or(u32::MAX);
+        PeerStatus {
+            epoch,
+            checkpoint,
+            view: self.safety.view(),
+            can_lead: self.can_lead(),
+            delay_ms,
+            clock: self.cx.now,
+        }
     }
 
     /// What this node knows of itself and the others, for operators.

@@ -113,7 +113,14 @@ impl Fixture {
     /// The status of a peer that is where this node is.
     pub fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
-        PeerStatus { epoch, checkpoint, view: self.safety.view(), can_lead: true }
+        PeerStatus {
+            epoch,
+            checkpoint,
+            view: self.safety.view(),
+            can_lead: true,
+            delay_ms: 0,
+            clock: self.cx.now,
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use crate::stage::{Stage, secret};
 /// Longer than any turn without a back-off.
 const LONG: Duration = Duration::from_secs(4);
 const TIMEOUTS: Timeouts = Timeouts {
+    needed: Duration::ZERO,
     stall: Duration::from_millis(100),
     term: Duration::from_secs(1),
     grace: Duration::from_millis(200),

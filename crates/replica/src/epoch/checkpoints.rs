@@ -189,7 +189,7 @@ mod tests {
     /// The status of a peer whose latest checkpoint is this one.
     fn naming(certified: &CertifiedCheckpoint) -> PeerStatus {
         let (epoch, checkpoint) = (certified.checkpoint.epoch().next(), certified.checkpoint.digest());
-        PeerStatus { epoch, checkpoint, view: View(1), can_lead: true }
+        PeerStatus { epoch, checkpoint, view: View(1), can_lead: true, delay_ms: 0, clock: Time(0) }
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub(crate) struct ExecutorHandle {
     executed: VecDeque<(BlockRef, Execution)>,
     running: VecDeque<(BlockRef, u64)>,
     next_serial: u64,
+    /// Since when the executor has been at work on the next result, if one is to come.
+    busy_since: Option<Time>,
     /// The bytes of replayed entries that have been sent and not yet taken back, and the results that have come.
     replaying: usize,
     replayed: Vec<(Execution, DirectoryUpdate)>,
@@ -63,6 +65,7 @@ impl ExecutorHandle {
             executed: VecDeque::new(),
             running: VecDeque::new(),
             next_serial: 0,
+            busy_since: None,
             replaying: 0,
             replayed: Vec::new(),
             flush: None,
@@ -151,16 +154,23 @@ impl ExecutorHandle {
     }
 
     /// Sends a child of the [last block](Self::last_sent) to be executed.
-    pub fn execute(&mut self, at: BlockRef, block: &Block, out: &mut Outbox) {
+    pub fn execute(&mut self, at: BlockRef, block: &Block, now: Time, out: &mut Outbox) {
         let (header, serial) = (block.header(), self.next_serial);
         assert!(
             self.last_sent().is_none_or(|last| last.id == header.parent),
             "speculative blocks form one branch"
         );
         self.next_serial += 1;
+        self.busy_since.get_or_insert(now);
         self.running.push_back((at, serial));
         let payload = block.payload.clone();
         out.command(Command::Execute { serial, epoch: header.epoch, time: header.time, payload });
+    }
+
+    /// The result with this serial number has come. Returns when the executor began on it.
+    pub fn take_start(&mut self, serial: u64, now: Time) -> Time {
+        let has_more = serial + 1 < self.next_serial;
+        std::mem::replace(&mut self.busy_since, has_more.then_some(now)).unwrap_or(now)
     }
 
     /// Takes a result, and returns it unless its block has been rolled back meanwhile.

@@ -3,6 +3,7 @@
 
 mod collector;
 mod election;
+mod failure_clock;
 mod leader_updates;
 mod proposer;
 mod timing;

@@ -331,7 +331,7 @@ impl Proposer {
             view,
             height: term.tip.height.next(),
             parent: term.tip.id,
-            time: cx.now.max(term.tip_time.next()),
+            time: timing.block_time(cx.now).max(term.tip_time.next()),
             last,
             confirm,
             justify: if has_own_qc { Qc::clone(high_qc) } else { term.base.clone() },

@@ -13,13 +13,19 @@ use epochal_protocol::{Committee, SeatIndex};
 #[derive(Debug, Default)]
 pub(crate) struct TurnCeiling {
     needed: BTreeMap<SeatIndex, Duration>,
-    /// How long the present view ran until it first committed, or until we timed out without a commit.
+    /// How long the present view ran until we timed out in it, or else until it first committed.
     present: Option<Duration>,
     needed_by_a_blocking_set: Duration,
 }
 
 impl TurnCeiling {
-    /// The present view has committed, or we have timed out in it, so long after it began. Only the first call counts.
+    /// We have timed out so long after the view began. It needed that long even if it committed something, since that may
+    /// have been only what earlier leaders left.
+    pub fn on_timeout(&mut self, after: Duration) {
+        self.present = Some(after);
+    }
+
+    /// The present view has committed, so long after it began. Only the first call counts.
     pub fn on_outcome(&mut self, after: Duration) {
         self.present.get_or_insert(after);
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochal_consensus::{Pacemaker, Timeouts};
 use epochal_protocol::{Header, Invalid, Qc, Tc, Time, Timeout, Verified, View};
 
+use super::failure_clock::FailureClock;
 use super::timing::{Demand, Timing};
 use super::turn_ceiling::TurnCeiling;
 use crate::context::Context;
@@ -34,6 +35,7 @@ const DECAYS_PER_VIEW: u32 = 2;
 pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
     ceiling: TurnCeiling,
+    failures: FailureClock,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
     /// row get little more than a grace each.
     overtime: Duration,
@@ -78,6 +80,7 @@ impl ViewTimer {
         Self {
             pacemaker: Pacemaker::new(view, now),
             ceiling: TurnCeiling::default(),
+            failures: FailureClock::default(),
             overtime: Duration::ZERO,
             resend_at: None,
             quiet_since: now,
@@ -108,6 +111,7 @@ impl ViewTimer {
             grace: grace + leeway(cx, timing),
             ceiling: self.ceiling.at_least(configured + 2 * (timeout + cx.round_trip) + MAX_EXTENSION),
             least: (DELAYS_IN_A_ROUND * timing.local_delay(cx.now)).min(self.pacemaker.back_off(MAX_EXCUSED)),
+            needed: (DELAYS_IN_A_ROUND * timing.quorum_delay()).max(self.failures.allowance()),
         }
     }
 
@@ -122,7 +126,11 @@ impl ViewTimer {
         let timeouts = self.timeouts(cx, timing);
         let floor = Duration::from_millis(cx.tuning.timeout_ms) / 2;
         let expected = floor.max(2 * cx.round_trip).max(2 * timing.qc_latency());
-        self.pacemaker.back_off(expected).max(timeouts.least).min(self.pacemaker.wait(timeouts))
+        self.pacemaker
+            .back_off(expected)
+            .max(timeouts.least)
+            .max(timeouts.needed)
+            .min(self.pacemaker.wait(timeouts))
     }
 
     /// Whether to ping the leader now, because several blocks are overdue. They are if we know of `waiting` requests, and
@@ -161,8 +169,14 @@ impl ViewTimer {
         assert!(view > self.view(), "views only rise");
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
+        self.failures.on_view_ended((cx.now - self.entered()).min(self.timeouts(cx, timing).ceiling));
         self.ceiling.end_view(&cx.committee, cx.committee.leader(self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);
+    }
+
+    /// The `last` block of this view has been certified.
+    pub fn on_handed_over(&mut self, cx: &Context, view: View) {
+        self.failures.on_handed_over(&cx.committee, cx.committee.leader(view));
     }
 
     /// The high QC has risen, in this view or a later one.
@@ -211,7 +225,7 @@ impl ViewTimer {
         if !is_hopeless && !out.poll(self.pacemaker.deadline(timeouts)) {
             return None;
         }
-        self.ceiling.on_outcome(cx.now - self.entered());
+        self.ceiling.on_timeout(cx.now - self.entered());
         if leader != Some(Suspicion::Certain) {
             self.pacemaker.give_up(timeouts, cx.now);
         }

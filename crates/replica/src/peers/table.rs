@@ -16,8 +16,11 @@ use crate::outbox::Outbox;
 use crate::{Action, Message, Peer, PeerStatus};
 
 pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
-/// The unanswered pings that are remembered for each peer. A pong for an older one measures nothing.
-const OPEN_PINGS: usize = 16;
+/// The latest unanswered pings that are remembered for each peer. Of those before them, every second is remembered for
+/// twice as long, every fourth for four times as long, and so on. So any round trip is measured in the end.
+const OPEN_PINGS: u64 = 16;
+/// A peer counts as away once it has been silent for this long beyond two of its round trips.
+const AWAY: Duration = Duration::from_secs(2);
 /// How long a peer is ignored after it has made us verify something false.
 const BAN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer that it is behind.
@@ -54,8 +57,14 @@ struct PeerState {
     /// When the oldest ping went out that nothing has followed.
     silent_since: Option<Time>,
     last_heard: Option<Time>,
-    /// The numbers of the pings that it has yet to answer, and when they went out. Oldest first.
-    open_pings: VecDeque<(u64, Time)>,
+    /// The pings that it has yet to answer, oldest first, and how many it has been sent.
+    open_pings: VecDeque<OpenPing>,
+    pings: u64,
+    /// What its latest pong showed: the round trip with its queues, and how far its clock is behind ours at least.
+    latest_round_trip: Duration,
+    clock_lag: Duration,
+    /// What it last said of its own speed.
+    delay: Duration,
     /// The shortest seen, which is distance without queues.
     round_trip: Option<Duration>,
     /// How long we have waited for it in each [`Service`], from its last prompt answer on. A peer that is silent or slow
@@ -68,6 +77,14 @@ struct PeerState {
     last_relayed: Option<Time>,
     /// When we last asked for its checkpoints, and the epoch that we were in.
     asked_for_checkpoints: Option<(Epoch, Time)>,
+}
+
+#[derive(Debug)]
+struct OpenPing {
+    nonce: u64,
+    sent: Time,
+    /// It is forgotten when the peer has been sent so many.
+    forgotten_at: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -167,6 +184,7 @@ impl Peers {
 
     pub fn on_status(&mut self, peer: &PublicKey, status: PeerStatus, now: Time) {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
+        self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
     }
 
     pub fn on_relayed(&mut self, peer: &PublicKey, now: Time) {
@@ -179,19 +197,22 @@ impl Peers {
         for peer in &to {
             self.update(peer, |known| {
                 known.silent_since = known.silent_since.or(Some(now));
-                if known.open_pings.len() == OPEN_PINGS {
-                    known.open_pings.pop_front();
-                }
-                known.open_pings.push_back((nonce, now));
+                known.pings += 1;
+                known.open_pings.retain(|open| open.forgotten_at > known.pings);
+                let forgotten_at = known.pings + (OPEN_PINGS << known.pings.trailing_zeros());
+                known.open_pings.push_back(OpenPing { nonce, sent: now, forgotten_at });
             });
         }
         out.send_all(to, Message::Ping(nonce, status));
     }
 
     /// Measures a [round trip](Self::on_round_trip), if the pong is the first to answer a ping that went to this peer.
-    pub fn on_pong(&mut self, peer: &PublicKey, nonce: u64, now: Time) -> Option<Duration> {
-        let open = &mut self.known.get_mut(peer)?.open_pings;
-        let (_, sent) = open.remove(open.iter().position(|&(awaited, _)| awaited == nonce)?)?;
+    /// The peer read its `clock` after that ping went out.
+    pub fn on_pong(&mut self, peer: &PublicKey, nonce: u64, clock: Time, now: Time) -> Option<Duration> {
+        let known = self.known.get_mut(peer)?;
+        let open = &mut known.open_pings;
+        let OpenPing { sent, .. } = open.remove(open.iter().position(|open| open.nonce == nonce)?)?;
+        (known.latest_round_trip, known.clock_lag) = (now - sent, sent - clock);
         self.on_round_trip(peer, now - sent)
     }
 
@@ -323,6 +344,36 @@ impl Peers {
             ))
         });
         two_thirds_quantile(measured.collect())
+    }
+
+    /// The longest step, on a link or within a node, of the quickest quorum that is present. Ours is `own`.
+    pub fn quorum_delay(&self, cx: &Context, own: Duration) -> Duration {
+        self.within_a_quorum(cx, own, |known| known.delay.max(known.latest_round_trip))
+    }
+
+    /// How far our clock is ahead of the slowest in the best quorum that is present.
+    pub fn lead_over_quorum(&self, cx: &Context) -> Duration {
+        self.within_a_quorum(cx, Duration::ZERO, |known| known.clock_lag)
+    }
+
+    /// The least figure that a quorum of the seats which are not away stay within, or zero without such a quorum. While the
+    /// honest ones are a quorum, Byzantine ones cannot raise it.
+    fn within_a_quorum(&self, cx: &Context, own: Duration, of: impl Fn(&PeerState) -> Duration) -> Duration {
+        let is_present = |known: &&PeerState| {
+            let is_away = |since| cx.now - since > AWAY + 2 * known.latest_round_trip;
+            known.link == Link::Up && !known.silent_since.is_some_and(is_away)
+        };
+        let figure =
+            |key| if key == cx.me { Some(own) } else { self.known.get(&key).filter(is_present).map(&of) };
+        let seats = cx.committee.seats().iter();
+        let mut figures = Vec::from_iter(seats.filter_map(|seat| Some((figure(seat.node_key)?, seat.stake))));
+        figures.sort_unstable();
+        let mut stake = 0;
+        let completes_a_quorum = figures.into_iter().find(|(_, more)| {
+            stake += u128::from(more.0);
+            stake >= cx.committee.quorum()
+        });
+        completes_a_quorum.map_or(Duration::ZERO, |(figure, _)| figure)
     }
 
     /// The failure detector: whether the peer will fail to lead in `epoch`, given how long a peer may be silent.
@@ -553,13 +604,13 @@ mod tests {
         });
         fixture.advance(millis(30));
         let Fixture { mut peers, cx, .. } = fixture;
-        peers.on_pong(&node(1), cx.now.0, cx.now);
-        peers.on_pong(&node(2), nonces[0], cx.now);
+        peers.on_pong(&node(1), cx.now.0, cx.now, cx.now);
+        peers.on_pong(&node(2), nonces[0], cx.now, cx.now);
         assert!(!peers.is_measured(&node(1)) && !peers.is_measured(&node(2)));
 
-        peers.on_pong(&node(1), nonces[0], cx.now);
+        peers.on_pong(&node(1), nonces[0], cx.now, cx.now);
         assert_eq!(peers.distance(&node(1)), millis(30));
-        let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, cx.now + millis(5)));
+        let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, cx.now, cx.now + millis(5)));
         assert_eq!(queueing, [None, Some(millis(5))]);
     }
 

@@ -8,7 +8,7 @@ use epochal_consensus::ViewCertificate;
 use epochal_ledger::{CHUNK_DEPTH, ChunkIndex, Held};
 use epochal_protocol::{
     BlockId, BlockRef, Certifiable, Checkpoint, Epoch, Hash, Height, Operation, Payload, Position, Qc, Rank,
-    Request, RequestId, Sender, Sequence, View, Vote, VotingSecret, codec,
+    Request, RequestId, Sender, Sequence, Time, View, Vote, VotingSecret, codec,
 };
 use epochal_replica::{Message, PeerStatus, StateSyncMessage, Want};
 use epochal_storage::Store;
@@ -164,6 +164,9 @@ impl Forge {
                     checkpoint: if epochs_ahead == 0 { committee.checkpoint() } else { Hash::ZERO },
                     view: View(known.view.0 + u64::from(views_ahead)),
                     can_lead: !declines,
+                    // The worst that it can claim.
+                    delay_ms: u32::MAX,
+                    clock: Time(0),
                 };
                 Message::Ping(self.rng.seed(), peer_status)
             }

@@ -27,7 +27,14 @@ fn committee(world: &World) -> Committee {
 /// The status of a peer that is where this machine is.
 fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
     let status = world.status(id).expect("running");
-    PeerStatus { epoch: status.epoch, checkpoint: status.checkpoint, view: status.view, can_lead }
+    PeerStatus {
+        epoch: status.epoch,
+        checkpoint: status.checkpoint,
+        view: status.view,
+        can_lead,
+        delay_ms: 0,
+        clock: Time::NEVER,
+    }
 }
 
 /// While it leads, the attacker tells one validator alternately that it can and that it cannot.

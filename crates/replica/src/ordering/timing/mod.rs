@@ -3,6 +3,7 @@
 mod backlogs;
 mod leader_health;
 mod local_delay;
+mod own_delay;
 mod pacer;
 mod usual_round;
 
@@ -15,12 +16,13 @@ use self::backlogs::Backlogs;
 pub(super) use self::backlogs::Demand;
 use self::leader_health::LeaderHealth;
 use self::local_delay::LocalDelay;
-use self::pacer::Pacer;
+use self::own_delay::OwnDelay;
+use self::pacer::{LONGEST_ROUND, Pacer};
 use self::usual_round::UsualRound;
 use super::election::Source;
 use super::voter::commits_entries;
 use crate::context::Context;
-use crate::peers::ONE_SITE;
+use crate::peers::{ONE_SITE, Peers};
 
 /// Takes what was seen when, and gives the pace of blocks and the allowances for timeouts.
 #[derive(Debug, Default)]
@@ -31,6 +33,9 @@ pub(crate) struct Timing {
     check_delay: LocalDelay,
     usual_round: UsualRound,
     backlogs: Backlogs,
+    own_delay: OwnDelay,
+    quorum_delay: Duration,
+    clock_lead: Duration,
 }
 
 impl Timing {
@@ -69,6 +74,39 @@ impl Timing {
     /// What our own thread or disk owed us at `due` has come only now.
     pub fn on_delay(&mut self, due: Time, now: Time) {
         self.delay.note(now - due, now);
+    }
+
+    /// Our disk, a worker or the executor has done a step that a vote waits for, which `began` then.
+    pub fn on_step(&mut self, began: Time, now: Time) {
+        self.own_delay.note(began, now);
+    }
+
+    /// A view has ended in good order.
+    pub fn on_handed_over(&mut self) {
+        self.own_delay.on_handed_over();
+    }
+
+    /// Takes the peers' latest figures.
+    pub fn measure_quorum(&mut self, cx: &Context, peers: &Peers) {
+        let delay = peers.quorum_delay(cx, self.own_delay());
+        self.quorum_delay = if delay > LONGEST_ROUND { delay } else { Duration::ZERO };
+        let (lead, drift) = (peers.lead_over_quorum(cx), Duration::from_millis(cx.tuning.clock_drift_ms));
+        self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };
+    }
+
+    /// What we tell our peers of our own speed.
+    pub fn own_delay(&self) -> Duration {
+        self.own_delay.get()
+    }
+
+    /// The longest step of the quickest quorum, if that is beyond what the other measures allow for.
+    pub fn quorum_delay(&self) -> Duration {
+        self.quorum_delay
+    }
+
+    /// The time for our next block. It is that of our clock, unless no quorum would vote for that yet.
+    pub fn block_time(&self, now: Time) -> Time {
+        Time(now.0.saturating_sub(self.clock_lead.as_micros() as u64))
     }
 
     /// `count` views have ended. The first was `led` if any block of it was certified.

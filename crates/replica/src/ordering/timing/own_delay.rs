@@ -1,0 +1,65 @@
+//! The longest that this node's disk, workers or executor have lately taken for one step of a vote. It has no limit, and is
+//! told to the other validators, whose timeouts follow it if a quorum needs this node.
+//!
+//! One long step is an outage, and says nothing of the next. So the figure at most doubles with each step in a row.
+
+use std::time::Duration;
+
+use epochal_protocol::Time;
+
+use super::pacer::LONGEST_ROUND;
+
+#[derive(Debug, Default)]
+pub(super) struct OwnDelay {
+    /// Since the last view that ended in good order, and in the period before that.
+    present: Duration,
+    earlier: Duration,
+    /// When it last rose. Steps that were under way then met the same outage.
+    rose_at: Time,
+}
+
+impl OwnDelay {
+    /// A step that `began` then has just ended.
+    pub fn note(&mut self, began: Time, now: Time) {
+        let before = self.get();
+        let most = if began >= self.rose_at { 2 * before } else { before };
+        self.present = self.present.max((now - began).min(most.max(LONGEST_ROUND)));
+        if self.present > before && self.present >= LONGEST_ROUND {
+            self.rose_at = now;
+        }
+    }
+
+    /// A view has ended in good order. While views fail, nothing is forgotten.
+    pub fn on_handed_over(&mut self) {
+        self.earlier = std::mem::take(&mut self.present);
+    }
+
+    pub fn get(&self) -> Duration {
+        self.present.max(self.earlier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn one_outage_counts_for_little_however_many_steps_it_held_up() {
+        let mut delay = OwnDelay::default();
+        (0..20).for_each(|_| delay.note(Time(1), Time(1) + HOUR));
+        assert_eq!(delay.get(), LONGEST_ROUND);
+    }
+
+    #[test]
+    fn slow_steps_in_a_row_raise_it_without_limit_and_two_good_views_undo_that() {
+        let mut delay = OwnDelay::default();
+        (0..20).for_each(|step| delay.note(Time(0) + step * HOUR, Time(0) + (step + 1) * HOUR));
+        let after_each_view = [(); 2].map(|()| {
+            delay.on_handed_over();
+            delay.get()
+        });
+        assert_eq!(after_each_view, [HOUR, Duration::ZERO]);
+    }
+}
