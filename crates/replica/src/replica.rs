@@ -1003,6 +1003,7 @@ impl Replica {
         self.epoch.view_timer.enter(&self.cx, &self.timing, view);
         if let ViewCertificate::Qc(qc) = self.safety.view_certificate()
             && qc.vote_data.last
+            && !self.safety.has_timed_out_since(qc.vote_data.view)
         {
             self.epoch.view_timer.on_handed_over(&self.cx, qc.vote_data.view);
             self.timing.on_handed_over();

@@ -174,7 +174,7 @@ impl ViewTimer {
         self.pacemaker.enter(view, cx.now);
     }
 
-    /// The `last` block of this view has been certified.
+    /// The `last` block of this view was certified before we had timed out.
     pub fn on_handed_over(&mut self, cx: &Context, view: View) {
         self.failures.on_handed_over(&cx.committee, cx.committee.leader(view));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_byzantine::Lie as Attack;
+use epochal_replica::Message;
 
 use crate::coverage::MILESTONES;
 use crate::{Crash, CrashPoint, Lie, LinkFaults, MachineId, Rng, Verdict, Victims, World, ms};
@@ -62,6 +63,8 @@ pub struct FaultPhase {
     /// The kinds of fault that this run uses. Each run keeps to a few, as in swarm testing, since some faults mask
     /// others.
     faults: Vec<Fault>,
+    /// For the runs that also slow links and withhold blocks: a stream of its own, from which those are drawn.
+    starving: Option<Rng>,
     /// The mean time between two rounds of faults.
     mean_gap: Duration,
     max_machines: usize,
@@ -84,7 +87,9 @@ impl FaultPhase {
         faults.push(rng.one_of(FAULTS));
         let sound = world.bare_quorum(world.machines().collect(), &mut rng);
         let max_machines = MAX_MACHINES.max(world.machines().len() * 11 / 10);
-        Self { mean_gap: ms(rng.one_of([40, 120, 300])), max_machines, rng, faults, sound }
+        let mut starving = Rng::new(world.plan.seed, "starving");
+        let starving = starving.percent(25).then_some(starving);
+        Self { mean_gap: ms(rng.one_of([40, 120, 300])), max_machines, starving, rng, faults, sound }
     }
 
     /// Injects faults for up to six seconds, and then demands progress from a bare quorum and from everyone.
@@ -118,6 +123,9 @@ impl FaultPhase {
         for _ in 0..world.plan.stakes.len().div_ceil(FOUNDERS_PER_FAULT) {
             let fault = *self.rng.pick(&self.faults).expect("there is at least one");
             self.inject(world, fault)?;
+        }
+        if let Some(rng) = &mut self.starving {
+            starve(world, rng);
         }
         Ok(())
     }
@@ -237,5 +245,22 @@ impl FaultPhase {
         {
             world.restake(id, stake);
         }
+    }
+}
+
+/// Perhaps turns one machine's link slow, or keeps the blocks of some machines from some others.
+fn starve(world: &mut World, rng: &mut Rng) {
+    if rng.percent(20) {
+        let victim = rng.pick(world.machines()).expect("there are founders");
+        world.delay_link(victim, rng.up_to(ms(300)));
+    } else if rng.percent(25) {
+        let [senders, victims] =
+            [50, 25].map(|odds| Vec::from_iter(world.machines().filter(|_| rng.percent(odds))));
+        world.coverage.note("blocks withheld");
+        world.lose_messages(Box::new(move |from, to, message| {
+            matches!(message, Message::Block(_) | Message::Shard(_))
+                && senders.contains(&from)
+                && victims.contains(&to)
+        }));
     }
 }

@@ -140,3 +140,24 @@ fn a_certified_block_is_sought_from_its_voters_and_sometimes_others_and_a_later_
     let (first_asked, _) = scene.attempt(&mut BlockFetcher::default(), &chain[1]);
     assert_eq!(first_asked, scene.fixture.cx.leader(view));
 }
+
+#[test]
+fn the_blocks_that_a_leader_has_withheld_are_asked_of_different_peers_at_once() {
+    let mut scene = Scene::new();
+    let chain = scene.chain(4);
+    scene.certify(&chain[3]);
+    chain.iter().rev().for_each(|block| assert!(scene.offer_header(block)));
+    let _timeout = scene.fixture.safety.time_out().unwrap();
+    let mut fetcher = BlockFetcher::default();
+    assert!(scene.is_due_after(INTERVAL, &mut fetcher, &chain[0]));
+    let Fixture { cx, safety, tree, peers, out, .. } = &mut scene.fixture;
+    fetcher.ask(cx, safety, tree, &scene.pending, peers, out);
+    let voters = safety.high_qc().quorum.signers().filter(|seat| node(seat.0) != cx.me).count();
+    let (peers, blocks): (BTreeSet<_>, BTreeSet<_>) = (scene.fixture.sent().into_iter())
+        .map(|(to, message)| match message {
+            Message::FetchBlocks { newest, .. } => (to, newest),
+            other => panic!("{other:?} is no request"),
+        })
+        .unzip();
+    assert!(voters > 1 && peers.len() == voters && blocks.len() == voters);
+}

@@ -137,3 +137,20 @@ fn a_request_that_is_signed_again_with_a_new_key_replaces_the_one_that_is_held()
     assert_eq!(rig.pool.remove(id), [CallId(1), CallId(9)]);
     assert!(rig.pool.unplaced() == 0 && rig.pool.shares.is_empty());
 }
+
+#[test]
+fn credentials_share_the_list_of_overdue_requests_and_one_stays_on_it_until_it_is_let_go() {
+    let mut rig = Rig::default();
+    let (flood, light) = (rig.offer(20, 0, connection(0, 0)), rig.offer(1, 1, connection(1, 0)));
+    let sent = rig.send(usize::MAX);
+    let listed = |pool: &mut Pool, after| {
+        pool.fill_list(NOW + after);
+        Vec::from_iter(pool.listed().iter().map(Request::id))
+    };
+    assert_eq!(listed(&mut rig.pool, OVERDUE), []);
+    assert_eq!(listed(&mut rig.pool, LONG_OVERDUE), [&flood[..1], &light, &flood[1..7]].concat());
+    rig.pool.on_executed(&sent);
+    rig.pool.remove(flood[0]);
+    rig.pool.requeue(flood[9]);
+    assert_eq!(listed(&mut rig.pool, LONG_OVERDUE), [&light, &flood[1..7], &flood[9..10]].concat());
+}

@@ -203,3 +203,18 @@ fn a_carried_payload_is_due_at_once_and_its_header_goes_to_everyone_ahead_of_the
     assert_eq!(publish(Some(HandoverBlock::Carried)), [(3, true), (1, false), (1, false), (1, false)]);
     assert_eq!(publish(None), [(1, false); 3]);
 }
+
+#[test]
+fn a_term_ends_before_it_has_more_bytes_than_validators_vote_for() {
+    let (mut scene, requests, mut bytes) = (Scene::new(), transfers(0, 0..40, 1024), 0);
+    loop {
+        let block = scene.propose_with(BlockBody::new(requests.clone(), Vec::new()), None);
+        bytes += block.payload.bytes().len();
+        assert!(bytes <= epochal_protocol::limits::MAX_VIEW_BYTES);
+        if block.header().last {
+            break;
+        }
+        scene.certify(&block);
+    }
+    assert!(bytes > 30 << 20);
+}

@@ -182,3 +182,22 @@ fn the_commits_of_one_view_undo_only_one_failed_view() {
     assert!(timeout_after(6, 0) > timeout_after(0, 0));
     assert_eq!(timeout_after(7, 100), timeout_after(6, 0));
 }
+
+/// Nobody says that it is slow, so only the failed views show it.
+#[test]
+fn turns_grow_without_limit_while_views_fail_and_fall_with_the_first_that_does_not() {
+    let mut scene = Scene::new();
+    let fail = |scene: &mut Scene| {
+        scene.fixture.out.begin_step(scene.fixture.cx.now);
+        while scene.poll(None).is_none() {
+            scene.fixture.advance(scene.fixture.out.deadline() - scene.fixture.cx.now);
+            scene.fixture.out.begin_step(scene.fixture.cx.now);
+        }
+        let turn = scene.fixture.cx.now - scene.timer.entered();
+        scene.next_view();
+        turn
+    };
+    assert!((0..10_000).any(|_| fail(&mut scene) > Duration::from_secs(3600)));
+    scene.timer.on_handed_over(&scene.fixture.cx, scene.timer.view());
+    assert!(fail(&mut scene) < Duration::from_secs(4));
+}

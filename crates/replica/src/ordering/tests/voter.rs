@@ -1,3 +1,4 @@
+use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
 use epochal_protocol::{Block, View};
 
 use super::{at, extend};
@@ -58,4 +59,17 @@ fn requests_are_for_the_next_view_once_the_last_block_has_been_executed() {
     let last = extend(&mut fixture, &qc, |header| header.last = true);
     let open_view = |block| Voter::first_open_view(&fixture.safety, &fixture.tree, Some(at(block)));
     assert_eq!([open_view(&first), open_view(&last)], [View(1), View(2)]);
+}
+
+#[test]
+fn no_block_gets_a_vote_that_takes_its_view_beyond_a_window_of_full_ones() {
+    let mut fixture = Fixture::new();
+    let mut justify = fixture.root_qc();
+    for height in 1..=WINDOW + 1 {
+        let block = extend(&mut fixture, &justify, |header| header.payload_len = MAX_PAYLOAD_BYTES as u32);
+        assert_eq!(vote(&mut fixture), Some(height.min(WINDOW)));
+        justify = fixture.qc(&block);
+        fixture.safety.observe_qc(&justify);
+        fixture.tree.executed(at(&block), fixture.cx.initial_head());
+    }
 }

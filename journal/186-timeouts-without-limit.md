@@ -1,0 +1,18 @@
+# 186. C6: a healthy but slow network halted for good
+
+Also found as B17.
+
+**How it showed.** Nothing ever committed with round trips of 9 s, with disks or workers that took 10 s, or with one executor that the quorum needed and that took 5 s.
+
+**Cause.** The back-off of timeouts ended at 7.6 times. Simply lifting that cap does harm: a lost quorum fails views too, and after an hour of that every Byzantine leader had minutes.
+
+**Fix.** Beyond the back-off, and under the ceiling on a turn, the wait for a QC follows two figures.
+
+- **Measured.** Validators tell one another how long one step of their disk, workers or executor takes, and measure round trips of any length. The wait is five steps of the quickest quorum that is present. It is
+  worked out afresh every 400 ms, so it falls within the view in which an honest validator returns.
+- **Failures alone.** Byzantine validators can say that they are quick, and not vote. So the wait is also 1/1024 of the time since a leader handed over. One step for each rotation of leaders would be far quicker, but with four
+  seats it makes turns of minutes within an hour, and the view in which the quorum returns would last that long.
+
+**Tests.** `slow_network.rs` and the last scenario of `halts.rs`. Three more there lose the quorum for an hour, and the first transfer after it took under 4 s. A unit test takes a turn past an hour by failures alone.
+
+**Cost.** A peer's status has two more fields. While the quickest quorum has a step of over 1.2 s, a Byzantine leader can use the whole ceiling.
