@@ -15,7 +15,7 @@ a request had to reach a leader, be checked and find room within one term, and n
 | A list replaces its node's last one | The sender decides what fills its places, so nothing that the ledger never takes can jam them, and a claim can be withdrawn |
 | A list for each node, and checks in turn by member | A member's observers cannot keep its validator's `close` out, and gain it no more of the workers |
 
-**Tests.** `shelf_life.rs` has both attacks. They pass on the lists alone. The tests in `overdue.rs` and the pool's hold the order and the bounds, and the planted bug `nothing_overdue_is_listed` switches the lists off.
+**Tests.** `shelf_life.rs` has both attacks. The tests in `overdue.rs` and the pool's hold the order and the bounds, and the planted bug `nothing_overdue_is_listed` switches the lists off.
 Scenarios that lost forwarded requests now lose the lists too.
 
 **Cost.** One more kind of message. A node with overdue requests sends up to 1 MiB/s, and each validator then checks up to 640 more signatures a second. It keeps up to 96 KiB for each connected peer.

@@ -10,7 +10,7 @@ use epochal_protocol::{
 };
 use epochal_replica::Call;
 
-use crate::{Rng, Verdict, World};
+use crate::{MachineId, Rng, Verdict, World, ms};
 
 const GOVERNOR: Sender = Sender::Governor(GovernorId(0));
 /// No stake that the fault phase asks for is smaller.
@@ -22,6 +22,8 @@ pub(crate) struct Administration {
     operator: Holder,
     recovery: Holder,
     in_flight: Option<RequestId>,
+    /// Whether the operator is to speak next, if one of the keys is new. That key is used at once.
+    operator_is_next: Option<bool>,
 }
 
 /// The holder of one of the member's keys.
@@ -47,7 +49,8 @@ impl World {
         let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
         self.arrange(Sender::Operator(member), &operator, Operation::set_recovery_key(&recovery))?;
         let (operator, recovery) = (Holder::new(operator, &mut rng), Holder::new(recovery, &mut rng));
-        self.administration = Some(Administration { rng, member, operator, recovery, in_flight: None });
+        self.administration =
+            Some(Administration { rng, member, operator, recovery, in_flight: None, operator_is_next: None });
         Ok(())
     }
 
@@ -59,6 +62,9 @@ impl World {
             administration.on_done(&request.operation());
         }
         if !matches!(last, Some(None)) {
+            // So that some node is behind when a new key is first used.
+            let first = &mut self.machines[0];
+            first.link_delay = first.link_delay.max(ms(20));
             let (sender, operation) = administration.draw();
             let key = match sender {
                 Sender::Operator(_) => administration.operator.key.clone(),
@@ -68,6 +74,32 @@ impl World {
             administration.in_flight = Some(self.submit(sender, &key, &operation));
         }
         self.administration = Some(administration);
+    }
+
+    /// Begins the next request at once if the last has just changed a key.
+    pub(crate) fn use_a_new_key(&mut self) {
+        let last =
+            self.administration.as_ref().and_then(|administration| self.saved(administration.in_flight?));
+        if let Some((request, Outcome::Done)) = last.and_then(Entry::request)
+            && matches!(
+                request.operation(),
+                Operation::SetRecoveryKey { .. } | Operation::RecoverOperatorKey { .. }
+            )
+        {
+            self.administer();
+        }
+    }
+
+    /// A node that has yet to learn of the key with which the contested member signed this call. Chance would seldom pick one.
+    pub(crate) fn unaware_of_the_key(&self, call: &Call) -> Option<MachineId> {
+        let (Call::Submit(signed), member) = (call, self.administration.as_ref()?.member) else {
+            return None;
+        };
+        if ![Sender::Operator(member), Sender::Recovery(member)].contains(&signed.id().sender) {
+            return None;
+        }
+        self.machines()
+            .find(|&id| self.status(id).is_some_and(|status| self.key_is_newer_than(call, status.position)))
     }
 
     /// Whether the call is signed with a key that the log set only after this position.
@@ -112,13 +144,14 @@ impl Administration {
             Operation::RecoverOperatorKey { .. } => (&mut self.recovery, &mut self.operator),
             _ => return,
         };
+        self.operator_is_next = Some(matches!(operation, Operation::RecoverOperatorKey { .. }));
         let fresh = SecretKey::generate(&mut self.rng.fork());
         *loser = Holder::new(std::mem::replace(&mut winner.candidate, fresh), &mut self.rng);
     }
 
     fn draw(&mut self) -> (Sender, Operation) {
         let (member, rng) = (self.member, &mut self.rng);
-        let (sender, holder, replaces) = match rng.percent(50) {
+        let (sender, holder, replaces) = match self.operator_is_next.take().unwrap_or(rng.percent(50)) {
             true => (Sender::Operator(member), &self.operator, KeyRole::Recovery),
             false => (Sender::Recovery(member), &self.recovery, KeyRole::Operator),
         };

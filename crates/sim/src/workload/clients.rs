@@ -353,10 +353,12 @@ impl World {
 
     fn attempt(&mut self, number: ClientOpId) {
         let running: Vec<_> = self.machines().filter(|&id| self.is_up(id)).collect();
+        let op = &self.clients.ops[&number];
+        let behind = if op.attempt == 0 { self.unaware_of_the_key(&op.call) } else { None };
         let op = self.clients.ops.get_mut(&number).expect("unfinished");
         op.attempt += 1;
         let helpful = self.clients.helpful.filter(|_| op.attempt > 1 && self.clients.rng.percent(60));
-        let chosen = op.only.or(helpful).or_else(|| self.clients.rng.pick(running));
+        let chosen = op.only.or(behind).or(helpful).or_else(|| self.clients.rng.pick(running));
         let call = op.call.clone();
         let asked = chosen.is_some_and(|id| self.call(id, number, call));
         self.try_again(number, if asked { RETRY_TIMEOUT } else { RETRY_TIMEOUT / 10 });
@@ -446,6 +448,7 @@ impl World {
                 self.accept(number, &reply, &ledger_head)?;
                 let seen = &mut self.clients.clients[client].seen;
                 *seen = ledger_head.position.max(*seen);
+                self.use_a_new_key();
             }
             Err(TrustError::Behind { .. }) => {
                 self.coverage.note("client fetched checkpoints");
