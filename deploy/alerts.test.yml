@@ -13,10 +13,15 @@ tests:
       - {series: 'epochal_seated{instance="ill"}', values: 1x20}
       - {series: 'epochal_voting{instance="well"}', values: 1x20}
       - {series: 'epochal_voting{instance="ill"}', values: 0x20}
+      - {series: 'epochal_voting{instance="wiped"}', values: 1x20}
+      - {series: 'epochal_whole{instance="well"}', values: 1x20}
+      - {series: 'epochal_whole{instance="wiped"}', values: 0x20}
       - {series: 'epochal_stake{instance="well"}', values: 90x20}
       - {series: 'epochal_stake{instance="ill"}', values: 90x20}
       - {series: 'epochal_stake_quorum{instance="well"}', values: 61x20}
       - {series: 'epochal_stake_quorum{instance="ill"}', values: 61x20}
+      - {series: 'epochal_stake_whole{instance="well"}', values: 80x20}
+      - {series: 'epochal_stake_whole{instance="ill"}', values: 65x20}
       - {series: 'epochal_stake_voting{instance="well"}', values: 80x20}
       - {series: 'epochal_stake_voting{instance="ill"}', values: 65x20}
       - {series: 'epochal_rival_peers{instance="well"}', values: 0x20}
@@ -62,6 +67,7 @@ tests:
           - {labels: '{alertname="EpochalNeedsOperator", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalSeatIdle", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalQuorumLost", instance="alone"}', value: 1}
+          - {labels: '{alertname="EpochalRebuilding", instance="wiped"}', value: 1}
           - {labels: '{alertname="EpochalMarginThin", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalMemberNotVoting", instance="witness"}', value: 1}
           - {labels: '{alertname="EpochalRivalHistory", instance="ill"}', value: 1}

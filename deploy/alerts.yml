@@ -33,7 +33,7 @@ groups:
         annotations: {summary: "The node sees less than a quorum of the stake voting."}
 
       - alert: EpochalMarginThin
-        expr: (epochal_stake_voting - epochal_stake_quorum) / epochal_stake < 0.1 >= 0
+        expr: (epochal_stake_whole - epochal_stake_quorum) / epochal_stake < 0.1 and epochal_stake_voting >= epochal_stake_quorum
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Losing another tenth of the stake would stop the network."}
@@ -49,6 +49,12 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "A peer follows a history that contradicts this node's."}
+
+      - alert: EpochalRebuilding
+        expr: epochal_voting == 1 and epochal_whole == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The validator votes, but cannot serve the whole history, so it is no margin."}
 
       - alert: EpochalHistoryUnderHeld
         expr: epochal_history_least_held_stake < epochal_stake_quorum

@@ -70,6 +70,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Approve(Motion::FreezeMember { member: MemberId(1), freeze }),
             Approve(Motion::SetRules(RuleChange { epoch_seconds: Some(5), ..Default::default() })),
             Approve(Motion::UpholdKeyChange { member: MemberId(0), replaces: KeyRole::Recovery, key }),
+            Approve(Motion::AddArchive { location: "s3://first/log".into() }),
+            Approve(Motion::DropArchive { location: "s3://first/log".into() }),
+            Approve(Motion::WaiveHistory { first: Position(1), last: Position(1) }),
             Approve(Motion::Remove { member: MemberId(1) }),
             Approve(Motion::EarlyClose { call: 1 }),
             Approve(Motion::replace_governor(GovernorId(0), &secret)),
@@ -80,7 +83,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut nodes = vec![
         node(1, Answer { epoch, key: secret.public(), possession, newest_version: 1 }),
         node(1, RequestRekey { epoch }),
-        node(1, HoldHistory { epoch, through: Position(1) }),
+        node(1, HoldHistory { epoch, through: Position(1), revision: 0 }),
         node(1, Accuse(Box::new(NETWORK.evidence()))),
     ];
     nodes.extend((1..4).map(|member| node(member, Close { epoch })));

@@ -45,6 +45,14 @@ impl Bucket {
     /// Opens `s3://bucket/prefix` or a folder, which is created if it is missing. S3 is configured from the usual
     /// `AWS_*` variables, and then from `settings`, such as `endpoint` or `region`.
     pub fn open(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
+        if !location.contains("://") {
+            std::fs::create_dir_all(location)?;
+        }
+        Self::open_existing(location, settings)
+    }
+
+    /// Like [`Self::open`], but a folder that is missing is out of reach until it appears.
+    pub fn open_existing(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -57,9 +65,9 @@ impl Bucket {
             }
             Some(_) => return Err(io::Error::other(format!("{location} is neither s3://… nor a folder"))),
             None => {
-                std::fs::create_dir_all(location)?;
-                let folder = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
-                (Box::new(folder), Path::default(), FOLDER_PART_BYTES)
+                let prefix =
+                    Path::from_absolute_path(resolve(location.as_ref())?).map_err(io::Error::other)?;
+                (Box::new(LocalFileSystem::new().with_fsync(true)), prefix, FOLDER_PART_BYTES)
             }
         };
         let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -107,8 +115,7 @@ impl Bucket {
     /// every object, but has lost none of them.
     async fn confirm_exists(&self, name: &str) -> io::Result<()> {
         match &self.folder {
-            Some(folder) if folder.is_dir() => Ok(()),
-            Some(_) => Err(io::Error::other(format!("the folder {} is missing", self.location))),
+            Some(_) => self.confirm_folder(),
             // Nothing lies under an object's name, so this listing is empty and cheap.
             None => self
                 .store
@@ -118,10 +125,29 @@ impl Bucket {
                 .map_err(io::Error::other),
         }
     }
+
+    /// Fails if the archive is a folder, and that is missing. An upload would make it anew, and a listing would be empty.
+    fn confirm_folder(&self) -> io::Result<()> {
+        if self.folder.as_ref().is_some_and(|folder| !folder.is_dir()) {
+            let advice = "mount its disk, or make the folder to begin an empty archive";
+            return Err(io::Error::other(format!("the folder {} is missing; {advice}", self.location)));
+        }
+        Ok(())
+    }
+}
+
+/// The canonical form of a path whose last parts may not exist.
+fn resolve(path: &std::path::Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Err(_), Some((parent, name))) => Ok(resolve(parent)?.join(name)),
+        (resolved, _) => resolved,
+    }
 }
 
 impl Archive for Bucket {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.confirm_folder()?;
         let (path, size) = (self.path(name), file.size()?);
         let part = |offset: u64| {
             let mut bytes = vec![0; self.part_bytes.min(size - offset) as usize];
@@ -160,6 +186,7 @@ impl Archive for Bucket {
     }
 
     fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.confirm_folder()?;
         let objects: Vec<_> = self.runtime.block_on(self.store.list(Some(&self.prefix)).try_collect())?;
         let named = objects.into_iter().filter_map(|object| {
             let name = object.location.filename()?;

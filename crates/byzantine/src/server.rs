@@ -72,6 +72,7 @@ impl ByzantineNode {
             can_lead: true,
             delay_ms: 0,
             clock: Time(0),
+            is_whole: true,
         };
         self.announce(Message::Checkpoints(rival));
         self.announce(Message::Pong(None, theirs));

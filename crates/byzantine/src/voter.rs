@@ -141,6 +141,7 @@ impl ByzantineNode {
                     checkpoint: Hash::ZERO,
                     view,
                     can_lead: true,
+                    is_whole: true,
                     delay_ms: 0,
                     clock: Time(0),
                 },

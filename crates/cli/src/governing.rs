@@ -104,6 +104,29 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Rely on a public archive. The archived position then waits until it holds the whole log
+    AddArchive {
+        /// Exactly as every node's `public_archives` writes it
+        location: String,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Stop relying on a public archive
+    DropArchive {
+        /// As it was added
+        location: String,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Accept that a range of the log is lost. Members then vouch for the history without it, and leavers erase it
+    WaiveHistory {
+        /// Its first position
+        first: Position,
+        /// Its last position, which is no later than the last ordinary close
+        last: Position,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Close the epoch early
     Close {
         /// Any number that no earlier motion to close has had [default: the epoch's]
@@ -164,6 +187,9 @@ impl Command {
             Self::AllowVersion { protocol_version: version, signing } => {
                 (Motion::AllowVersion { version }, signing)
             }
+            Self::AddArchive { location, signing } => (Motion::AddArchive { location }, signing),
+            Self::DropArchive { location, signing } => (Motion::DropArchive { location }, signing),
+            Self::WaiveHistory { first, last, signing } => (Motion::WaiveHistory { first, last }, signing),
             Self::Remove { member, signing } => (Motion::Remove { member }, signing),
             Self::Close { call: Some(call), signing } => (Motion::EarlyClose { call }, signing),
             Self::Close { call: None, signing } => {

@@ -124,6 +124,7 @@ fn operation(operation: &Operation) -> String {
         Answer { .. } => "answers the roll call".into(),
         Close { .. } => "says close".into(),
         VouchArchives { .. } => "vouches for the public archives".into(),
+        HoldHistory { through, .. } if through.0 == 0 => "withdraws its claim to hold the history".into(),
         HoldHistory { through, .. } => format!("holds the history through position {through}"),
         Accuse(evidence) => format!("gives evidence of double signing in epoch {}", evidence.epoch()),
         Issue { to, amount, .. } => format!("issues {amount} to account {to}"),

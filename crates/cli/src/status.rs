@@ -16,6 +16,28 @@ use crate::profile::NetworkArgs;
 pub struct Args {
     #[command(flatten)]
     network: NetworkArgs,
+    /// Ask again every second, for as long as it takes, and print the status once this holds
+    #[arg(long, value_name = "CONDITION")]
+    wait_until: Option<Condition>,
+}
+
+/// What an operator waits for between two steps of a runbook.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Condition {
+    /// The node is ready, can serve the whole history, and votes if it has a seat
+    Whole,
+    /// A quorum of the other validators votes and is whole, so this node can be stopped or its disk replaced
+    Spare,
+}
+
+impl Condition {
+    fn holds(self, status: &Status) -> bool {
+        let is_seated = status.committee.iter().any(|seat| Some(seat.member) == status.member);
+        match self {
+            Self::Whole => status.ready && status.whole && (status.role.votes() || !is_seated),
+            Self::Spare => status.spare_stake().is_some(),
+        }
+    }
 }
 
 impl Args {
@@ -23,20 +45,28 @@ impl Args {
         let profile = self.network.profile()?;
         // Failing over would show another node's health as if it were this one's.
         let endpoint = profile.endpoints()?.swap_remove(0);
-        let answer = epochal_client::status(vec![endpoint.clone()], profile.options()?, self.network.timeout)
-            .await
-            .map_err(|error| match error {
-                epochal_client::Error::Unknown { reason, .. } => {
-                    NoStatus(format!("{endpoint} gave no status: {reason}")).into()
+        loop {
+            match epochal_client::status(vec![endpoint.clone()], profile.options()?, self.network.timeout)
+                .await
+            {
+                Ok(answer) => {
+                    let understood = serde_json::from_str::<Value>(&answer.detail)
+                        .and_then(|detail| Ok((serde_json::from_str::<Status>(&answer.detail)?, detail)));
+                    let (status, detail) = understood
+                        .context("cannot understand the node's status; is it of another version?")?;
+                    if self.wait_until.is_none_or(|condition| condition.holds(&status)) {
+                        let text = describe(&status, &detail["builds"], &endpoint);
+                        return output.show(detail, text);
+                    }
                 }
-                other => anyhow::Error::from(other),
-            })?;
-        let understood = serde_json::from_str::<Value>(&answer.detail).and_then(|detail| {
-            Ok((describe(&serde_json::from_str(&answer.detail)?, &detail["builds"], &endpoint), detail))
-        });
-        let (text, detail) =
-            understood.context("cannot understand the node's status; is it of another version?")?;
-        output.show(detail, text)
+                Err(epochal_client::Error::Unknown { .. }) if self.wait_until.is_some() => {}
+                Err(epochal_client::Error::Unknown { reason, .. }) => {
+                    return Err(NoStatus(format!("{endpoint} gave no status: {reason}")).into());
+                }
+                Err(other) => return Err(other.into()),
+            }
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
     }
 }
 
@@ -72,12 +102,18 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
         ));
     }
     lines.extend(status.copy.iter().map(|progress| format!("state copy  {progress}")));
-    lines.extend(
-        status
-            .history_gap
-            .iter()
-            .map(|gap| format!("history     still filling in, from position {}", gap.start)),
-    );
+    lines.extend(status.history_gap.iter().map(|gap| {
+        format!("history     still filling in, from position {} to {}", gap.start, gap.end.0 - 1)
+    }));
+    if !status.history.archives.is_readable && status.governance.is_some() {
+        lines.push(
+            "history     this node's own archive has not shown its pruned segments; see the node's log"
+                .into(),
+        );
+    }
+    for range in &status.history.policy.waived {
+        lines.push(format!("waived      positions {} to {}, by the governors", range.start, range.end.0 - 1));
+    }
     lines.extend(status.history.least_held.map(|range| {
         format!(
             "held least  positions {} to {}: vouched for by a stake of {}, and {} is needed",
@@ -85,10 +121,12 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
         )
     }));
     let (archived, archives) = (status.history.archived, status.history.archives);
-    if archives.configured > 0 {
+    let named = status.history.policy.archives.len();
+    if archives.configured + named > 0 {
         lines.push(format!(
-            "archives    {} of {} pass this node's samples; a quorum vouches for them through position {archived}",
-            archives.sound, archives.configured
+            "archives    {} of the {named} that the ledger names pass this node's samples; a quorum vouches for them \
+             through position {archived}",
+            archives.sound
         ));
     }
     for key in &status.rivals {
@@ -150,8 +188,11 @@ fn margin(status: &Status) -> String {
         "unknown, while this node has no recent commit".into()
     } else if voting - own < status.quorum {
         "the quorum needs this node's votes; do NOT stop this node".into()
+    } else if let Some(spare) = status.spare_stake() {
+        format!("a quorum votes without this node, with {spare} to spare")
     } else {
-        format!("a quorum votes without this node, with {} to spare", voting - own - status.quorum)
+        "too many of the others are rebuilding, and may need this node's history; do NOT stop this node"
+            .into()
     }
 }
 
@@ -172,6 +213,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
         Some((true, Activity::Voting)) | None => {}
     }
     let mut note_if = |applies: bool, note: &str| notes.extend(applies.then(|| note.to_owned()));
+    note_if(seat.is_some_and(|seat| seat.activity == Activity::Voting && !seat.whole), "rebuilding");
     note_if(member.evicted, "evicted on evidence");
     note_if(member.being_removed, "being removed by the governors");
     note_if(member.ceiling.0 == 0, "cannot take a seat until the governors set a ceiling");

@@ -107,8 +107,12 @@ fn judge_node(
         Operation::Answer { epoch, .. } => roll_call::awaits_answer(registry, id, epoch),
         Operation::Close { epoch } => roll_call::awaits_close(registry, id, epoch),
         Operation::RequestRekey { epoch } => roll_call::allows_rekey(registry, id, epoch, now),
-        Operation::VouchArchives { epoch } => history::awaits_archives(registry, id, epoch),
-        Operation::HoldHistory { epoch, through } => history::helps(registry, id, epoch, through),
+        Operation::VouchArchives { epoch, revision } => {
+            history::awaits_archives(registry, id, epoch, revision)
+        }
+        Operation::HoldHistory { epoch, through, revision } => {
+            history::matters(registry, id, epoch, through, revision)
+        }
         Operation::Accuse(evidence) => {
             let culprit = evidence::culprit(registry, records, &evidence, now)?;
             return Ok(culprit.map(Pass::Accusation).ok_or(Skip::Moot));

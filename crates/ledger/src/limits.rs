@@ -21,3 +21,9 @@ pub const MAX_UNBONDING_SECONDS: u64 = 366 * 24 * 60 * 60;
 pub const MAX_OPEN_HOLDS: u64 = 1 << 24;
 /// The most holds that expire in one block. Any more wait for the next, oldest first.
 pub const MAX_EXPIRIES_PER_BLOCK: usize = 512;
+/// The most public archives that the ledger can name at once.
+pub const MAX_ARCHIVES: usize = 8;
+/// The longest location of a public archive.
+pub const MAX_LOCATION_BYTES: usize = 255;
+/// The most separate ranges of the log that the governors can waive. Ranges that touch are merged.
+pub const MAX_WAIVED_RANGES: usize = 8;

@@ -40,6 +40,8 @@ pub struct Member {
     pub left: Option<Departure>,
     /// The position through which it has declared, while in its current seat, that it holds the log.
     pub holds: Position,
+    /// How many of its `HoldHistory` requests are on the log. Each is for one revision.
+    pub claim_revision: u64,
     /// The latest close through which it has vouched for the public archives.
     pub archived: Position,
     pub recovery_key: Option<PublicKey>,
@@ -157,6 +159,7 @@ impl Member {
             evicted: false,
             left: None,
             holds: Position(0),
+            claim_revision: 0,
             archived: Position(0),
             recovery_key: None,
             key_changes: Vec::new(),
@@ -206,8 +209,10 @@ impl Member {
     }
 
     /// If it has left and must still serve the log, the position through which a quorum has yet to hold it.
+    ///
+    /// An evicted member is no exception. It may be the last holder, and evicted only because its old keys were stolen.
     pub fn awaits_relief(&self) -> Option<Position> {
-        self.left.filter(|left| !left.relieved && !self.evicted).map(|left| left.position)
+        self.left.filter(|left| !left.relieved).map(|left| left.position)
     }
 
     pub fn uses_node_key(&self, key: PublicKey) -> bool {
@@ -217,7 +222,10 @@ impl Member {
     /// Puts a pending node key and address into effect. This must wait for the close if the member is seated
     /// or has been called in a roll call.
     pub fn move_node(&mut self) {
-        self.node_key = self.next_node_key.take().unwrap_or(self.node_key);
+        if let Some(key) = self.next_node_key.take() {
+            // The new key may be on another machine, which has yet to say what it holds.
+            (self.node_key, self.holds) = (key, Position(0));
+        }
         if let Some(address) = self.next_address.take() {
             self.address = address;
         }

@@ -14,12 +14,12 @@ use epochal_protocol::{
     Position, PublicKey, Seat, Sender, Stake, Time,
 };
 
-use crate::Rules;
 use crate::hold_table::HoldTable;
 use crate::layout::{HEADER_RECORDS, Heap, Records, Table, spread};
 use crate::member::Member;
 use crate::replay_window::SpareRings;
 use crate::state::Damage;
+use crate::{HistoryPolicy, Rules};
 
 // A slot begins with one record for each replay window: a governor's, or a member's operator's and recovery key's.
 // These many records follow.
@@ -63,10 +63,9 @@ pub struct Header {
     /// When the current business day ends.
     pub cutoff: Time,
     pub holds: HoldTable,
-    /// The position of the last close.
+    /// The position of the last close that was no rekeying close.
     pub closed_at: Position,
-    /// The latest close through which a quorum has vouched for the public archives.
-    pub archived: Position,
+    pub history: HistoryPolicy,
     /// When the last close was that could change seats, and so was no rekeying close.
     pub reseated_at: Time,
     /// When the last rekeying close was, or else genesis.
@@ -146,7 +145,7 @@ impl Registry {
             epoch: Epoch(1),
             since: time,
             closed_at: Position(0),
-            archived: Position(0),
+            history: HistoryPolicy::default(),
             reseated_at: time,
             rekeyed_at: time,
             rekeyings: 0,
@@ -454,7 +453,8 @@ mod tests {
         };
         spread(&member, MEMBER_RECORDS);
 
-        // An admission is the largest motion.
+        let motion = Motion::AddArchive { location: "l".repeat(crate::limits::MAX_LOCATION_BYTES) };
+        spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion }, MOTION_RECORDS);
         spread(&MotionText { digest: Hash::ZERO, number: Position(1), motion: admit }, MOTION_RECORDS);
 
         let approvals = vec![Approval { motion: Hash::ZERO, expires: Time(1) }; MAX_OPEN_APPROVALS];
@@ -463,6 +463,11 @@ mod tests {
         // Nine tables, none of which could double more often than the address space allows.
         let segments = vec![0u64; 9 * FIRST_ACCOUNT.ilog2() as usize];
         let header = Registry::new(Rules::default(), 1, Stake(1), Time(0)).header;
-        spread(&(Header { next_rules: Some(Rules::default()), ..header }, segments), HEADER_RECORDS);
+        let history = HistoryPolicy {
+            archives: vec![crate::NamedArchive::at(""); crate::limits::MAX_ARCHIVES],
+            dropped: 0,
+            waived: vec![Position(1)..Position(2); crate::limits::MAX_WAIVED_RANGES],
+        };
+        spread(&(Header { next_rules: Some(Rules::default()), history, ..header }, segments), HEADER_RECORDS);
     }
 }

@@ -9,7 +9,7 @@ use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId,
 use crate::epoch::{history, roll_call};
 use crate::operations::motions;
 use crate::registry::Registry;
-use crate::{Contact, Governance, MemberStatus, RollCall};
+use crate::{Contact, Governance, HistoryPolicy, MemberStatus, RollCall};
 
 /// The end of a ledger. With the state's pages, it is all that is needed to execute the next block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,9 +39,11 @@ impl Snapshot {
     }
 
     /// The nodes that may connect: those of every member, including members that have left, but not those of
-    /// an evicted member whose seat has ended.
+    /// an evicted member whose seat has ended and whose history others hold.
     pub fn contacts(&self) -> Vec<Contact> {
-        let welcome = self.registry.members().filter(|(_, member)| !member.evicted || member.seat.is_some());
+        let welcome = self.registry.members().filter(|(_, member)| {
+            !member.evicted || member.seat.is_some() || member.awaits_relief().is_some()
+        });
         welcome.flat_map(|(id, member)| member.contacts(id)).collect()
     }
 
@@ -82,14 +84,20 @@ impl Snapshot {
 
     /// The position through which a quorum has vouched for the public archives.
     pub fn archived(&self) -> Position {
-        self.registry.header.archived
+        self.history_policy().archived()
+    }
+
+    /// The public archives that the network relies on, and the entries that it has given up.
+    pub fn history_policy(&self) -> &HistoryPolicy {
+        &self.registry.header.history
     }
 
     /// The epoch for which this member's `VouchArchives` is wanted, if it is, and the close that it would cover.
     pub fn archives_wanted(&self, from: MemberId) -> Option<(Epoch, Position)> {
         let registry = &self.registry;
         let (epoch, closed_at) = (registry.header.epoch, registry.header.closed_at);
-        history::awaits_archives(registry, from, epoch).then_some((epoch, closed_at))
+        history::awaits_archives(registry, from, epoch, self.history_policy().revision())
+            .then_some((epoch, closed_at))
     }
 
     /// The range of the log that the least stake has vouched for, while some departed member waits for that.
@@ -101,6 +109,12 @@ impl Snapshot {
     /// member, if any. The member's node should send it once it really holds the log that far.
     pub fn history_wanted(&self, from: MemberId) -> Option<(Epoch, Position)> {
         history::awaited(&self.registry, from).max().map(|through| (self.registry.header.epoch, through))
+    }
+
+    /// How far this member claims to hold the log, and the epoch and revision that its next `HoldHistory` must name.
+    pub fn history_claim(&self, from: MemberId) -> Option<(Position, Epoch, u64)> {
+        let member = self.registry.member(from)?;
+        Some((member.holds, self.registry.header.epoch, member.claim_revision))
     }
 
     /// Takes the epoch and time of this head, if it differs in nothing else and its epoch has opened.

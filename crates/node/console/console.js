@@ -118,12 +118,19 @@ function showMotions({ status, now }) {
 }
 
 function showMargin({ status, margin }) {
-  const spare = margin.voting - margin.quorum;
+  let spare = margin.voting - margin.quorum;
   if (spare >= 0 && !status.ready) {
     Object.assign($("margin"), { textContent: "Unknown", className: "warn" });
     return ($("margin-note").textContent = "this node has no recent commit");
   }
-  const stakes = status.committee.filter(isVoting).map((seat) => seat.stake);
+  // A validator that is rebuilding votes, but is no margin.
+  const sound = status.committee.filter((seat) => isVoting(seat) && seat.whole);
+  if (spare >= 0) spare = weigh(sound) - margin.quorum;
+  if (spare < 0 && margin.voting >= margin.quorum) {
+    Object.assign($("margin"), { textContent: "None", className: "warn" });
+    return ($("margin-note").textContent = "while validators are rebuilding their history");
+  }
+  const stakes = sound.map((seat) => seat.stake);
   let left = spare;
   const losses = stakes.sort((a, b) => b - a).filter((stake) => (left -= stake) >= 0).length;
   $("margin").textContent = spare < 0 ? "No quorum" : percent(spare / margin.total);
@@ -152,7 +159,7 @@ function notesOn(id, member, status) {
 }
 
 function activityOf(seat) {
-  if (isVoting(seat)) return tag("good", "voting");
+  if (isVoting(seat)) return seat.whole ? tag("good", "voting") : tag("warn", "rebuilding");
   if (seat.activity === "waiting") return tag("warn", "timing out");
   return tag("bad", seat.connected ? "not voting" : "not connected");
 }

@@ -252,4 +252,9 @@ pub enum Refusal {
         "the key's proof of possession does not hold; it is mistyped, or was made for another use or member"
     )]
     KeyNotProved,
+    /// An archive's location or a waived range is out of its bounds.
+    #[error(
+        "an archive's location is 1 to 255 bytes, and a waived range lies between 1 and the last ordinary close"
+    )]
+    OutOfBounds,
 }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Currency, Freeze, GovernorId, MemberId, PublicKey, Signature, Stake};
+use crate::{ClientId, Currency, Freeze, GovernorId, MemberId, Position, PublicKey, Signature, Stake};
 
 /// What the governors can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -96,6 +96,23 @@ pub enum Motion {
         replaces: KeyRole,
         /// The new key that the change names.
         key: PublicKey,
+    },
+    /// Names a public archive. The archived position moves on only when every named archive holds the log that far.
+    AddArchive {
+        /// Where it is, exactly as the nodes' settings write it.
+        location: String,
+    },
+    /// Stops relying on a public archive.
+    DropArchive {
+        /// Where it is, as it was added.
+        location: String,
+    },
+    /// Accepts that a range of the log is lost, so that members may vouch for the history without it.
+    WaiveHistory {
+        /// Its first position.
+        first: Position,
+        /// Its last position.
+        last: Position,
     },
 }
 
@@ -196,6 +213,13 @@ impl Display for Motion {
             Self::SetRules(change) => write!(f, "new rules from the next ordinary close: {change}"),
             Self::UpholdKeyChange { member, replaces, key } => {
                 write!(f, "upholding the change of the {replaces} key of member {member} to {key}")
+            }
+            Self::AddArchive { location } => write!(f, "relying on the public archive {location:?}"),
+            Self::DropArchive { location } => {
+                write!(f, "no longer relying on the public archive {location:?}")
+            }
+            Self::WaiveHistory { first, last } => {
+                write!(f, "accepting the LOSS of the entries at positions {first} to {last}")
             }
         }
     }

@@ -148,12 +148,15 @@ pub enum Operation {
         /// The epoch to close.
         epoch: Epoch,
     },
-    /// Says, as a member of the committee of `epoch`, that it holds every entry up to `through`.
+    /// Says, as a member of the committee of `epoch`, that it holds every entry up to `through`. With 0 for that, it
+    /// withdraws the member's claim.
     HoldHistory {
         /// The current epoch.
         epoch: Epoch,
         /// The last position that the node holds.
         through: Position,
+        /// How many of the member's `HoldHistory` requests are on the log, so that none can be replayed.
+        revision: u64,
     },
     /// Reports an equivocation. The guilty member forfeits its deposit, and loses its seat at the next close.
     Accuse(Box<Evidence>),
@@ -221,11 +224,13 @@ pub enum Operation {
     },
 
     // From a node.
-    /// Says, as a member of the committee of `epoch`, that at least two public archives hold the log up to the close
-    /// that began that epoch, and that it has compared every entry that no quorum had vouched for before.
+    /// Says, as a member of the committee of `epoch`, that every public archive holds the log up to the last
+    /// ordinary close, and that it has compared every entry that no quorum had vouched for before.
     VouchArchives {
         /// The current epoch.
         epoch: Epoch,
+        /// How often the governors have added or dropped an archive, which says what archives are meant.
+        revision: u64,
     },
 
     // From an operator.

@@ -145,6 +145,8 @@ pub struct PeerStatus {
     pub delay_ms: u32,
     /// What its clock shows.
     pub clock: Time,
+    /// Whether it has made up for anything that it lost, and so counts towards the margin. Only operators act on it.
+    pub is_whole: bool,
 }
 
 impl Message {

@@ -11,7 +11,7 @@ use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Invalid, LightClient, LogPage,
     Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex, SecretKey,
-    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote,
+    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
 };
 use rand::Rng;
 
@@ -79,6 +79,8 @@ pub struct Replica {
     participation: Participation,
 
     backfill: Backfill,
+    /// The last vote on the signing record at the start. The disk may have lost any block that it voted for until then.
+    vote_before_start: Option<VoteData>,
     block_server: BlockServer,
     history_server: HistoryServer,
     state_server: StateSyncServer,
@@ -96,7 +98,7 @@ impl Replica {
         SmallShardEngine::prepare();
         let Setup { node_key, trusted, seeds, tuning, mut rng } = setup;
         let latest = Arc::new(epoch::latest_checkpoint(&trusted, &recovered)?.clone());
-        let Recovered { signing, state, checkpoints, gap } = recovered;
+        let Recovered { signing, state, checkpoints, gaps } = recovered;
         let light_client = LightClient::new(latest.checkpoint.clone())?;
         let (me, committee) = (node_key.public(), light_client.committee().clone());
         let safety = Safety::resume(CertifiedCheckpoint::clone(&latest), committee.clone(), me, signing);
@@ -139,7 +141,8 @@ impl Replica {
             peers: Peers::new(seeds),
             prober: Prober::default(),
             participation: Participation::default(),
-            backfill: Backfill::new(gap, checkpoints, latest.clone()),
+            backfill: Backfill::new(gaps, checkpoints, latest.clone()),
+            vote_before_start: safety.last_vote(),
             block_server: BlockServer::default(),
             history_server: HistoryServer::default(),
             state_server: StateSyncServer::new(&cx.tuning.copy),
@@ -429,15 +432,11 @@ impl Replica {
                 self.on_checkpoints_read(requester, checkpoints)
             }
             TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
-            TaskResult::Gap(gap) => {
-                self.backfill.on_gap(gap);
+            TaskResult::Gaps(gaps) => {
+                self.backfill.on_gaps(gaps);
                 self.on_history_changed();
             }
-            TaskResult::Archives(archives) => {
-                self.backfill.on_archives(archives);
-                self.epoch.governance.own_requests.withdraw_claims(self.backfill.vouchable());
-                self.read_governance();
-            }
+            TaskResult::Archives(archives) => self.backfill.on_archives(archives),
             TaskResult::StateSync(result) => self.on_state_sync_stored(result),
             TaskResult::StateSynced(state) => self.on_state_synced(state.map(|state| *state)),
         }
@@ -1217,7 +1216,7 @@ impl Replica {
 
     fn read_governance(&mut self) {
         if let Some(executor) = self.mode.executor() {
-            self.backfill.on_archived(executor.committed().archived(), &mut self.out);
+            self.backfill.on_policy(executor.committed().history_policy(), &mut self.out);
             self.epoch.governance.own_requests.on_governance(&self.cx, executor.committed());
             self.epoch.governance.roll_call.on_governance(&self.cx, executor.committed(), &mut self.out);
         }
@@ -1554,14 +1553,13 @@ impl Replica {
     }
 
     fn fill_in_history(&mut self) {
-        if !self.backfill.is_complete() && self.is_ready() {
+        if self.backfill.has_work() && self.is_ready() {
             let (head, timeout) = (self.mode.executor().expect("ready").head(), self.peer_timeout());
             self.backfill.poll(&self.cx, head, &mut self.peers, timeout, &mut self.out);
         }
     }
 
     fn on_history_changed(&mut self) {
-        self.epoch.governance.own_requests.withdraw_claims(self.backfill.vouchable());
         if self.backfill.is_complete() {
             self.out.reached(Milestone::HistoryComplete);
             self.read_governance();
@@ -1654,6 +1652,7 @@ impl Replica {
             self.prober.on_new_peer(peer);
         }
         self.peers.on_connected(peer);
+        self.participation.set_whole(peer, false);
         self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
         self.ping(vec![peer]);
         self.startup.challenge(&self.cx, vec![peer], &mut self.out);
@@ -1666,13 +1665,17 @@ impl Replica {
         self.peers.on_disconnected(&peer);
         self.overdue.on_disconnected(&peer);
         self.participation.remove_rival(&peer);
+        self.participation.set_whole(peer, false);
         if let Some(client) = self.mode.state_sync_mut() {
             client.disconnected(self.cx.now, peer);
         }
     }
 
     fn probe_peers(&mut self) {
-        if self.prober.note_can_lead(self.can_lead()) {
+        let can_lead_again = self.prober.note_can_lead(self.can_lead());
+        if self.participation.note_whole(self.is_whole()) {
+            self.out.send_all(self.peers.connected(), Message::Pong(None, self.peer_status()));
+        } else if can_lead_again {
             self.out.send_all(self.peers.connected_seats(&self.cx), Message::Pong(None, self.peer_status()));
         }
         let new_peers = self.prober.poll_new_peers(&mut self.out);
@@ -1712,6 +1715,7 @@ impl Replica {
     /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.
     fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.peers.on_status(&peer, status, self.cx.now);
+        self.participation.set_whole(peer, status.is_whole && self.peers.is_connected(&peer));
         if status.checkpoint == self.cx.committee.checkpoint() {
             self.participation.remove_rival(&peer);
             if status.view < self.safety.view() && self.peers.take_hint(&peer, self.cx.now) {
@@ -1739,6 +1743,22 @@ impl Replica {
 
     fn can_vote(&self) -> bool {
         self.is_ready() && self.safety.seat().is_some()
+    }
+
+    /// Whether the node has made up for whatever its disk may have lost, so that another's can be risked. It votes
+    /// sooner, since the log must go on even if a gap can never be filled.
+    ///
+    /// It must hold the history. And a block must have committed at or above the last vote that it cast before it started:
+    /// until then, a QC that a leader has kept to itself may depend on blocks that only the other voters still have.
+    fn is_whole(&self) -> bool {
+        let is_overtaken = |vote: VoteData| {
+            vote.epoch < self.cx.epoch()
+                || (self.safety.commit_qc().is_some_and(|qc| qc.rank() >= vote.rank())
+                    && self.epoch.tree.root().height >= vote.block.height)
+        };
+        self.is_ready()
+            && self.backfill.vouchable().history
+            && self.vote_before_start.is_none_or(is_overtaken)
     }
 
     fn can_lead(&self) -> bool {
@@ -1830,6 +1850,7 @@ impl Replica {
             can_lead: self.can_lead(),
             delay_ms,
             clock: self.cx.now,
+            is_whole: self.is_whole(),
         }
     }
 
@@ -1846,6 +1867,7 @@ impl Replica {
             backfill: &self.backfill,
             last_state_sync: self.last_state_sync.as_ref(),
             readiness: self.readiness(),
+            is_whole: self.is_whole(),
             is_stalled: self.is_stalled(),
             held_requests: self.mempool.len(),
         };

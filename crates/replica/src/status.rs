@@ -36,6 +36,8 @@ pub struct Status {
     pub member: Option<MemberId>,
     /// What the node is doing.
     pub role: Role,
+    /// Whether it has caught up, can serve the whole history, and has seen a commit above its last vote before it started.
+    pub whole: bool,
     /// Whether the node answers clients, and has a recent certificate.
     pub ready: bool,
     /// What an operator must do before the node can go on.
@@ -78,7 +80,9 @@ pub struct HistoryStatus {
     pub least_held: Option<epochal_ledger::LeastHeld>,
     /// A quorum has vouched for the public archives through this position.
     pub archived: Position,
-    /// What this node has seen of them.
+    /// The public archives that the ledger names, and the ranges that the governors have waived.
+    pub policy: epochal_ledger::HistoryPolicy,
+    /// What this node has seen of the archives.
     pub archives: epochal_storage::ArchiveReport,
 }
 
@@ -93,6 +97,8 @@ pub struct SeatStatus {
     pub address: String,
     /// Whether this node has a link to that validator, or is that validator.
     pub connected: bool,
+    /// Whether that validator says that it is [whole](Status::whole).
+    pub whole: bool,
     /// What it has signed in the last few seconds.
     pub activity: Activity,
     /// How long ago this node last saw it vote, if it has since it started.
@@ -100,13 +106,25 @@ pub struct SeatStatus {
 }
 
 impl SeatStatus {
-    pub(crate) fn new(seat: &Seat, connected: bool, participation: &Participation, now: Time) -> Self {
+    /// Whether its stake counts towards the margin.
+    pub fn is_margin(&self) -> bool {
+        self.activity == Activity::Voting && self.whole
+    }
+
+    pub(crate) fn new(
+        seat: &Seat,
+        connected: bool,
+        whole: bool,
+        participation: &Participation,
+        now: Time,
+    ) -> Self {
         let is_with_us = connected && !participation.rivals().contains(&seat.node_key);
         Self {
             member: seat.member,
             stake: seat.stake,
             address: seat.address.clone(),
             connected,
+            whole,
             activity: if is_with_us { participation.activity(seat.member, now) } else { Activity::Silent },
             voted_ms_ago: participation.last_vote(seat.member).map(|at| (now - at).as_millis() as u64),
         }
@@ -119,10 +137,23 @@ impl Status {
         self.committee.iter().map(|seat| u128::from(seat.stake.0)).sum()
     }
 
-    /// The stake that this node sees voting. What it has beyond the quorum is the margin.
+    /// The stake that this node sees voting.
     pub fn voting_stake(&self) -> u128 {
         let voting = self.committee.iter().filter(|seat| seat.activity == Activity::Voting);
         voting.map(|seat| u128::from(seat.stake.0)).sum()
+    }
+
+    /// The stake that this node sees voting, and that is whole. What it has beyond the quorum is the margin.
+    pub fn whole_stake(&self) -> u128 {
+        self.committee.iter().filter(|seat| seat.is_margin()).map(|seat| u128::from(seat.stake.0)).sum()
+    }
+
+    /// By how much the other validators that vote and are whole exceed a quorum. `None` unless this node can be spared.
+    pub fn spare_stake(&self) -> Option<u128> {
+        let others =
+            self.committee.iter().filter(|seat| seat.is_margin() && Some(seat.member) != self.member);
+        let stake: u128 = others.map(|seat| u128::from(seat.stake.0)).sum();
+        stake.checked_sub(self.quorum).filter(|_| self.ready)
     }
 
     /// A member's name, or its number while this node has no ledger to find the name in.
@@ -148,8 +179,10 @@ impl Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// Caught up, and holding the key to a seat.
+    /// Caught up, holding the key to a seat, and [whole](Status::whole).
     Voting,
+    /// Voting, but not yet whole, and so no part of the margin.
+    Rebuilding,
     /// Following and serving, with no seat or no key for it.
     Observing,
     /// Waiting for a quorum to say how far the network has got, or for the last blocks.
@@ -159,6 +192,13 @@ pub enum Role {
     /// Fetching the state from peers. Operators see this as `copying`.
     #[serde(rename = "copying")]
     StateSync,
+}
+
+impl Role {
+    /// Whether a node in this role casts votes.
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Voting | Self::Rebuilding)
+    }
 }
 
 impl std::fmt::Display for Role {

@@ -23,6 +23,7 @@ pub(crate) struct StatusSources<'a> {
     pub backfill: &'a Backfill,
     pub last_state_sync: Option<&'a StateSyncProgress>,
     pub readiness: Readiness,
+    pub is_whole: bool,
     pub is_stalled: bool,
     pub held_requests: usize,
 }
@@ -32,7 +33,12 @@ impl StatusSources<'_> {
         let (cx, view) = (self.cx, self.safety.view());
         let committee = cx.committee.seats().iter().map(|seat| {
             let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
-            SeatStatus::new(seat, connected, self.participation, cx.now)
+            let whole = if seat.node_key == cx.me {
+                self.is_whole
+            } else {
+                self.participation.is_whole(&seat.node_key)
+            };
+            SeatStatus::new(seat, connected, whole, self.participation, cx.now)
         });
         let ledger = self.mode.executor().map(ExecutorHandle::committed);
         Status {
@@ -49,6 +55,7 @@ impl StatusSources<'_> {
             node_key: cx.me,
             member: self.epoch.governance.own_requests.member(),
             role: self.role(),
+            whole: self.is_whole,
             ready: self.readiness == Readiness::Readable && !self.is_stalled,
             trouble: self.epoch.checkpoints.trouble().map(String::from),
             committee: committee.collect(),
@@ -64,6 +71,7 @@ impl StatusSources<'_> {
             history: HistoryStatus {
                 least_held: ledger.and_then(|ledger| ledger.least_held()),
                 archived: ledger.map(|ledger| ledger.archived()).unwrap_or_default(),
+                policy: ledger.map(|ledger| ledger.history_policy().clone()).unwrap_or_default(),
                 archives: self.backfill.archives(),
             },
             held_requests: self.held_requests,
@@ -75,6 +83,7 @@ impl StatusSources<'_> {
             Mode::StateSync(_) => Role::StateSync,
             Mode::Replaying(_, Some(_)) => Role::Replaying,
             _ if self.readiness < Readiness::Writable => Role::Recovering,
+            _ if self.safety.seat().is_some() && !self.is_whole => Role::Rebuilding,
             _ if self.safety.seat().is_some() => Role::Voting,
             _ => Role::Observing,
         }

@@ -118,6 +118,7 @@ impl Fixture {
             checkpoint,
             view: self.safety.view(),
             can_lead: true,
+            is_whole: true,
             delay_ms: 0,
             clock: self.cx.now,
         }

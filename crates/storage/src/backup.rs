@@ -3,6 +3,9 @@
 //! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
 //! they could lack. Every page of it is hashed and held against the logged state root, and it is then recovered in the
 //! usual way. Its segments, checkpoints and manifests are read back too.
+//!
+//! A copy ends with a list of its files, since nothing else would show that a segment or a checkpoint has gone since. A
+//! node deletes the list when it opens the folder.
 
 use std::sync::Arc;
 
@@ -22,6 +25,54 @@ use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, reco
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
+/// A line with the name and the size of each file of a copy, and then [`END_OF_LIST`]. It is text, so that an operator who
+/// accepts the loss of a file can delete its line.
+pub const LIST: &str = "backup.list";
+const END_OF_LIST: &str = "end";
+
+/// Restores a backup into an empty folder, as [`copy_data`] does. It refuses one that has no list of its files.
+pub fn restore_data(
+    from: &dyn Disk,
+    to: Arc<dyn Disk>,
+    progress: impl FnMut(u64),
+) -> Result<LedgerHead, StoreError> {
+    if from.open(LIST)?.is_none() {
+        state_file::read_redo_from(from)?.ok_or(StoreError::NoState)?;
+        return Err(StoreError::Incomplete(LIST.into()));
+    }
+    copy_data(from, to, progress)
+}
+
+/// Fails if the folder has a list, and lacks any file of that list or holds it at another size.
+pub fn check_list(folder: &dyn Disk) -> Result<()> {
+    let Some(file) = folder.open(LIST)? else { return Ok(()) };
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let (text, damaged) = (String::from_utf8_lossy(&bytes), || StoreError::Damaged(LIST.into()));
+    let mut lines = text.lines();
+    if lines.next_back() != Some(END_OF_LIST) {
+        return Err(damaged());
+    }
+    let mut missing = Vec::new();
+    for line in lines {
+        let (name, size) = line.split_once(' ').ok_or_else(damaged)?;
+        if folder.open(name)?.map(|file| file.size()).transpose()? != Some(size.parse().or(Err(damaged()))?) {
+            missing.push(name);
+        }
+    }
+    if missing.is_empty() { Ok(()) } else { Err(StoreError::Incomplete(missing.join(", "))) }
+}
+
+fn write_list(folder: &dyn Disk) -> Result<()> {
+    let mut text = String::new();
+    for name in folder.list()? {
+        text += &format!("{name} {}\n", disk::existing(folder, &name)?.size()?);
+    }
+    text += &format!("{END_OF_LIST}\n");
+    disk::write_whole(folder, LIST, |file| Ok(file.write_at(0, text.as_bytes())?))?;
+    Ok(folder.sync_dir()?)
+}
+
 /// Backs up or restores a data folder into an empty one, and returns the ledger head at which the copy stands.
 /// `progress` is called with each count of bytes copied. A copy that was cut short cannot be restored.
 pub fn copy_data(
@@ -32,6 +83,8 @@ pub fn copy_data(
     if !to.list()?.is_empty() {
         return Err(StoreError::NotEmpty);
     }
+    state_file::read_redo_from(from)?.ok_or(StoreError::NoState)?;
+    check_list(from)?;
     let mut copy = |name: &String| match from.open(name)? {
         Some(source) if to.open(name)?.is_none() => copy_file(&*source, &*to.create(name)?, &mut progress),
         _ => Ok(()),
@@ -42,7 +95,8 @@ pub fn copy_data(
     pages::file_names().try_for_each(|name| copy(&name))?;
     // The log comes after the pages, so that it covers them; and newest first, since a segment that has a
     // successor is whole.
-    let is_wanted = |name: &String| !name.ends_with(UNFINISHED) && !state_file::is_state_file(name);
+    let is_wanted =
+        |name: &String| name != LIST && !name.ends_with(UNFINISHED) && !state_file::is_state_file(name);
     from.list()?.iter().rev().filter(|name| is_wanted(name)).try_for_each(&mut copy)?;
     // A segment that was pruned meanwhile has left a manifest.
     from.list()?.iter().filter(|name| name.ends_with(MANIFEST)).try_for_each(&mut copy)?;
@@ -66,6 +120,7 @@ pub fn copy_data(
     let ledger = recovery::read_state(&dir, &mut state, &log, Watermarks::all_at(redo_from))?
         .ok_or(StoreError::NoState)?;
     to.sync_dir()?;
+    write_list(&*to)?;
     Ok(ledger.tip().ledger_head)
 }
 

@@ -178,8 +178,12 @@ impl DataDir {
     /// Creates an empty segment, and syncs its name.
     pub fn create_segment(&self, kind: Kind) -> Result<SegmentFile> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let name =
-            SegmentName { number, kind, marker: xxh3_64_with_seed(&number.to_le_bytes(), self.options.salt) };
+        let name = SegmentName {
+            number,
+            kind,
+            marker: xxh3_64_with_seed(&number.to_le_bytes(), self.options.salt),
+            digest: None,
+        };
         let file = self.disk.create(&name.to_string())?;
         self.disk.sync_dir()?;
         Ok(SegmentFile { name, file })

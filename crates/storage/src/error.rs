@@ -25,6 +25,9 @@ pub enum StoreError {
     /// The named file or object is missing, or fails its checksum or hash.
     #[error("{0} is damaged")]
     Damaged(String),
+    /// A backup lacks these files, or holds them at the wrong size.
+    #[error("the backup is incomplete; missing or cut short: {0}")]
+    Incomplete(String),
     /// A frame has this format number, which is unknown.
     #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
     Format(u32),

@@ -23,6 +23,9 @@ pub enum Kind {
 }
 
 /// `log-0000000012-5f0c9d3a71e2b648`. Log segments are numbered in the order that they were written.
+///
+/// In an archive the name goes on with a digest of the segment and its index. Two copies of a segment can differ, as when
+/// one is restored from a backup that was taken while it grew, and neither may take the other's place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentName {
     /// Its place in the order in which segments were created.
@@ -31,6 +34,8 @@ pub struct SegmentName {
     pub kind: Kind,
     /// The secret value with which each of its frames begins.
     pub marker: u64,
+    /// In an archive, the digest of its contents.
+    pub digest: Option<u128>,
 }
 
 impl SegmentName {
@@ -38,12 +43,21 @@ impl SegmentName {
     pub fn parse(name: &str) -> Option<Self> {
         let (kind, rest) = name.split_once('-')?;
         let (number, marker) = rest.split_once('-')?;
+        let (marker, digest) = match marker.split_once('-') {
+            Some((marker, digest)) => (marker, Some(u128::from_str_radix(digest, 16).ok()?)),
+            None => (marker, None),
+        };
         let kind = match kind {
             "log" => Kind::Log,
             "fill" => Kind::Fill,
             _ => return None,
         };
-        Some(Self { kind, number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()? })
+        Some(Self {
+            kind,
+            number: number.parse().ok()?,
+            marker: u64::from_str_radix(marker, 16).ok()?,
+            digest,
+        })
     }
 
     /// The name of a file that goes with this segment, such as its index. `leaves` are those that the segment
@@ -98,6 +112,7 @@ impl fmt::Display for SegmentName {
             Kind::Log => "log",
             Kind::Fill => "fill",
         };
-        write!(f, "{kind}-{:010}-{:016x}", self.number, self.marker)
+        write!(f, "{kind}-{:010}-{:016x}", self.number, self.marker)?;
+        self.digest.map_or(Ok(()), |digest| write!(f, "-{digest:032x}"))
     }
 }

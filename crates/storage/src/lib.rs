@@ -35,7 +35,8 @@ mod task;
 mod verify;
 
 pub use archive::archived_log::ArchivedLog;
-pub use backup::{copy_data, network_of};
+pub use archive::has_archived;
+pub use backup::{copy_data, network_of, restore_data};
 pub use data_dir::{Options, PublicArchive};
 #[cfg(feature = "faulty")]
 pub use disk::faulty::FaultyDisk;

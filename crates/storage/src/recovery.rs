@@ -69,7 +69,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
             }
             stale_index => {
                 stale_index.map_or(Ok(()), |leaves| dir.disk().remove(&name.beside(&leaves, INDEX)))?;
-                let scan = maintenance::adopt(dir, &dir.open_segment(name)?)?;
+                let scan = maintenance::adopt(dir, &dir.open_segment(name)?, 0)?;
                 scan.checkpoints.iter().for_each(|checkpoint| _ = dir.checkpoints().add(checkpoint));
                 until = scan.head.as_ref().map_or(until, Head::position);
                 if may_hold_head && scan.damaged {

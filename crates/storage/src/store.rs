@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_consensus::{Keyring, Pledge, SigningRecord};
-use epochal_ledger::{Genesis, Tip};
+use epochal_ledger::{Genesis, HistoryPolicy, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
     Account, CertifiedCheckpoint, Checkpoint, CommitProof, Hash, Position, QuorumSignature,
@@ -27,6 +27,7 @@ use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
+use crate::log::scrub::Scrub;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
 use crate::log::{effects_reader, maintenance};
@@ -44,7 +45,7 @@ use crate::task::{
     ArchiveReport, EffectsMark, Lane, Recovered, RecoveredState, StateSyncResult, StateSyncTask, Tags, Task,
     TaskResult,
 };
-use crate::{Archive, Disk, Options, StoreError, recovery};
+use crate::{Archive, Disk, Options, StoreError, backup, recovery};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
@@ -56,14 +57,17 @@ pub struct Store {
     changes: ChangeQueue,
     archiver: Mutex<Option<Archiver>>,
     keepers: Vec<Mutex<Keeper>>,
+    scrub: Mutex<Scrub>,
     public: Mutex<PublicState>,
 }
 
-/// What the background lane and the threads for the public archives tell each other.
+/// What the background lane and the threads for the archives tell each other.
 #[derive(Default)]
 struct PublicState {
-    /// From the latest [`Task::Archived`].
-    archived: Position,
+    /// From the latest [`Task::Policy`].
+    policy: HistoryPolicy,
+    /// Whether the node's own archive answered its latest round.
+    is_own_within_reach: bool,
     /// Each keeper's latest conclusions, and what the caller was last told.
     standings: Vec<Standing>,
     reported: ArchiveReport,
@@ -139,10 +143,19 @@ impl Store {
         options: Options,
     ) -> Result<(Self, Recovered), StoreError> {
         let (signing_folder, signing) = SigningFolder::open(&*keys)?;
+        if data.open(backup::LIST)?.is_some() {
+            data.remove(backup::LIST)?;
+            data.sync_dir()?;
+        }
         let names = data.list()?;
         let mut state_file = StateFile::open(&*data, &names)?;
         let dir = Arc::new(DataDir::new(data, options, &names));
         let end = recovery::read_log(&dir, &names)?;
+        if dir.options().archive.is_none() {
+            // Their entries are a gap. The segments are taken back if a later start has the archive again.
+            let pruned = Vec::from_iter(dir.catalog().pruned().cloned());
+            pruned.iter().for_each(|segment| dir.catalog().suspect(segment));
+        }
         let ledger = match state_file.marks() {
             Some(marks) => {
                 Journal::remove(dir.disk())?;
@@ -170,12 +183,13 @@ impl Store {
             background: Mutex::new((state_file, Backfill::default(), None)),
             archiver: Mutex::new(None),
             keepers,
+            scrub: Mutex::default(),
             public: Mutex::new(PublicState { standings, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
         // Nobody heard those reports.
         store.public.lock().reported = ArchiveReport::default();
-        let recovered = Recovered { signing, state, checkpoints, gap: store.gap() };
+        let recovered = Recovered { signing, state, checkpoints, gaps: store.gaps() };
         Ok((store, recovered))
     }
 
@@ -211,12 +225,19 @@ impl Store {
     /// that one more is still in the archive. It waits on the network, so it wants a thread of its own. After
     /// [`StoreError::Archive`] the store carries on.
     pub fn archive(&self) -> Result<bool, StoreError> {
-        let Some(archive) = self.dir.options().archive.as_deref() else { return Ok(false) };
+        let Some(archive) = self.dir.options().archive.as_ref() else { return Ok(false) };
+        let outcome = self.tend_archive(archive);
+        self.public.lock().is_own_within_reach = outcome.is_ok();
+        outcome
+    }
+
+    fn tend_archive(&self, archive: &Arc<dyn Archive>) -> Result<bool> {
         let mut archiver = self.archiver.lock();
         let archiver = match &mut *archiver {
             Some(archiver) => archiver,
             none => none.insert(Archiver::new(&self.dir, archive)?),
         };
+        let archive = &**archive;
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
         sender_ranges::summarise(&self.dir)?;
         let pruned = self.prune(archiver, archive)?;
@@ -229,6 +250,13 @@ impl Store {
         archiver.scrub(&self.dir, archive)
     }
 
+    /// Reads a few more megabytes of the history, to find rot. Call it about once a second. It may wait on the archive, so
+    /// it wants a thread of its own. The background lane repairs what it finds.
+    pub fn scrub(&self) -> Result<(), StoreError> {
+        let is_within_reach = self.public.lock().is_own_within_reach;
+        self.scrub.lock().step(&self.dir, is_within_reach)
+    }
+
     /// How many public archives are configured.
     pub fn public_archives(&self) -> usize {
         self.keepers.len()
@@ -238,8 +266,9 @@ impl Store {
     /// once; otherwise call in a second. It waits on the network, so each archive wants a thread of its own. What it
     /// finds is reported by the background lane.
     pub fn tend_public_archive(&self, nth: usize) -> Result<bool, StoreError> {
-        let (mut keeper, archived) = (self.keepers[nth].lock(), self.public.lock().archived);
-        let is_busy = keeper.tend(&self.dir, archived)?;
+        let mut keeper = self.keepers[nth].lock();
+        let policy = self.public.lock().policy.clone();
+        let is_busy = keeper.tend(&self.dir, policy)?;
         self.public.lock().standings[nth] = keeper.standing();
         Ok(is_busy)
     }
@@ -250,21 +279,24 @@ impl Store {
     fn report_history<T: Tags>(&self, has_changed: bool, report: impl FnMut(TaskResult<T>)) {
         let mut public = self.public.lock();
         let mut catalog = self.dir.catalog();
-        let before = catalog.gap();
-        let latest = public::report(&self.dir, &public.standings);
-        let exempt = public::exempt(&self.dir, public.archived, latest.damaged);
+        let before = catalog.gaps();
+        let latest = public::report(&self.dir, &public.policy, &public.standings);
+        let exempt = public::exempt(&self.dir, &public.policy, &public.standings);
         catalog.set_exempt(exempt);
         let exempt = if catalog.holds_exempt() { Position(0) } else { exempt };
-        let (archives, gap) = (ArchiveReport { exempt, ..latest }, catalog.gap());
+        let is_readable = catalog.suspects().is_empty()
+            && (public.is_own_within_reach || catalog.pruned().next().is_none());
+        let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
+        let has_gap = gaps.iter().any(|gap| !public.policy.waives(gap));
         drop((catalog, public));
         // The caller may act between the two reports, and must not find its history complete meanwhile. So a gap is
         // reported first, and the absence of one last.
         let mut results = [
             is_news.then_some(TaskResult::Archives(archives)),
-            (has_changed || gap != before).then(|| TaskResult::Gap(gap.clone())),
+            (has_changed || gaps != before).then_some(TaskResult::Gaps(gaps)),
         ];
-        if gap.is_some() {
+        if has_gap {
             results.reverse();
         }
         results.into_iter().flatten().for_each(report);
@@ -281,9 +313,9 @@ impl Store {
         Ok(true)
     }
 
-    /// The lowest range of positions that is missing from the history, if any is.
-    pub fn gap(&self) -> Option<Range<Position>> {
-        self.dir.catalog().gap()
+    /// The ranges of positions that are missing from the history, ascending.
+    pub fn gaps(&self) -> Vec<Range<Position>> {
+        self.dir.catalog().gaps()
     }
 
     fn run_log<T: Tags>(&self, tasks: Vec<Task<T>>, mut report: impl FnMut(TaskResult<T>)) -> Result<()> {
@@ -372,11 +404,16 @@ impl Store {
                     state_file.flushed(redo_from)?;
                 }
                 Task::Backfill(proved) => {
+                    let next = proved.entries.last().map_or(Position(0), |last| last.position.next());
                     backfill.keep(&self.dir, proved)?;
+                    if self.public.lock().policy.waives(&(next..next.next())) {
+                        // What is left of this gap does not count, so the caller will take the history for whole.
+                        backfill.finish(&self.dir)?;
+                    }
                     self.report_history(true, &mut report);
                 }
-                Task::Archived(position) => {
-                    self.public.lock().archived = position;
+                Task::Policy(policy) => {
+                    self.public.lock().policy = policy;
                     self.report_history(false, &mut report);
                 }
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
@@ -388,7 +425,7 @@ impl Store {
         let repaired = maintenance::repair(&self.dir, backfill)?;
         let (archived, checked) = {
             let public = self.public.lock();
-            (public.archived, public::report(&self.dir, &public.standings).checked)
+            (public.policy.archived(), public::report(&self.dir, &public.policy, &public.standings).checked)
         };
         if self.dir.options().forget_pruned && checked >= Some(archived) {
             maintenance::forget_exempt(&self.dir)?;
@@ -399,9 +436,7 @@ impl Store {
         self.dir.checkpoints().file()?;
         maintenance::seal(&self.dir)?;
         if self.dir.options().archive.is_none() {
-            // Without its archive, a pruned segment cannot be summarised.
-            sender_ranges::summarise(&self.dir)
-                .or_else(|error| matches!(error, StoreError::Archive(_)).then_some(()).ok_or(error))?;
+            sender_ranges::summarise(&self.dir)?;
         }
         sync_effects::sweep(self.dir.disk(), state_file.redo_from().unwrap_or(Position(0)))?;
         maintenance::sweep(&self.dir, state_file.redo_from().unwrap_or(Position(u64::MAX)))

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{
-    Chunk, ChunkIndex, Damage, DraftChunk, Effects, Execution, Flush, Flushed, Held, Ledger, PageIndex,
-    ProvedChunk, Tip,
+    Chunk, ChunkIndex, Damage, DraftChunk, Effects, Execution, Flush, Flushed, Held, HistoryPolicy, Ledger,
+    PageIndex, ProvedChunk, Tip,
 };
 use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, CommitProof, Epoch, Hash, Position, ProvedEntries, Receipt,
@@ -95,10 +95,10 @@ pub enum Task<T: Tags> {
 
     /// Writes pages whose effects have been synced.
     Flush(Flush),
-    /// Keeps verified entries that begin the lowest gap in the history, and do not pass its end.
+    /// Keeps verified entries that begin in a gap in the history, as far as its end.
     Backfill(ProvedEntries),
-    /// Says through which position a quorum has checked the public archives, as the committed ledger has it.
-    Archived(Position),
+    /// Says which public archives and waived ranges the committed ledger names.
+    Policy(HistoryPolicy),
     /// Does one step of a state sync, for this node or for a peer.
     StateSync(StateSyncTask<T>),
 }
@@ -110,7 +110,7 @@ impl<T: Tags> Task<T> {
             Self::Append(..) | Self::Commit(_) | Self::Pledge(_) | Self::Sync | Self::Keep(_) => Lane::Log,
             Self::FindReceipt { .. } | Self::ReadEntries { .. } | Self::ReadCheckpoints { .. } => Lane::Read,
             Self::StateSync(StateSyncTask::ReadEffects { .. }) => Lane::Read,
-            Self::Flush(_) | Self::Backfill(_) | Self::Archived(_) | Self::StateSync(_) => Lane::Background,
+            Self::Flush(_) | Self::Backfill(_) | Self::Policy(_) | Self::StateSync(_) => Lane::Background,
         }
     }
 }
@@ -267,10 +267,10 @@ pub enum TaskResult<T: Tags> {
     },
     /// Answers [`Task::Flush`]: its pages can now be read back.
     Flushed(Flushed),
-    /// The lowest gap in the history. It follows [`Task::Backfill`], and also comes unasked after a repair or a loss
+    /// The gaps in the history, ascending. It follows [`Task::Backfill`], and also comes unasked after a repair or a loss
     /// in the archive. When no gap is left, the whole history has been synced.
-    Gap(Option<Range<Position>>),
-    /// What is known of the public archives has changed. It comes before any [`Self::Gap`] that follows from it.
+    Gaps(Vec<Range<Position>>),
+    /// What is known of the archives has changed. It comes before any [`Self::Gaps`] that it has closed.
     Archives(ArchiveReport),
     /// Answers any [`StateSyncTask`] but the last.
     StateSync(StateSyncResult<T>),
@@ -278,17 +278,22 @@ pub enum TaskResult<T: Tags> {
     StateSynced(Option<Box<RecoveredState>>),
 }
 
-/// What a node has seen of the public archives.
+/// What a node has seen of the public archives, and of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ArchiveReport {
-    /// How many archives the node was given.
+    /// Whether the node can read all that it counts as held. It cannot while it has pruned segments that its own archive
+    /// has not shown since the start, or while that archive fails.
+    pub is_readable: bool,
+    /// How many public archives the node was given.
     pub configured: usize,
-    /// How many of them have passed its latest samples.
+    /// How many of them the ledger names, and have passed its latest samples.
     pub sound: usize,
     /// How many of them are known to have lost a volume.
     pub damaged: usize,
     /// At least two sound archives hold every complete volume up to this position. `None` if fewer are sound.
     pub checked: Option<Position>,
+    /// The same of every archive that the ledger names, with the revision of that list. `None` unless all are sound.
+    pub checked_by_all: Option<(u64, Position)>,
     /// The node lacks entries up to this position, and leaves them to the archives: gaps are reported only above it.
     /// It is zero if the node holds all that it could have left to them.
     pub exempt: Position,
@@ -326,8 +331,8 @@ pub struct Recovered {
     pub state: Option<RecoveredState>,
     /// The latest checkpoint that was kept, and the earliest from which all up to that one were.
     pub checkpoints: Option<(Arc<CertifiedCheckpoint>, Arc<CertifiedCheckpoint>)>,
-    /// The lowest gap in the history.
-    pub gap: Option<Range<Position>>,
+    /// The gaps in the history, ascending.
+    pub gaps: Vec<Range<Position>>,
 }
 
 /// A ledger that was opened at the end of the log, after a start or a state sync.

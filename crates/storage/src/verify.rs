@@ -71,6 +71,12 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
     let trusted = trusted.into().find(&open, &names)?;
     let mut audit = Audit::new(&open, &trusted);
     audit.history(&names)?;
+    match crate::backup::check_list(data) {
+        Err(error @ (StoreError::Incomplete(_) | StoreError::Damaged(_))) => {
+            audit.verdict.problems.push(error.to_string())
+        }
+        other => other?,
+    }
     for name in &names {
         let Some((segment, _)) = SegmentName::parse_beside(name, MANIFEST) else { continue };
         audit.verdict.pruned += usize::from(names.binary_search(&segment.to_string()).is_err());
@@ -95,6 +101,16 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
     let trusted = trusted.into().find(&open, &names)?;
     let mut audit = Audit::new(&open, &trusted);
     audit.history(&names)?;
+    let Verdict { proved, unproved, problems, .. } = &mut audit.verdict;
+    let mut held = Vec::from_iter(proved.iter().chain(unproved.iter()));
+    held.sort_by_key(|range| range.start);
+    let mut next = Position(1);
+    for range in held {
+        if next < range.start {
+            problems.push(format!("the archive lacks positions {next} to {}", range.start.0 - 1));
+        }
+        next = next.max(range.end);
+    }
     Ok(audit.verdict)
 }
 

@@ -3,6 +3,9 @@
 //!
 //! Three seats are honest, and the Byzantine fourth claims anything and holds nothing. Samples are
 //! taken to be blind: they always pass, as they nearly would if this range alone were missing.
+//!
+//! An operator replaces a disk when the others are whole. While a leaver has the range, disks may
+//! also fail unasked, each after the last has had its claim withdrawn. Two archives may be lost.
 
 use crate::explore::{Move, QUORUM, Rules};
 
@@ -16,6 +19,12 @@ pub enum Flaw {
     VouchOnSamples,
     /// One archive is enough.
     OneArchive,
+    /// Two of the named archives are enough.
+    TwoArchives,
+    /// A disk is replaced as soon as the others vote.
+    VotersAreMargin,
+    /// A claim stands though its disk has gone.
+    NoWithdrawal,
     /// One member's word makes a range archived.
     OneVoucher,
     /// One member's word releases a leaver.
@@ -30,6 +39,8 @@ struct Member {
     /// Its `VouchArchives` of this epoch, and its `HoldHistory` for the latest leaver.
     vouched: bool,
     claimed: bool,
+    /// It has lost its disk since it claimed, and has yet to say so.
+    is_stale: bool,
 }
 
 #[derive(Clone, Debug, Hash, PartialEq)]
@@ -38,7 +49,7 @@ pub struct State {
     /// Whether leavers are waiting to be released, and whether any of them holds the range.
     leavers: Option<bool>,
     archives: [bool; 3],
-    has_lost_an_archive: bool,
+    lost_archives: u8,
     /// The ledger's archived position has passed the range.
     archived: bool,
 }
@@ -67,7 +78,7 @@ impl Rules for History {
             members: [Member { holds: true, ..Member::default() }; 3],
             leavers: None,
             archives: [false; 3],
-            has_lost_an_archive: false,
+            lost_archives: 0,
             archived: false,
         }
     }
@@ -89,7 +100,24 @@ impl Rules for History {
             if !member.holds && !state.archived && state.exists() {
                 add("a member", "backfills", true, &|next| next.members[seat].holds = true);
             }
-            let needed = if is(Flaw::OneArchive) { 1 } else { 2 };
+            let has_margin = state.count(|it| it.holds) == 3 || state.archived || is(Flaw::VotersAreMargin);
+            let may_fail = state.leavers == Some(true) && state.count(|it| it.is_stale) == 0;
+            if member.holds && (has_margin || may_fail) {
+                add("a member", "loses its disk", false, &|next| {
+                    next.members[seat].holds = false;
+                    next.members[seat].is_stale = member.claimed && !is(Flaw::NoWithdrawal);
+                });
+            }
+            if member.is_stale {
+                add("a member", "withdraws its claim", false, &|next| {
+                    (next.members[seat].claimed, next.members[seat].is_stale) = (false, false);
+                });
+            }
+            let needed = match self.0 {
+                Some(Flaw::OneArchive) => 1,
+                Some(Flaw::TwoArchives) => 2,
+                _ => state.archives.len(),
+            };
             if !member.vouched && (state.copies() >= needed || is(Flaw::VouchOnSamples)) {
                 add("a member", "vouches for the archives", false, &|next| {
                     next.members[seat].vouched = true;
@@ -104,9 +132,9 @@ impl Rules for History {
             if !has && state.exists() {
                 add("an archive", "is published to", false, &|next| next.archives[nth] = true);
             }
-            if has && !state.has_lost_an_archive {
+            if has && state.lost_archives < 2 {
                 add("an archive", "is lost", false, &|next| {
-                    (next.archives[nth], next.has_lost_an_archive) = (false, true);
+                    (next.archives[nth], next.lost_archives) = (false, state.lost_archives + 1);
                 });
             }
         }

@@ -10,7 +10,7 @@ use epochal_replica::Role;
 use serde_json::json;
 
 use crate::cluster::Cluster;
-use crate::command::until;
+use crate::command::{self, until};
 use crate::s3;
 use crate::traffic::Traffic;
 
@@ -37,6 +37,12 @@ fn sealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
     segments
 }
 
+/// Whether a node still has on its disk the segment that an object of its archive is a copy of.
+fn is_local(cluster: &Cluster, node: usize, object: &Path) -> bool {
+    let (name, _digest) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
+    cluster.path().join(format!("node-{node}/data/{name}")).exists()
+}
+
 fn spoil(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
     bytes.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
@@ -54,7 +60,7 @@ fn pruned_receipts_are_served_across_epochs_and_the_archive_is_verified() {
     cluster.kill(0);
     cluster.start(0);
     let oldest = sealed(&cluster, "node-0/archive").remove(0);
-    until("it prunes", || !cluster.path().join("node-0/data").join(oldest.file_name().unwrap()).exists());
+    until("it prunes", || !is_local(&cluster, 0, &oldest));
     let saved = traffic.finish(&cluster);
     cluster.assert_serves(0, &saved);
 
@@ -82,9 +88,7 @@ fn a_running_node_whose_archive_expires_fetches_the_history_from_peers_and_archi
     cluster.start(0);
     cluster.await_role(0, Role::Voting);
     let expired = sealed(&cluster, "node-0/archive")[..3].to_vec();
-    let is_local =
-        |segment: &PathBuf| cluster.path().join("node-0/data").join(segment.file_name().unwrap()).exists();
-    until("it prunes", || !expired.iter().any(is_local));
+    until("it prunes", || !expired.iter().any(|object| is_local(&cluster, 0, object)));
 
     // As a bucket's lifecycle rule would. Nobody reads the old entries, so the node must notice by itself.
     for file in fs::read_dir(cluster.path().join("node-0/archive")).unwrap() {
@@ -99,10 +103,9 @@ fn a_running_node_whose_archive_expires_fetches_the_history_from_peers_and_archi
     cluster.assert_serves(0, &saved);
     until("it is whole", || cluster.status(0).history_gap.is_none());
     let verify = format!("verify --archive node-0/archive --digest {}", digest.as_str().unwrap());
-    until("the archive is unbroken again", || {
-        let proved = cluster.json(&verify)["proved"].take();
-        proved.as_array().unwrap().len() == 1 && proved[0][0] == 1
-    });
+    until("the archive is unbroken again", || command::run(cluster.path(), &verify).0 == 0);
+    let proved = cluster.json(&verify)["proved"].take();
+    assert!(proved.as_array().unwrap().len() == 1 && proved[0][0] == 1, "{proved}");
 }
 
 #[test]
@@ -209,6 +212,7 @@ fn a_node_that_lost_its_disk_proves_old_entries_from_public_archives_without_cop
         cluster.start(node);
     }
     (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
+    archives.iter().for_each(|location| _ = cluster.resolve(&format!("add-archive {location}")));
     let traffic = Traffic::start(&cluster, 4);
     until("there are several volumes", || cluster.status(0).position > Position(100));
     let saved = traffic.finish(&cluster);
@@ -232,4 +236,142 @@ fn a_node_that_lost_its_disk_proves_old_entries_from_public_archives_without_cop
     let (client, runtime) = (cluster.client([3]), tokio::runtime::Runtime::new().unwrap());
     let read = runtime.block_on(client.log(first.position, 1, Duration::from_secs(20))).unwrap();
     assert_eq!(read.first(), Some(first));
+}
+
+/// Four validators whose backfill takes seconds longer than their state sync, under load, with some history. If they
+/// prune, each has done so, to an archive of its own.
+fn with_slow_backfill(prunes: bool) -> (Cluster, Traffic) {
+    let mut cluster = Cluster::found(&[1000; 4], "");
+    for node in 0..4 {
+        let (archive, keep_segments) = prunes.then(|| ("archive".into(), 0)).unzip();
+        let home = Home::at(cluster.path().join(format!("node-{node}")));
+        let mut config = home.config().unwrap();
+        config.history = History { segment_kib: 32, archive, keep_segments, ..History::default() };
+        config.tuning.backfill_bytes_per_s = 2 << 20;
+        home.set_config(&config).unwrap();
+        cluster.start(node);
+    }
+    (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
+    fs::write(cluster.path().join("batch.csv"), format!("from,to,amount\n{}", "0,1,1\n1,0,1\n".repeat(512)))
+        .unwrap();
+    (0..40).for_each(|_| _ = cluster.succeeds("transfer --batch batch.csv"));
+    let traffic = Traffic::start(&cluster, 4);
+    traffic.flows();
+    for node in (0..4).filter(|_| prunes) {
+        // A start brings the state file up to date, so that the segments before it can go.
+        cluster.kill(node);
+        cluster.start(node);
+        let archived = || sealed(&cluster, &format!("node-{node}/archive"));
+        until("it prunes", || archived().first().is_some_and(|oldest| !is_local(&cluster, node, oldest)));
+        wait_until(&cluster, node, "whole");
+    }
+    (cluster, traffic)
+}
+
+fn wait_until(cluster: &Cluster, node: usize, condition: &str) {
+    let line = format!("status --wait-until {condition} --endpoint {}", cluster.endpoint(node));
+    let mut waiting = command::Child(command::epochal(cluster.path(), &line).spawn().unwrap());
+    assert!(command::eventually(&line, || waiting.0.try_wait().unwrap()).success());
+}
+
+/// Follows "Replace a disk" in `docs/runbooks.md` for each validator. Every other one comes back from an early backup.
+fn replace_every_disk(prunes: bool) {
+    let (mut cluster, traffic) = with_slow_backfill(prunes);
+    (1..4)
+        .step_by(2)
+        .for_each(|node| _ = cluster.succeeds(&format!("backup --home node-{node} --to backup-{node}")));
+    for node in 0..4 {
+        wait_until(&cluster, node, "spare");
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.path().join(format!("node-{node}/data"))).unwrap();
+        if node % 2 == 1 {
+            cluster.succeeds(&format!("restore --home node-{node} --from backup-{node}"));
+        }
+        cluster.start(node);
+        wait_until(&cluster, node, "whole");
+        let status = cluster.status(node);
+        assert_eq!((status.role, status.history_gap), (Role::Voting, None));
+    }
+    let saved = traffic.finish(&cluster);
+    (0..4).for_each(|node| cluster.assert_serves(node, &saved));
+    cluster.succeeds("audit genesis.json");
+}
+
+#[test]
+fn every_disk_is_replaced_in_turn_and_no_entry_is_lost() {
+    replace_every_disk(false);
+}
+
+#[test]
+fn every_disk_is_replaced_in_turn_and_no_entry_is_lost_by_nodes_that_prune() {
+    replace_every_disk(true);
+}
+
+/// `membership` has the same without pruning.
+#[test]
+fn founders_that_prune_hand_every_entry_over_to_a_wholly_new_committee() {
+    let (mut cluster, traffic) = with_slow_backfill(true);
+    let saved = traffic.finish(&cluster);
+    for newcomer in 4..7 {
+        crate::membership::admit(&cluster, newcomer, 1000);
+        cluster.join(newcomer, 0);
+    }
+    (4..7).for_each(|newcomer| cluster.await_role(newcomer, Role::Observing));
+    (0..4).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
+    cluster.close_epoch();
+    assert_eq!(cluster.committee(), [(4, 1000), (5, 1000), (6, 1000)]);
+    for founder in 0..4 {
+        until("the founder may switch off", || cluster.status(founder).members[founder].safe_to_switch_off);
+        cluster.kill(founder);
+        fs::remove_dir_all(cluster.path().join(format!("node-{founder}"))).unwrap();
+    }
+    cluster.use_nodes(4..7);
+    (4..7).for_each(|newcomer| cluster.assert_serves(newcomer, &saved));
+    cluster.succeeds("audit genesis.json");
+}
+
+#[test]
+fn an_archive_whose_disk_is_not_mounted_is_not_made_anew_and_its_node_is_no_margin_meanwhile() {
+    let (mut cluster, traffic) = with_slow_backfill(true);
+    let saved = traffic.finish(&cluster);
+    let [archive, unmounted] = ["node-0/archive", "unmounted"].map(|folder| cluster.path().join(folder));
+    cluster.kill(0);
+    fs::rename(&archive, &unmounted).unwrap();
+    cluster.start(0);
+    cluster.await_role(0, Role::Rebuilding);
+    until("it warns", || cluster.warnings(0).iter().any(|warning| warning.contains("mount its disk")));
+    until("its peers know", || {
+        cluster.status(1).voting_stake() == 4000 && cluster.status(1).spare_stake().is_none()
+    });
+    assert!(!archive.exists() && cluster.status(0).history_gap.is_none());
+    fs::rename(&unmounted, &archive).unwrap();
+    wait_until(&cluster, 0, "whole");
+    cluster.assert_serves(0, &saved);
+}
+
+#[test]
+fn an_archive_in_the_data_folder_is_refused_by_any_name() {
+    let cluster = Cluster::found(&[1000], "");
+    std::os::unix::fs::symlink("data", cluster.path().join("node-0/link")).unwrap();
+    for location in ["data", "link", "link/archive", "../node-0/data"] {
+        let history = History { archive: Some(location.into()), ..History::default() };
+        let opened = Home::at(cluster.path().join("node-0")).archive(&history);
+        assert!(opened.is_err_and(|error| error.to_string().contains("choose another disk")), "{location}");
+    }
+}
+
+#[test]
+fn an_archive_of_another_network_is_not_written_to() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || {
+        let mut cluster = Cluster::found(&[1000], "");
+        let archive = Some(folder.path().to_str().unwrap().into());
+        set_history(&cluster, 0, History { archive, ..History::default() });
+        cluster.start(0);
+        cluster
+    };
+    let _first = start();
+    until("genesis is archived", || folder.path().join("checkpoint-0000000000").exists());
+    let second = start();
+    until("it refuses", || second.warnings(0).iter().any(|warning| warning.contains("another network")));
 }

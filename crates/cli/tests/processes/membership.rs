@@ -10,7 +10,7 @@ use crate::command::{self, until};
 use crate::traffic::Traffic;
 
 /// Admits the next member, and has it ask for a seat with money that client 0 sends it.
-fn admit(cluster: &Cluster, member: usize, stake: u64) {
+pub fn admit(cluster: &Cluster, member: usize, stake: u64) {
     let [operator, treasury] =
         ["operator", "treasury"].map(|role| cluster.keygen(&format!("{role}-{member}")));
     let node = cluster.keygen_for(&format!("node-{member}"), &format!("applicant:{operator}"));

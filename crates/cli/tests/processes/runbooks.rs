@@ -40,6 +40,7 @@ fn every_command_that_the_documents_show_works() {
     banks.be_removed_and_return();
     banks.raise_a_quota_and_allow_a_version();
     banks.change_the_rules();
+    banks.govern_the_history();
     banks.leave();
     banks.audit();
     onboarding::found_and_join(&banks.manual);
@@ -131,6 +132,11 @@ impl Banks {
             this.run("rm -r node-1/data");
             this.step("restore --home", &[home, ("BACKUP", "backup")]);
         });
+        let endpoint = format!("https://{}", self.api(E));
+        self.step("status --wait-until whole --endpoint", &[("URL", &endpoint)]);
+        // This network is too small to be sure of a margin, so the wait may have to be cut short.
+        let spare = self.manual.take("status --wait-until spare --endpoint", &[("URL", &endpoint)]);
+        self.run(&format!("timeout 2 {spare} || test $? = 124"));
         self.restart_after("voting", |this| {
             this.run("rm -r node-1/data");
             this.step("trust renew DIGEST --home", &[home, ("DIGEST", &this.trusted("digest"))]);
@@ -229,6 +235,12 @@ impl Banks {
         assert!(self.step("status --json", &[]).contains("200000"));
         self.governors("governor allow-version", &[("VERSION", "2")]);
         self.awaits(A, "the governors allow 2");
+    }
+
+    fn govern_the_history(&self) {
+        self.governors("governor add-archive", &[]);
+        self.governors("governor drop-archive", &[]);
+        self.governors("governor waive-history", &[("FIRST", "1"), ("LAST", "1")]);
     }
 
     fn leave(&mut self) {

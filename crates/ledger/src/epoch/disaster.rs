@@ -1,14 +1,14 @@
 //! The close that follows a disaster. No request can bring it about: it is executed offline, and reaches a log only
 //! under a recovery checkpoint.
 //!
-//! It changes seats and voting keys, and nothing else. No member gains weight, and none loses money or its bond.
+//! It changes seats and voting keys, and voids the claims to hold the history. No member gains weight, and none loses money or its bond.
 
 use std::collections::BTreeMap;
 
 use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
 
 use crate::context::ExecutionContext;
-use crate::epoch::roll_call;
+use crate::epoch::{history, roll_call};
 use crate::member::{Departure, Member, MembershipRequest, Tenure};
 use crate::state::Damage;
 
@@ -52,6 +52,8 @@ pub fn close(
         }
         member.settle_bond(unbonded_at);
     }
+    // A member may be seated again without its data.
+    history::forget_claims(registry);
     let version = registry.header.version;
     roll_call::open_next_epoch(context, position, version, false)
 }

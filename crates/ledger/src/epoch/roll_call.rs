@@ -184,9 +184,8 @@ pub fn open_next_epoch(
     if rekeys_only {
         (header.rekeyed_at, header.rekeyings) = (now, header.rekeyings + 1);
     } else {
-        header.reseated_at = now;
+        (header.reseated_at, header.closed_at) = (now, position);
     }
-    header.closed_at = position;
     let next = registry.seats();
     for (address, record) in evidence::remember_committee(&mut registry.header, &next) {
         context.state.put(address, record)?;

@@ -8,7 +8,7 @@ use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Time};
 
 use crate::context::{ExecutionContext, Verdict, require};
-use crate::epoch::roll_call;
+use crate::epoch::{history, roll_call};
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
 use crate::operations::keys;
@@ -94,7 +94,8 @@ fn approvals_needed(registry: &Registry, motion: &Motion) -> u32 {
 /// again later, and approvals that were given before a change do not count after it.
 fn digest(registry: &Registry, motion: &Motion) -> Hash {
     let occasion = match motion {
-        Motion::Admit { .. } | Motion::EarlyClose { .. } => None,
+        Motion::Admit { .. } | Motion::EarlyClose { .. } | Motion::WaiveHistory { .. } => None,
+        Motion::AddArchive { .. } | Motion::DropArchive { .. } => Some(registry.header.history.dropped),
         Motion::Remove { member } => {
             // Rekeying closes count no absences. If they moved the occasion, a validator could void the approvals.
             let roll_calls = registry.header.epoch.0 - registry.header.rekeyings;
@@ -178,6 +179,11 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             let is_pending = member.key_change(*replaces).is_some_and(|change| change.key == *key);
             require(is_pending, Refusal::NoKeyChange)
         }
+        Motion::AddArchive { location } => history::may_add_archive(registry, location),
+        Motion::DropArchive { location } => {
+            require(registry.header.history.archive(location).is_some(), Refusal::AlreadyApproved)
+        }
+        Motion::WaiveHistory { first, last } => history::may_waive(registry, *first, *last),
     }
 }
 
@@ -240,6 +246,9 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
             registry.header.rules_revision += 1;
         }
         Motion::UpholdKeyChange { member, replaces, .. } => keys::uphold(&mut registry[member], replaces),
+        Motion::AddArchive { location } => history::add_archive(registry, &location),
+        Motion::DropArchive { location } => history::drop_archive(registry, &location),
+        Motion::WaiveHistory { first, last } => history::waive(registry, first, last),
     }
     Outcome::Done
 }

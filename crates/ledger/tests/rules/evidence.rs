@@ -22,7 +22,13 @@ fn evidence_forfeits_all_stake_at_once_and_the_seat_at_the_close() {
 
     // Evictions do not wait for the absent.
     net.close_without(&[2]);
-    assert_eq!((net.seats().len(), net.ledger.committed().contacts().len()), (3, 3));
+    assert_eq!((net.seats().len(), net.ledger.committed().contacts().len()), (3, 4));
+    // It may connect until the others hold its history.
+    let (epoch, through) = net.ledger.committed().history_wanted(epochal_protocol::MemberId(0)).unwrap();
+    (0..3).for_each(|id| {
+        net.does(node(id), epochal_protocol::Operation::HoldHistory { epoch, through, revision: 0 })
+    });
+    assert_eq!(net.ledger.committed().contacts().len(), 3);
     net.refuses(operator(3), set_stake(10, 3), Refusal::Evicted);
 }
 

@@ -1,5 +1,6 @@
 use epochal_ledger::{Change, Skip, Wait};
 use epochal_protocol::Operation::*;
+use epochal_protocol::Refusal::{AlreadyApproved, OutOfBounds};
 use epochal_protocol::*;
 
 use crate::fixture::*;
@@ -218,20 +219,21 @@ fn the_version_moves_with_a_quorum_of_the_next_committee_and_never_back() {
 #[test]
 fn the_archived_position_moves_to_a_close_only_on_the_word_of_a_quorum_of_the_next_committee() {
     let mut net = Net::new(&[10; 5]);
-    assert_eq!(net.try_send(node(0), VouchArchives { epoch: Epoch(1) }), Err(Skip::Moot));
+    ["a", "b"].into_iter().for_each(|name| _ = net.enact(Motion::AddArchive { location: name.into() }));
+    assert_eq!(net.try_send(node(0), VouchArchives { epoch: Epoch(1), revision: 2 }), Err(Skip::Moot));
     net.does(operator(4), Leave);
     net.hand_over_without(&[]);
     let epoch = Epoch(2);
-    assert_eq!(net.try_send(node(4), VouchArchives { epoch }), Err(Skip::Moot));
-    (0..2).for_each(|id| net.does(node(id), VouchArchives { epoch }));
-    assert_eq!(net.try_send(node(0), VouchArchives { epoch }), Err(Skip::Moot));
+    assert_eq!(net.try_send(node(4), VouchArchives { epoch, revision: 2 }), Err(Skip::Moot));
+    (0..2).for_each(|id| net.does(node(id), VouchArchives { epoch, revision: 2 }));
+    assert_eq!(net.try_send(node(0), VouchArchives { epoch, revision: 2 }), Err(Skip::Moot));
 
     net.hand_over_without(&[]);
-    assert_eq!(net.try_send(node(2), VouchArchives { epoch }), Err(Skip::Moot));
+    assert_eq!(net.try_send(node(2), VouchArchives { epoch, revision: 2 }), Err(Skip::Moot));
     let (epoch, closed_at) = net.ledger.committed().archives_wanted(MemberId(0)).unwrap();
     for id in [2, 3, 0] {
         assert_eq!(net.ledger.committed().archived(), Position(0));
-        net.does(node(id), VouchArchives { epoch });
+        net.does(node(id), VouchArchives { epoch, revision: 2 });
     }
     assert_eq!(net.ledger.committed().archived(), closed_at);
     assert_eq!(net.ledger.committed().archives_wanted(MemberId(1)), None);
@@ -245,14 +247,14 @@ fn a_leaver_may_switch_off_once_a_later_quorum_holds_its_history() {
     net.hand_over_without(&[]);
     let (epoch, through) = net.ledger.committed().history_wanted(MemberId(0)).unwrap();
     assert_eq!((epoch, net.member(4).left_at), (Epoch(2), Some((Epoch(1), through))));
-    assert_eq!(net.try_send(node(4), HoldHistory { epoch, through }), Err(Skip::Moot));
+    assert_eq!(net.try_send(node(4), HoldHistory { epoch, through, revision: 0 }), Err(Skip::Moot));
     assert_eq!(
-        net.try_send(node(0), HoldHistory { epoch, through: Position(through.0 - 1) }),
+        net.try_send(node(0), HoldHistory { epoch, through: Position(through.0 - 1), revision: 0 }),
         Err(Skip::Moot)
     );
-    net.does(node(0), HoldHistory { epoch, through: Position(u64::MAX) });
-    assert_eq!(net.try_send(node(0), HoldHistory { epoch, through }), Err(Skip::Moot));
-    net.does(node(1), HoldHistory { epoch, through });
+    net.does(node(0), HoldHistory { epoch, through: Position(u64::MAX), revision: 0 });
+    assert_eq!(net.try_send(node(0), HoldHistory { epoch, through, revision: 1 }), Err(Skip::Moot));
+    net.does(node(1), HoldHistory { epoch, through, revision: 0 });
 
     net.hand_over_without(&[]);
     assert!(!net.member(4).safe_to_switch_off);
@@ -260,7 +262,7 @@ fn a_leaver_may_switch_off_once_a_later_quorum_holds_its_history() {
         net.ledger.committed().least_held(),
         Some(epochal_ledger::LeastHeld { from: Position(1), through, stake: 20 })
     );
-    net.does(node(2), HoldHistory { epoch: Epoch(3), through });
+    net.does(node(2), HoldHistory { epoch: Epoch(3), through, revision: 0 });
     assert!(net.member(4).safe_to_switch_off && net.ledger.committed().history_wanted(MemberId(3)).is_none());
     assert_eq!(net.ledger.committed().contacts()[4].address, None);
 
@@ -286,10 +288,91 @@ fn a_member_that_returns_is_asked_afresh_whether_it_holds_the_history() {
     net.does(operator(4), Leave);
     net.hand_over_without(&[]);
     let (epoch, through) = net.ledger.committed().history_wanted(MemberId(0)).unwrap();
-    net.does(node(0), HoldHistory { epoch, through });
+    net.does(node(0), HoldHistory { epoch, through, revision: 0 });
     for change in [Leave, set_stake(10, 0)] {
         net.does(operator(0), change);
         net.hand_over_without(&[]);
     }
-    net.does(node(0), HoldHistory { epoch: net.epoch, through });
+    net.does(node(0), HoldHistory { epoch: net.epoch, through, revision: 1 });
+}
+
+/// Five members, of which the last has left, and the claim that it waits for at each revision.
+fn with_a_leaver() -> (Net, impl Fn(u64) -> Operation, impl Fn(u64) -> Operation) {
+    let mut net = Net::new(&[10; 5]);
+    net.does(operator(4), Leave);
+    net.hand_over_without(&[]);
+    let (epoch, through) = net.ledger.committed().history_wanted(MemberId(0)).unwrap();
+    let withdrawal = move |revision| HoldHistory { epoch, through: Position(0), revision };
+    (net, move |revision| HoldHistory { epoch, through, revision }, withdrawal)
+}
+
+#[test]
+fn a_claim_can_be_withdrawn_with_the_release_that_rested_on_it_and_neither_can_be_replayed() {
+    let (mut net, claim, withdrawal) = with_a_leaver();
+    (0..3).for_each(|id| net.does(node(id), claim(0)));
+    assert!(net.member(4).safe_to_switch_off);
+    net.does(node(0), withdrawal(1));
+    assert!(!net.member(4).safe_to_switch_off);
+    assert_eq!(net.try_send(node(0), claim(0)), Err(Skip::Moot));
+    net.does(node(0), claim(2));
+    assert_eq!(net.try_send(node(0), withdrawal(1)), Err(Skip::Moot));
+    assert!(net.member(4).safe_to_switch_off);
+}
+
+#[test]
+fn a_withdrawal_voids_a_claim_that_is_still_on_its_way() {
+    let (mut net, claim, withdrawal) = with_a_leaver();
+    net.does(node(0), withdrawal(0));
+    assert_eq!(net.try_send(node(0), claim(0)), Err(Skip::Moot));
+}
+
+#[test]
+fn an_archive_counts_only_as_far_as_a_quorum_has_compared_it() {
+    let (mut net, claim, _) = with_a_leaver();
+    let add = |name: &str| Motion::AddArchive { location: name.into() };
+    let drop = |name: &str| Motion::DropArchive { location: name.into() };
+    let (epoch, archived) = (net.epoch, |net: &Net| net.ledger.committed().archived());
+    net.enact(add("a"));
+    assert_eq!(
+        net.try_send(node(0), VouchArchives { epoch, revision: 1 }),
+        Err(Skip::Moot),
+        "one is too few"
+    );
+    net.enact(add("b"));
+    (0..2).for_each(|id| net.does(node(id), VouchArchives { epoch, revision: 2 }));
+    net.enact(add("c"));
+    assert_eq!(net.try_send(node(2), VouchArchives { epoch, revision: 2 }), Err(Skip::Moot));
+    for id in [2, 0, 1] {
+        assert_eq!(archived(&net), Position(0));
+        net.does(node(id), VouchArchives { epoch, revision: 3 });
+    }
+    let closed_at = archived(&net);
+    (0..3).for_each(|id| net.does(node(id), claim(0)));
+
+    net.enact(add("d"));
+    net.enact(drop("a"));
+    assert!(closed_at > Position(0) && archived(&net) == closed_at && net.member(4).safe_to_switch_off);
+    net.enact(drop("b"));
+    assert!(archived(&net) == Position(0) && !net.member(4).safe_to_switch_off);
+    net.refuses(governor(0), Approve(drop("b")), AlreadyApproved);
+    net.refuses(governor(0), Approve(add("c")), AlreadyApproved);
+    net.refuses(governor(0), Approve(add(&"l".repeat(256))), OutOfBounds);
+    assert_eq!(net.enact(add("a")), Outcome::Done);
+}
+
+#[test]
+fn only_the_past_can_be_waived_and_ranges_that_touch_are_merged() {
+    let (mut net, ..) = with_a_leaver();
+    let waive = |first, last| Motion::WaiveHistory { first: Position(first), last: Position(last) };
+    for (first, last) in [(0, 1), (2, 1), (1, u64::MAX)] {
+        net.refuses(governor(0), Approve(waive(first, last)), OutOfBounds);
+    }
+    for (first, last) in [(6, 6), (1, 1), (3, 4), (2, 2)] {
+        assert_eq!(net.enact(waive(first, last)), Outcome::Done);
+    }
+    net.refuses(governor(0), Approve(waive(2, 3)), AlreadyApproved);
+    assert_eq!(
+        net.ledger.committed().history_policy().waived,
+        [Position(1)..Position(5), Position(6)..Position(7)]
+    );
 }

@@ -52,8 +52,13 @@ fn random_request(net: &mut Net, rng: &mut SeededRng) -> Request {
         62..80 if id != 4 => {
             (node(id), offer(epoch, voting_secret(id, epoch.0).public(), 1 + below(2) as u32))
         }
-        86 => (node(id), VouchArchives { epoch }),
-        80..85 => (node(id), HoldHistory { epoch, through: net.ledger.tip().ledger_head.position }),
+        86 => {
+            (node(id), VouchArchives { epoch, revision: net.ledger.committed().history_policy().revision() })
+        }
+        80..85 => {
+            let revision = net.ledger.committed().history_claim(MemberId(id)).map_or(0, |claim| claim.2);
+            (node(id), HoldHistory { epoch, through: net.ledger.tip().ledger_head.position, revision })
+        }
         85 if below(8) == 0 => (node(0), accusation(voting_secret(id, epoch.0 - 1).public(), epoch.0)),
         87 => (node(id), RequestRekey { epoch }),
         144 => (operator(id), Operation::set_recovery_key(&key(recovery(id)))),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use epochal_archive::Bucket;
 use epochal_protocol::LedgerHead;
 use epochal_storage::{
     Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
-    copy_data, verify_data,
+    copy_data, restore_data, verify_data,
 };
 use rand::Rng;
 
@@ -85,16 +86,23 @@ impl Home {
     }
 
     /// Opens the archive that the settings name, if any.
+    ///
+    /// A folder is made only while `data/` records no upload. After that, a missing one is a disk that is not mounted.
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
-        history.archive.as_ref().map(|location| self.open_bucket(location, &history.s3)).transpose()
+        let Some(location) = &history.archive else { return Ok(None) };
+        let may_create = !self.data().is_dir() || !epochal_storage::has_archived(&existing(&self.data())?)?;
+        self.open_bucket(location, &history.s3, may_create).map(Some)
     }
 
     /// Opens the public archives that the settings name. One that cannot be opened counts as unreachable, since the
     /// loss of any one archive must not keep a node from starting.
     pub fn public_archives(&self, history: &History) -> Vec<PublicArchive> {
         let open = |location: &String| {
-            let opened =
-                self.open_bucket(location, &history.public_s3.get(location).cloned().unwrap_or_default());
+            let opened = self.open_bucket(
+                location,
+                &history.public_s3.get(location).cloned().unwrap_or_default(),
+                true,
+            );
             let archive = opened.unwrap_or_else(|error| Arc::new(Unopened(format!("{location}: {error}"))));
             PublicArchive {
                 name: location.clone(),
@@ -105,10 +113,22 @@ impl Home {
         history.public_archives.iter().map(open).collect()
     }
 
-    fn open_bucket(&self, location: &str, s3: &BTreeMap<String, String>) -> Result<Arc<dyn Archive>> {
+    fn open_bucket(
+        &self,
+        location: &str,
+        s3: &BTreeMap<String, String>,
+        may_create: bool,
+    ) -> Result<Arc<dyn Archive>> {
         let folder = self.path().join(location);
+        if !location.contains("://") && is_within(&folder, &self.data()) {
+            return Err(Error::bad_file(
+                &folder,
+                "an archive cannot be `data/` or lie within it; choose another disk",
+            ));
+        }
         let location = if location.contains("://") { location.into() } else { folder.to_string_lossy() };
-        Ok(Arc::new(Bucket::open(&location, s3).map_err(StoreError::Archive)?))
+        let open = if may_create { Bucket::open } else { Bucket::open_existing };
+        Ok(Arc::new(open(&location, s3).map_err(StoreError::Archive)?))
     }
 
     /// Checks the stored log and state against what is trusted. The node must be stopped.
@@ -137,13 +157,21 @@ impl Home {
         {
             return Err(Error::OtherNetwork);
         }
-        match copy_data(&from, self.disks()?.0, progress) {
+        match restore_data(&from, self.disks()?.0, progress) {
             Err(StoreError::NotEmpty) => {
                 Err(Error::bad_file(&self.data(), "it is not empty; move it aside first"))
             }
             copied => Ok(copied?),
         }
     }
+}
+
+/// Whether a path, which need not exist yet, leads into a folder by any name, link or mount.
+fn is_within(path: &Path, folder: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let real = path.ancestors().find_map(|part| part.canonicalize().ok());
+    let is_same = |part: &Path| identity(folder).is_some() && identity(part) == identity(folder);
+    real.is_some_and(|real| real.ancestors().any(is_same))
 }
 
 fn existing(path: &Path) -> Result<FsDisk> {

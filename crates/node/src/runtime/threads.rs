@@ -1,5 +1,5 @@
 //! The threads that keep slow work off the replica's: the executor and its page readers, workers for computation, one
-//! thread for each lane of the store, and one for each archive. They sleep when they have nothing to do, and if one fails
+//! thread for each lane of the store, one for each archive, and one that scrubs the history. They sleep when they have nothing to do, and if one fails
 //! the node stops.
 
 use std::collections::BTreeMap;
@@ -99,6 +99,8 @@ impl Threads {
             let (store, stop) = (store.clone(), threads.stop.clone());
             threads.spawn("public-archive".into(), move |_| run_public_archive(&store, nth, &stop))?;
         }
+        let (scrubbed, stop) = (store.clone(), threads.stop.clone());
+        threads.spawn("scrub".into(), move |_| run_scrub(&scrubbed, &stop))?;
         if store.has_archive() {
             let stop = threads.stop.clone();
             threads.spawn("archive".into(), move |_| run_archive(&store, &stop))?;
@@ -213,6 +215,14 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Re
         let report = |task_result| inbox.push(Input::Event(Event::TaskDone(task_result)));
         store.run(lane, batch, report).map_err(Error::DiskFailed)?;
     }
+}
+
+fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
+    while !stop.is_closed() {
+        store.scrub().map_err(Error::DiskFailed)?;
+        stop.take_all(Some(Instant::now() + limits::UPKEEP));
+    }
+    Ok(())
 }
 
 /// An archive that fails costs only disk space, so the node goes on.

@@ -81,7 +81,15 @@ fn samples() -> Vec<(&'static str, Message)> {
     let checkpoint =
         Checkpoint { network, ledger_head, next, next_version: 36, trusting_seconds: 37, previous: hash(38) };
     let share = voting_key().share(&checkpoint.message(&checkpoint.next_committee().unwrap()));
-    let here = PeerStatus { epoch, checkpoint: hash(39), view, can_lead: true, delay_ms: 72, clock: time };
+    let here = PeerStatus {
+        epoch,
+        checkpoint: hash(39),
+        view,
+        can_lead: true,
+        is_whole: true,
+        delay_ms: 72,
+        clock: time,
+    };
     let (from, through, under) = (Position(40), Position(41), Position(42));
     let content = Content::Request { request: request.clone(), outcome: Outcome::Done };
     let proved = Some(ProvedEntries { entries: vec![Entry { position: from, epoch, time, content }], proof });

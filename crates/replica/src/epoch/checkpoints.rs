@@ -189,7 +189,15 @@ mod tests {
     /// The status of a peer whose latest checkpoint is this one.
     fn naming(certified: &CertifiedCheckpoint) -> PeerStatus {
         let (epoch, checkpoint) = (certified.checkpoint.epoch().next(), certified.checkpoint.digest());
-        PeerStatus { epoch, checkpoint, view: View(1), can_lead: true, delay_ms: 0, clock: Time(0) }
+        PeerStatus {
+            epoch,
+            checkpoint,
+            view: View(1),
+            can_lead: true,
+            is_whole: true,
+            delay_ms: 0,
+            clock: Time(0),
+        }
     }
 
     #[test]
@@ -257,7 +265,7 @@ mod tests {
     fn a_node_starts_from_its_latest_checkpoint_and_the_given_one_wins_a_tie() {
         let (_, chain) = history();
         let checkpoints = Some((chain[2].clone(), chain[0].clone()));
-        let disks = Recovered { signing: None, state: None, checkpoints, gap: None };
+        let disks = Recovered { signing: None, state: None, checkpoints, gaps: Vec::new() };
         assert_eq!(latest_checkpoint(&chain[1], &disks), Ok(&*chain[2]));
         let mut rival = next_checkpoint(&chain[1].checkpoint, 1);
         assert_eq!(latest_checkpoint(&rival, &disks), Ok(&rival));

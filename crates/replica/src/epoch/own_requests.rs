@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use epochal_ledger::{Directory, Snapshot};
-use epochal_protocol::{MemberId, Operation, Payload, Request, RequestId, Sender, Sequence, Time};
+use epochal_protocol::{MemberId, Operation, Payload, Position, Request, RequestId, Sender, Sequence, Time};
 
 use crate::Message;
 use crate::context::Context;
@@ -28,8 +28,10 @@ pub(crate) struct OwnRequests {
     waiting_since: Time,
     /// The ledger has changed since they were last held against it.
     is_stale: bool,
-    has_claimed_history: bool,
-    has_claimed_archives: bool,
+    /// What the node could vouch for then.
+    vouchable: Vouchable,
+    /// The revision of its latest withdrawal, unless it could claim the history since.
+    withdrew_at: Option<u64>,
     has_asked_for_rekeying: bool,
 }
 
@@ -68,8 +70,8 @@ impl OwnRequests {
         (self.member, self.is_stale) = (ours.map(|contact| contact.member), true);
     }
 
-    /// If the ledger has changed, drops the requests that it has no more use for, and returns true. It then makes
-    /// those of its `vouchable` claims that the ledger is waiting for.
+    /// If the ledger or what is `vouchable` has changed, drops the requests that are of no more use or no longer true,
+    /// and returns true. It then brings its claims on the ledger into line with what is `vouchable`.
     pub fn refresh(
         &mut self,
         cx: &Context,
@@ -77,27 +79,48 @@ impl OwnRequests {
         vouchable: Vouchable,
         out: &mut Outbox,
     ) -> bool {
-        if !std::mem::take(&mut self.is_stale) {
+        if !std::mem::take(&mut self.is_stale) && self.vouchable == vouchable {
             return false;
         }
-        if let Some((epoch, through)) =
-            self.member.and_then(|member| directory.committed().history_wanted(member))
-            && vouchable.history
-            && !self.has_claimed_history
-        {
-            self.has_claimed_history = true;
-            self.sign(cx, &Operation::HoldHistory { epoch, through }, out);
-        }
-        if let Some((epoch, closed_at)) =
-            self.member.and_then(|member| directory.committed().archives_wanted(member))
-            && vouchable.archives >= Some(closed_at)
-            && !self.has_claimed_archives
-        {
-            self.has_claimed_archives = true;
-            self.sign(cx, &Operation::VouchArchives { epoch }, out);
-        }
+        self.vouchable = vouchable;
+        let ledger = directory.committed();
+        let claims = self
+            .member
+            .map(|member| [self.history_claim(ledger, member), self.archives_claim(ledger, member)]);
+        let mut claims = Vec::from_iter(claims.into_iter().flatten().flatten());
+        self.uncommitted.retain(|request| match request.operation() {
+            claim @ (Operation::HoldHistory { .. } | Operation::VouchArchives { .. }) => {
+                claims.extract_if(.., |wanted| *wanted == claim).count() > 0
+            }
+            _ => true,
+        });
+        claims.iter().for_each(|claim| self.sign(cx, claim, out));
         self.uncommitted.retain(|request| directory.why_skipped(request).is_none());
         true
+    }
+
+    /// The `HoldHistory` that ought to be on its way to the log, if any.
+    fn history_claim(&mut self, ledger: &Snapshot, member: MemberId) -> Option<Operation> {
+        let (holds, epoch, revision) = ledger.history_claim(member)?;
+        let wanted = ledger.history_wanted(member).map(|(_, through)| through);
+        if self.vouchable.history {
+            self.withdrew_at = None;
+            return Some(Operation::HoldHistory { epoch, through: wanted?, revision });
+        }
+        // A claim that was signed before the loss may still be on its way, so one withdrawal is due even with none logged.
+        let is_due = holds > Position(0)
+            || (wanted.is_some() && *self.withdrew_at.get_or_insert(revision) == revision);
+        if is_due {
+            self.withdrew_at = Some(revision);
+        }
+        is_due.then_some(Operation::HoldHistory { epoch, through: Position(0), revision })
+    }
+
+    /// The `VouchArchives` that ought to be on its way to the log, if any.
+    fn archives_claim(&self, ledger: &Snapshot, member: MemberId) -> Option<Operation> {
+        let ((epoch, closed_at), (revision, checked)) =
+            (ledger.archives_wanted(member)?, self.vouchable.archives?);
+        (checked >= closed_at).then_some(Operation::VouchArchives { epoch, revision })
     }
 
     /// For a node that has no voting key. If it has a seat, it asks for a rekeying close as soon as the ledger allows one.
@@ -109,17 +132,6 @@ impl OwnRequests {
             self.has_asked_for_rekeying = true;
             self.sign(cx, &Operation::RequestRekey { epoch }, out);
         }
-    }
-
-    /// Keeps the claims that are no longer true from reaching the log.
-    pub fn withdraw_claims(&mut self, vouchable: Vouchable) {
-        self.has_claimed_history &= vouchable.history;
-        self.has_claimed_archives &= vouchable.archives.is_some();
-        self.uncommitted.retain(|request| match request.operation() {
-            Operation::HoldHistory { .. } => vouchable.history,
-            Operation::VouchArchives { .. } => vouchable.archives.is_some(),
-            _ => true,
-        });
     }
 
     /// Adds a request in this node's name.
@@ -279,15 +291,29 @@ mod tests {
         fixture.enter_next_epoch();
 
         let mut own = own_requests(&fixture);
-        refresh(&mut own, &mut fixture, false);
-        assert!(own.is_empty());
-        for _ in 0..2 {
-            refresh(&mut own, &mut fixture, true);
-            refresh(&mut own, &mut fixture, true);
-            let [claim] = &forwarded(&mut own, &mut fixture, 1)[..] else { panic!("not exactly one claim") };
-            assert!(matches!(claim.operation(), Operation::HoldHistory { .. }));
-            own.withdraw_claims(Vouchable::default());
-            assert!(own.is_empty());
-        }
+        let mut view = 0;
+        // Refreshes twice, and gives the position and revision of the one claim that is then on its way.
+        let mut pending = |fixture: &mut Fixture, holds_history| {
+            (0..2).for_each(|_| refresh(&mut own, fixture, holds_history));
+            view += 1;
+            match &forwarded(&mut own, fixture, view)[..] {
+                [] => None,
+                [claim] => match claim.operation() {
+                    Operation::HoldHistory { through, revision, .. } => {
+                        Some((through.0 > 0, revision, claim.clone()))
+                    }
+                    other => panic!("{other:?} is no claim"),
+                },
+                _ => panic!("more than one claim"),
+            }
+        };
+        assert!(matches!(pending(&mut fixture, true), Some((true, 0, _))));
+        let Some((false, 0, withdrawal)) = pending(&mut fixture, false) else { panic!("no withdrawal") };
+        fixture.commit(&[withdrawal]);
+        assert!(pending(&mut fixture, false).is_none());
+        let Some((true, 1, claim)) = pending(&mut fixture, true) else { panic!("no claim") };
+        fixture.commit(&[claim]);
+        assert!(pending(&mut fixture, true).is_none());
+        assert!(matches!(pending(&mut fixture, false), Some((false, 2, _))));
     }
 }

@@ -44,6 +44,9 @@ pub(crate) struct Participation {
     /// Only connected peers are in it.
     rivals: BTreeSet<PublicKey>,
     next_announcement: Time,
+    /// The connected peers that say that they are whole, and what this node last said of itself.
+    whole: BTreeSet<PublicKey>,
+    was_whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,17 +64,20 @@ impl Participation {
     ///
     /// If a peer made it and it holds our vote, our announcement is put off. One that `is_own` proves nothing, since the
     /// others may all have had another QC first.
+    ///
+    /// The next leader collects the votes on a term's last block too. Its signature there may never have left it as a
+    /// vote, and so says nothing of what it would add to another leader's quorum.
     pub fn on_qc(&mut self, cx: &Context, qc: &Qc, is_own: bool) {
         let (committee, now) = (&cx.committee, cx.now);
-        for seat in qc.quorum.signers().filter_map(|index| committee.get(index)) {
+        let next_leader = qc.vote_data.last.then(|| committee.leader(qc.vote_data.view.next()));
+        let signers = || qc.quorum.signers().filter(|&signer| Some(signer) != next_leader);
+        for seat in signers().filter_map(|index| committee.get(index)) {
             let sightings = self.members.entry(seat.member).or_default();
             if (qc.vote_data.epoch, qc.vote_data.view) > sightings.connected_in {
                 sightings.vote = Some(now);
             }
         }
-        if !is_own
-            && committee.seat_of(&cx.me).is_some_and(|own| qc.quorum.signers().any(|signer| signer == own))
-        {
+        if !is_own && committee.seat_of(&cx.me).is_some_and(|own| signers().any(|signer| signer == own)) {
             self.next_announcement = now + ANNOUNCE_PERIOD;
         }
     }
@@ -108,6 +114,25 @@ impl Participation {
     /// Notes that a peer has named our checkpoint, or has gone.
     pub fn remove_rival(&mut self, peer: &PublicKey) {
         self.rivals.remove(peer);
+    }
+
+    /// Notes whether a peer says that it is whole. One that has gone is not, until it says so again.
+    pub fn set_whole(&mut self, peer: PublicKey, is_whole: bool) {
+        if is_whole {
+            self.whole.insert(peer);
+        } else {
+            self.whole.remove(&peer);
+        }
+    }
+
+    /// Whether a peer says that it is whole.
+    pub fn is_whole(&self, peer: &PublicKey) -> bool {
+        self.whole.contains(peer)
+    }
+
+    /// Notes whether this node is whole, and returns whether that is news to its peers.
+    pub fn note_whole(&mut self, is_whole: bool) -> bool {
+        std::mem::replace(&mut self.was_whole, is_whole) != is_whole
     }
 
     /// Whether the vote that this node has just cast should go to every peer. If so, the period starts again.

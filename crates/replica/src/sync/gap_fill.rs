@@ -1,4 +1,4 @@
-//! Fills the lowest gap in the entries, from several peers at once, and hands the pages to the store in order.
+//! Fills one gap in the entries, from several peers at once, and hands the pages to the store in order.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,7 +20,7 @@ const RANGE_ENTRIES: u64 = 4096;
 /// A range asks for no more while this many of its pages wait for earlier ones.
 const MAX_WAITING_PAGES: usize = 2;
 
-/// The lowest gap, and the fetches that are filling it.
+/// A gap, and the fetches that are filling it.
 #[derive(Debug)]
 pub(super) struct GapFill {
     gap: Option<Range<Position>>,
@@ -133,7 +133,7 @@ impl GapFill {
         }
     }
 
-    /// The store reports its lowest gap. Unless the ranges go on from its start, they are dropped.
+    /// Takes the gap to fill, as it now stands. Unless the ranges go on from its start, they are dropped.
     pub fn on_gap(&mut self, gap: Option<Range<Position>>) {
         self.under =
             self.under.filter(|under| gap.as_ref().is_some_and(|gap| gap.end <= under.position.next()));

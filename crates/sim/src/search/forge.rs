@@ -167,6 +167,7 @@ impl Forge {
                     // The worst that it can claim.
                     delay_ms: u32::MAX,
                     clock: Time(0),
+                    is_whole: true,
                 };
                 Message::Ping(self.rng.seed(), peer_status)
             }

@@ -31,6 +31,15 @@ pub fn settle(world: &mut World, at: Option<MachineId>) -> Verdict<Entry> {
     Ok(world.saved(payment).expect("just seen").clone())
 }
 
+/// Has the governor carry a motion, and waits until it is on the log.
+pub fn carry(world: &mut World, motion: epochal_protocol::Motion) -> Verdict {
+    let approval = world.approve(motion);
+    wait(world, "the motion is carried", |world| world.saved(approval).is_some())?;
+    let outcome = world.saved(approval).and_then(Entry::request).map(|(_, outcome)| outcome);
+    assert_eq!(outcome, Some(&epochal_protocol::Outcome::Done));
+    Ok(())
+}
+
 /// Has a machine serve every receipt that clients hold, each of which is checked against the first.
 pub fn serves_every_receipt(world: &mut World, id: MachineId) -> Verdict {
     let saved: Vec<_> = world.all_saved().collect();

@@ -34,6 +34,7 @@ fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
         can_lead,
         delay_ms: 0,
         clock: Time::NEVER,
+        is_whole: true,
     }
 }
 

@@ -1,17 +1,20 @@
 //! Uploads checkpoints and sealed segments, prunes the local copies, and keeps checking that the archive has them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 
-use epochal_protocol::{Epoch, Position};
+use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
+use super::Remote;
 use super::manifest::{Check, Digest, Manifest};
 use crate::data_dir::DataDir;
 use crate::disk::frame;
 use crate::error::Result;
-use crate::file_names::{INDEX, MANIFEST, SegmentName};
+use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::log::catalog::{Segment, Stage};
 use crate::log::scan::scan_segment;
-use crate::{Archive, StoreError, checkpoints};
+use crate::{Archive, Disk, StoreError, checkpoints};
 
 /// After this many scrubs, which is about ten minutes, lost segments are looked for again.
 const SCRUBS_PER_SEARCH: u64 = 600;
@@ -30,14 +33,15 @@ pub struct Archiver {
 
 impl Archiver {
     /// Lists the archive, and puts every pruned segment that it lacks up for repair.
-    pub fn new(dir: &DataDir, archive: &dyn Archive) -> Result<Self> {
-        let listed: BTreeSet<_> =
-            archive.objects().map_err(StoreError::Archive)?.into_iter().map(|(name, _)| name).collect();
+    pub fn new(dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<Self> {
+        let listed: BTreeMap<_, _> = archive.objects().map_err(StoreError::Archive)?.into_iter().collect();
+        check_network(dir, archive, &listed)?;
         let local = dir.disk().list()?;
         let mut uploaded = BTreeSet::new();
         for (name, leaves) in local.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST)) {
             let files = [name.to_string(), name.beside(&leaves, INDEX)];
-            let is_listed = files.iter().all(|file| listed.contains(file));
+            let is_listed = Manifest::load(dir.disk(), &name.beside(&leaves, MANIFEST))?
+                .is_some_and(|Manifest(both)| both.iter().all(|it| listed.get(&it.name) == Some(&it.size)));
             let [has_segment, has_index] = files.map(|file| local.binary_search(&file).is_ok());
             if is_listed && has_segment && has_index {
                 uploaded.insert(name);
@@ -46,7 +50,7 @@ impl Archiver {
             }
         }
         Ok(Self {
-            checkpoints: listed.iter().filter_map(|name| checkpoints::epoch_of(name)).collect(),
+            checkpoints: listed.keys().filter_map(|name| checkpoints::epoch_of(name)).collect(),
             uploaded,
             next_leaf: 0,
             next_epoch: Epoch(0),
@@ -59,7 +63,7 @@ impl Archiver {
         for epoch in dir.checkpoints().filed_except(&self.checkpoints) {
             let name = checkpoints::file_name(epoch);
             if let Some(file) = dir.checkpoints().read(epoch)?.and(dir.disk().open(&name)?) {
-                Digest::upload(archive, name, &*file)?;
+                Digest::of(name, &*file)?.upload(archive, &*file)?;
                 self.checkpoints.insert(epoch);
             }
         }
@@ -121,6 +125,19 @@ impl Archiver {
     }
 }
 
+/// Refuses an archive whose oldest checkpoint is another network's. Its segments would be taken for this log's.
+fn check_network(dir: &DataDir, archive: &Arc<dyn Archive>, listed: &BTreeMap<String, u64>) -> Result<()> {
+    let oldest = listed.iter().find(|(name, _)| checkpoints::epoch_of(name).is_some());
+    let Some(((name, &size), (ours, _))) = oldest.zip(dir.checkpoints().latest_run()?) else { return Ok(()) };
+    match frame::load::<CertifiedCheckpoint>(&Remote::unchecked(archive.clone(), name.clone(), size), 0) {
+        Ok(Some(theirs)) if theirs.checkpoint.network != ours.checkpoint.network => {
+            Err(StoreError::Archive(io::Error::other("it holds the log of another network")))
+        }
+        Err(error @ StoreError::Archive(_)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
 fn holds(dir: &DataDir, archive: &dyn Archive, manifest: &str, check: Check) -> Result<bool> {
     match Manifest::load(dir.disk(), manifest)? {
         Some(manifest) => manifest.matches(archive, check),
@@ -157,10 +174,9 @@ fn upload_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Re
     if found.damaged || entries != segment.leaves.end - segment.leaves.start || !frame::is_whole(&*index)? {
         return Err(StoreError::Damaged(segment.name.to_string()));
     }
-    let manifest = Manifest([
-        Digest::upload(archive, segment.name.to_string(), &*file.file)?,
-        Digest::upload(archive, segment.index_name(), &*index)?,
-    ]);
+    let manifest = Manifest::of(segment, &*file.file, &*index)?;
+    manifest.0[0].upload(archive, &*file.file)?;
+    manifest.0[1].upload(archive, &*index)?;
     manifest.save(dir.disk(), &segment.manifest_name())
 }
 
@@ -180,4 +196,12 @@ pub fn prune(dir: &DataDir, segment: &Segment, redo_from: Position) -> Result<()
         dir.disk().remove(&segment.index_name())?;
     }
     Ok(())
+}
+
+/// Whether a data folder records that any segment was sent to an archive.
+pub fn has_archived(data: &dyn Disk) -> Result<bool, StoreError> {
+    Ok(data
+        .list()?
+        .iter()
+        .any(|name| [MANIFEST, LOST].iter().any(|it| SegmentName::parse_beside(name, it).is_some())))
 }

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::frame::{self, Frames};
 use crate::error::Result;
+use crate::file_names::{INDEX, SegmentName};
+use crate::log::catalog::Segment;
 use crate::{Archive, Disk, DiskFile, StoreError, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
@@ -39,6 +41,17 @@ pub enum Check {
 }
 
 impl Manifest {
+    /// Hashes a segment and its index, and names their objects after those hashes. So an upload can replace an object only
+    /// with the bytes that it was meant to have.
+    pub fn of(segment: &Segment, file: &dyn DiskFile, index: &dyn DiskFile) -> Result<Self> {
+        let mut both = [Digest::of(String::new(), file)?, Digest::of(String::new(), index)?];
+        let hash = blake3::hash(&epochal_protocol::codec::encode(&both));
+        let digest = Some(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")));
+        let name = SegmentName { digest, ..segment.name };
+        (both[0].name, both[1].name) = (name.to_string(), name.beside(&segment.leaves, INDEX));
+        Ok(Self(both))
+    }
+
     /// Reads a manifest. Gives `None` if it is missing or damaged.
     pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Self>> {
         match disk.open(name)? {
@@ -70,20 +83,24 @@ impl Manifest {
 }
 
 impl Digest {
-    /// Uploads a file. It counts as uploaded only once all of it has been read back.
-    pub fn upload(archive: &dyn Archive, name: String, file: &dyn DiskFile) -> Result<Self> {
-        archive.put(&name, file).map_err(StoreError::Archive)?;
+    /// Hashes a file that is to be uploaded under this name.
+    pub fn of(name: String, file: &dyn DiskFile) -> Result<Self> {
         let (size, mut chunks) = (file.size()?, Vec::new());
         for start in (0..size).step_by(CHUNK_BYTES as usize) {
             let mut chunk = vec![0; CHUNK_BYTES.min(size - start) as usize];
             file.read_at(start, &mut chunk)?;
             chunks.push(*blake3::hash(&chunk).as_bytes());
         }
-        let digest = Self { name, size, chunks };
-        if !digest.is_readable(archive)? {
-            return Err(StoreError::Archive(io::Error::other(format!("{} came back changed", digest.name))));
+        Ok(Self { name, size, chunks })
+    }
+
+    /// Uploads the file that was hashed. It counts as uploaded only once all of it has been read back.
+    pub fn upload(&self, archive: &dyn Archive, file: &dyn DiskFile) -> Result<()> {
+        archive.put(&self.name, file).map_err(StoreError::Archive)?;
+        if !self.is_readable(archive)? {
+            return Err(StoreError::Archive(io::Error::other(format!("{} came back changed", self.name))));
         }
-        Ok(digest)
+        Ok(())
     }
 
     /// Fetches up to `chunks` chunks, from the one that begins at `start`. Gives `None` if the object is gone or

@@ -1,11 +1,12 @@
 //! The archive: an object store that holds sealed segments, so that they can be pruned from the local disk.
 //!
-//! This module owns the manifests and all traffic with the archive. It keeps three invariants:
+//! This module owns the manifests and all traffic with the archive. It keeps four invariants:
 //!
 //! 1. The archive is never trusted. Whatever comes back is checked against a manifest on the local disk.
 //! 2. A local segment is deleted only just after the archive has returned every byte of it.
 //! 3. An archive that says that an object is gone makes a gap in the history, which peers fill. One that cannot
-//!    be reached changes nothing.
+//!    be reached makes none, but the node does not vouch for the history meanwhile.
+//! 4. A segment's object has its digest in its name, so no other bytes ever take its place.
 
 pub mod archived_log;
 mod archiver;
@@ -13,5 +14,5 @@ pub mod cache;
 mod manifest;
 mod remote;
 
-pub use archiver::{Archiver, next_to_prune, prune};
+pub use archiver::{Archiver, has_archived, next_to_prune, prune};
 pub use remote::{Remote, open};

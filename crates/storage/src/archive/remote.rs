@@ -17,12 +17,12 @@ pub fn open(dir: &DataDir, segment: &Segment, name: &str, meter: &Meter) -> Resu
         return Ok(meter.watch(file));
     }
     let digest = Manifest::load(dir.disk(), &segment.manifest_name())?
-        .and_then(|Manifest(both)| both.into_iter().find(|digest| digest.name == name))
+        .map(|Manifest([file, index])| if name == segment.index_name() { index } else { file })
         .ok_or_else(|| StoreError::Damaged(segment.manifest_name()))?;
     let unset = || StoreError::Archive(io::Error::other(format!("{name} was pruned, but no archive is set")));
     Ok(meter.watch(Arc::new(Remote {
         archive: dir.options().archive.clone().ok_or_else(unset)?,
-        name: name.to_owned(),
+        name: digest.name.clone(),
         size: digest.size,
         digest: Some(digest),
         held: dir.archive_cache().clone(),

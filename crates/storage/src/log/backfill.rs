@@ -3,6 +3,7 @@
 //! The entries go into fill segments, which hold no blocks or effects. A gap is reported as closed only once they
 //! are synced.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_protocol::log_tree::{Frontier, NewNodes, cover};
@@ -32,13 +33,12 @@ struct Filling {
 }
 
 impl Backfill {
-    /// Stores a verified page from a peer. It is ignored unless it begins the lowest gap, since a repair may have
-    /// opened a lower one after it was asked for.
+    /// Stores a verified page from a peer. It is ignored unless it begins in a gap, since a repair may have
+    /// closed that after it was asked for.
     pub fn keep(&mut self, dir: &DataDir, ProvedEntries { mut entries, proof }: ProvedEntries) -> Result<()> {
         let first = entries.first().and_then(|entry| entry.position.0.checked_sub(1));
-        let Some(gap) = dir.catalog().missing().filter(|gap| Some(gap.start) == first) else {
-            return Ok(());
-        };
+        let rest_of = |gap: Range<u64>| first.filter(|first| gap.contains(first)).map(|first| first..gap.end);
+        let Some(gap) = dir.catalog().missing().find_map(rest_of) else { return Ok(()) };
         let before =
             Frontier::new(gap.start, proof.before).ok_or(StoreError::Misuse("keep unproved entries"))?;
         let bridge = cover(gap.start + entries.len() as u64..u64::MAX).zip(proof.after);

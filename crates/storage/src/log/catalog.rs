@@ -118,6 +118,11 @@ impl LostSegments {
         self.unsearched.extend(self.all.keys());
     }
 
+    /// Makes the lost segment of this name, if there is one, due for another search.
+    pub fn search_again_for(&mut self, name: SegmentName) {
+        self.unsearched.extend(self.all.keys().filter(|(_, lost)| *lost == name));
+    }
+
     /// Removes a segment that the archive was found to hold.
     pub fn pop_found(&mut self) -> Option<Segment> {
         self.remove(*self.found.first()?)
@@ -141,12 +146,12 @@ impl LostSegments {
 pub struct Catalog {
     /// By first leaf. Two may overlap, after a copy of an older state, but none lies within another.
     segments: BTreeMap<u64, Segment>,
-    /// No gap lies below this leaf.
-    complete: u64,
+    /// The first leaves of the segments that follow a hole.
+    after_holes: BTreeSet<u64>,
     /// The leaves below this one are left to the public archives, so a hole among them is not a gap.
     exempt: u64,
-    /// No gap lies between `exempt` and this leaf.
-    complete_above_exempt: u64,
+    /// The first leaves of the pruned segments.
+    pruned: BTreeSet<u64>,
     /// The length of the log.
     written: Position,
     /// How much of it would survive a power loss.
@@ -162,7 +167,7 @@ pub struct Catalog {
     suspects: BTreeSet<u64>,
     /// No longer part of the history, and to be deleted once the state file needs none of their effects.
     garbage: Vec<Segment>,
-    /// Subtrees that span the lowest gap, without which entries just below it cannot be proved.
+    /// Subtrees that span the gap that is being filled, without which entries just below it cannot be proved.
     bridge: BTreeMap<Subtree, Hash>,
     lost: LostSegments,
 }
@@ -208,22 +213,45 @@ impl Catalog {
             Stage::Finished(_) => self.unsealed.push(segment.clone()),
             Stage::Sealed => _ = self.sealed.insert(start),
             Stage::Archived => _ = self.archived.insert(start),
-            Stage::Growing(_) | Stage::Pruned => {}
+            Stage::Pruned => _ = self.pruned.insert(start),
+            Stage::Growing(_) => {}
         }
         self.segments.insert(start, segment);
+        self.note_hole_before(start);
+        self.note_hole_before(start + 1);
     }
 
     /// Removes the segment that begins at this leaf, leaving a gap. The caller decides what becomes of its files.
     pub fn remove(&mut self, start: u64) {
         self.segments.remove(&start);
         self.unlist(start);
-        self.complete = self.complete.min(start);
-        self.complete_above_exempt = self.complete_above_exempt.min(start).max(self.exempt);
+        self.note_hole_before(start);
     }
 
     fn unlist(&mut self, start: u64) {
-        self.sealed.remove(&start);
-        self.archived.remove(&start);
+        for set in [&mut self.sealed, &mut self.archived, &mut self.pruned, &mut self.after_holes] {
+            set.remove(&start);
+        }
+    }
+
+    /// Records whether a hole comes just before the first segment that begins at or after this leaf.
+    fn note_hole_before(&mut self, leaf: u64) {
+        let Some(start) = self.at_or_after(leaf).map(|segment| segment.leaves.start) else { return };
+        if self.end_before(start) < start {
+            self.after_holes.insert(start);
+        } else {
+            self.after_holes.remove(&start);
+        }
+    }
+
+    /// Where the last segment that begins before this leaf ends.
+    fn end_before(&self, leaf: u64) -> u64 {
+        self.segments.range(..leaf).next_back().map_or(0, |(_, segment)| segment.leaves.end)
+    }
+
+    /// The segments that only the archive holds, ascending.
+    pub fn pruned(&self) -> impl Iterator<Item = &Segment> {
+        self.pruned.iter().filter_map(|start| self.segments.get(start))
     }
 
     /// Puts a segment up for repair.
@@ -259,7 +287,7 @@ impl Catalog {
         self.garbage.extract_if(.., is_spent).collect()
     }
 
-    /// Replaces the bridge: the nodes of the log tree, from a peer's proof, that span the lowest gap.
+    /// Replaces the bridge: the nodes of the log tree, from a peer's proof, that span the gap that is being filled.
     pub fn set_bridge(&mut self, bridge: BTreeMap<Subtree, Hash>) {
         self.bridge = bridge;
     }
@@ -301,8 +329,8 @@ impl Catalog {
 
     /// Forgets a lost segment whose entries are all held again.
     pub fn pop_replaced(&mut self) -> Option<Segment> {
-        self.complete = self.first_missing_from(self.complete);
-        self.lost.pop_below(self.complete)
+        let complete = self.holes().next().map_or(self.end_before(u64::MAX), |hole| hole.start);
+        self.lost.pop_below(complete)
     }
 
     /// Marks a segment's files for deletion. A growing one is left alone, since its writer will insert it again.
@@ -377,34 +405,27 @@ impl Catalog {
 
     /// Leaves the entries up to this position to the public archives.
     pub fn set_exempt(&mut self, position: Position) {
-        if self.exempt != position.0 {
-            (self.exempt, self.complete_above_exempt) = (position.0, position.0);
-        }
+        self.exempt = position.0;
     }
 
     /// Whether every exempt entry is held all the same.
-    pub fn holds_exempt(&mut self) -> bool {
-        self.complete = self.first_missing_from(self.complete);
-        self.complete >= self.exempt
+    pub fn holds_exempt(&self) -> bool {
+        self.holes().next().map_or(self.end_before(u64::MAX), |hole| hole.start) >= self.exempt
     }
 
-    /// The lowest leaves that are missing and not exempt.
-    pub fn missing(&mut self) -> Option<Range<u64>> {
-        self.complete_above_exempt = self.first_missing_from(self.complete_above_exempt);
-        let first = self.complete_above_exempt;
-        let next = self.at_or_after(first).map_or(u64::MAX, |segment| segment.leaves.start);
-        Some(first..next.min(self.written.0)).filter(|leaves| !leaves.is_empty())
+    /// The leaves of the log that no segment holds, ascending.
+    pub fn holes(&self) -> impl Iterator<Item = Range<u64>> {
+        let ends = self.after_holes.iter().copied().chain([u64::MAX]);
+        ends.map(|end| self.end_before(end)..end.min(self.written.0)).filter(|hole| !hole.is_empty())
     }
 
-    fn first_missing_from(&self, mut leaf: u64) -> u64 {
-        while let Some(segment) = self.holding(leaf) {
-            leaf = segment.leaves.end;
-        }
-        leaf
+    /// The holes, less what is exempt.
+    pub fn missing(&self) -> impl Iterator<Item = Range<u64>> {
+        self.holes().map(|hole| hole.start.max(self.exempt)..hole.end).filter(|gap| !gap.is_empty())
     }
 
-    /// The lowest gap, as positions: from the first that is missing up to, but excluding, the next that is held.
-    pub fn gap(&mut self) -> Option<Range<Position>> {
-        self.missing().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1))
+    /// The gaps, as positions: each from the first that is missing up to, but excluding, the next that is held.
+    pub fn gaps(&self) -> Vec<Range<Position>> {
+        self.missing().map(|leaves| Position(leaves.start + 1)..Position(leaves.end + 1)).collect()
     }
 }

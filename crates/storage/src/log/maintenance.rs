@@ -35,8 +35,8 @@ pub fn seal(dir: &DataDir) -> Result<()> {
 }
 
 /// Scans a segment that has no writer, and lists it in the catalog. If it is damaged, its intact entries are copied
-/// to fill segments and it is discarded.
-pub fn adopt(dir: &DataDir, segment: &SegmentFile) -> Result<Scan> {
+/// to fill segments and it is discarded. So it is if it ends before the leaf `until`, which it once reached.
+pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
     segment.file.sync()?;
     let mut index = None::<OpenIndex>;
     let mut unbroken = true;
@@ -48,7 +48,7 @@ pub fn adopt(dir: &DataDir, segment: &SegmentFile) -> Result<Scan> {
         }
         Ok(())
     })?;
-    found.damaged |= !unbroken;
+    found.damaged |= !unbroken || index.as_ref().map_or(0, |index| index.leaves().end) < until;
     match index.filter(|_| !found.damaged) {
         Some(index) => dir.catalog().insert(Segment::finished(segment.name, Arc::new(RwLock::new(index)))),
         None => {
@@ -90,25 +90,31 @@ pub fn repair(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
         catalog.remove(start);
         drop(catalog);
         dir.disk().remove(&segment.index_name())?;
-        if let Some(file) = dir.disk().open(&segment.name.to_string())? {
-            dir.disk().remove(&segment.manifest_name())?;
-            dir.disk().sync_dir()?;
-            adopt(dir, &SegmentFile { name: segment.name, file })?;
-        } else {
-            give_up(dir, segment)?;
+        match dir.disk().open(&segment.name.to_string())? {
+            Some(file) => {
+                // The archive's copy may be the only good one, so its manifest outlives any damage here.
+                set_manifest_aside(dir, &segment)?;
+                adopt(dir, &SegmentFile { name: segment.name, file }, segment.leaves.end)?;
+            }
+            None => {
+                tracing::warn!(
+                    "{} is lost, or damaged in the archive; asking peers for its entries",
+                    segment.name
+                );
+                set_manifest_aside(dir, &segment)?;
+            }
         }
         repaired = true;
     }
     Ok(repaired)
 }
 
-/// Records durably that there is no good copy of a segment, here or in the archive. Its manifest is set aside and
-/// not deleted, so that the segment can be taken back.
-fn give_up(dir: &DataDir, segment: Segment) -> Result<()> {
-    tracing::warn!("{} is lost, or damaged in the archive; asking peers for its entries", segment.name);
+/// Records durably that a segment is no longer known to be good. Its manifest is set aside and not deleted, so that the
+/// segment can be taken back from the archive.
+fn set_manifest_aside(dir: &DataDir, segment: &Segment) -> Result<()> {
     if dir.disk().open(&segment.manifest_name())?.is_some() {
         dir.disk().rename(&segment.manifest_name(), &segment.lost_name())?;
-        dir.catalog().lost().insert(segment.name, segment.leaves);
+        dir.catalog().lost().insert(segment.name, segment.leaves.clone());
     }
     Ok(dir.disk().sync_dir()?)
 }
@@ -117,6 +123,13 @@ fn give_up(dir: &DataDir, segment: Segment) -> Result<()> {
 pub fn take_back(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
     let mut any = false;
     while let Some(segment) = { dir.catalog().lost().pop_found() } {
+        if dir.disk().open(&segment.name.to_string())?.is_some() {
+            // Reads would go to that file. It is sound after all, or is damaged and kept for its effects: look again later.
+            let mut catalog = dir.catalog();
+            catalog.lost().insert(segment.name, segment.leaves.clone());
+            catalog.lost().searched(&segment, false);
+            continue;
+        }
         // This may close the last gap, and a whole history must have been synced.
         backfill.finish(dir)?;
         dir.disk().rename(&segment.lost_name(), &segment.manifest_name())?;
@@ -148,6 +161,7 @@ pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
         dir.disk().remove(&segment.manifest_name())?;
         dir.disk().remove(&segment.index_name())?;
         dir.disk().remove(&segment.name.to_string())?;
+        dir.catalog().lost().search_again_for(segment.name);
     }
     while let Some(segment) = { dir.catalog().pop_replaced() } {
         dir.disk().remove(&segment.lost_name())?;

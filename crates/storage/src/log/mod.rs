@@ -25,5 +25,6 @@ pub mod maintenance;
 pub mod reader;
 pub mod record;
 pub mod scan;
+pub mod scrub;
 pub mod sender_ranges;
 pub mod writer;

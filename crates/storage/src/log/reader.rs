@@ -155,6 +155,19 @@ impl<'a> Reader<'a> {
         Ok(proof.map(|proof| ProvedEntries { entries, proof }))
     }
 
+    /// Reads these leaves, until it has read so many bytes, only to find damage. Gives the first that it has not read, or
+    /// `None` if one cannot be read.
+    pub fn scrub(&mut self, leaves: Range<u64>, max_bytes: u64) -> Result<Option<u64>> {
+        for leaf in leaves.clone() {
+            if self.bytes_read() >= max_bytes {
+                return Ok(Some(leaf));
+            } else if or_none(self.entry(leaf))?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(leaves.end))
+    }
+
     /// The record of the commit that added a leaf, if this node logged one.
     pub fn commit_holding(&mut self, leaf: u64) -> Result<Option<(Box<Head>, Vec<Step>)>> {
         let Some(segment) = self.holding(leaf).filter(|segment| segment.name.kind == Kind::Log) else {

@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use epochal_ledger::HistoryPolicy;
 use epochal_protocol::Position;
 
 use super::reading::{self, Fault, PART_BYTES, Wanted};
@@ -36,6 +37,8 @@ pub struct Keeper {
     /// The volume that was built last, which the archive may not have yet.
     built: Option<(u64, Arc<dyn DiskFile>)>,
     draws: u64,
+    /// As of the present round.
+    policy: HistoryPolicy,
 }
 
 /// A keeper's conclusions.
@@ -44,6 +47,7 @@ pub struct Standing {
     /// How many volumes have been checked in full, if the archive is sound.
     checked: Option<u64>,
     is_damaged: bool,
+    is_unreachable: bool,
 }
 
 #[derive(Default)]
@@ -62,25 +66,38 @@ struct Seen {
     is_unreachable: bool,
 }
 
-/// The position up to which the node need not hold entries, if a quorum has checked the archives through `archived`
-/// and so many of them are known to be `damaged`.
-pub fn exempt(dir: &DataDir, archived: Position, damaged: usize) -> Position {
-    let entries = Layout { level: dir.options().volume_level }.entries();
-    let has_enough = dir.options().public_archives.len() - damaged >= MIN_SOUND_ARCHIVES;
+/// The standings of the archives that the ledger names, each with the position through which a quorum has checked it.
+fn named(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> Vec<(Standing, Position)> {
+    let all = dir.options().public_archives.iter().zip(standings);
+    all.filter_map(|(public, &standing)| Some((standing, policy.archive(&public.name)?.checked))).collect()
+}
+
+/// The position up to which the node need not hold entries. It is 0 unless two archives that a quorum has checked that
+/// far are neither damaged nor out of reach, so that no leaver waits for an archive.
+pub fn exempt(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> Position {
+    let (entries, archived) = (Layout { level: dir.options().volume_level }.entries(), policy.archived());
+    let is_usable = |(standing, checked): &(Standing, Position)| {
+        *checked >= archived && !standing.is_damaged && !standing.is_unreachable
+    };
+    let has_enough =
+        named(dir, policy, standings).into_iter().filter(is_usable).count() >= MIN_SOUND_ARCHIVES;
     Position(if has_enough { archived.0 - archived.0 % entries } else { 0 })
 }
 
-/// Sums up the standings of all the archives. Its `exempt` is left for [`exempt`] to work out.
-pub fn report(dir: &DataDir, standings: &[Standing]) -> ArchiveReport {
+/// Sums up the standings of the archives. Its `exempt` and `is_readable` are left for the caller to work out.
+pub fn report(dir: &DataDir, policy: &HistoryPolicy, standings: &[Standing]) -> ArchiveReport {
     let entries = Layout { level: dir.options().volume_level }.entries();
-    let mut checked = Vec::from_iter(standings.iter().filter_map(|standing| standing.checked));
+    let volumes = named(dir, policy, standings).into_iter().filter_map(|(standing, _)| standing.checked);
+    let mut checked = Vec::from_iter(volumes.map(|volumes| Position((volumes + 1) * entries - 1)));
     checked.sort_unstable_by(|a, b| b.cmp(a));
+    let by_all = checked.last().filter(|_| checked.len() == policy.archives.len());
     ArchiveReport {
         configured: standings.len(),
         sound: checked.len(),
         damaged: standings.iter().filter(|standing| standing.is_damaged).count(),
-        checked: checked.get(MIN_SOUND_ARCHIVES - 1).map(|volumes| Position((volumes + 1) * entries - 1)),
-        exempt: Position(0),
+        checked: checked.get(MIN_SOUND_ARCHIVES - 1).copied(),
+        checked_by_all: by_all.map(|&position| (policy.revision(), position)),
+        ..ArchiveReport::default()
     }
 }
 
@@ -94,16 +111,24 @@ impl Keeper {
     pub fn new(dir: &DataDir, nth: usize, names: &[String]) -> Self {
         let prefix = loss_prefix(&dir.options().public_archives[nth]);
         let lost = names.iter().find_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-        Self { nth, seen: Seen { lost, is_untried: true, ..Seen::default() }, built: None, draws: 0 }
+        Self {
+            nth,
+            seen: Seen { lost, is_untried: true, ..Seen::default() },
+            built: None,
+            draws: 0,
+            policy: HistoryPolicy::default(),
+        }
     }
 
-    /// Does one round, and says whether to call again at once. A quorum has checked the archives through `archived`.
-    pub fn tend(&mut self, dir: &DataDir, archived: Position) -> Result<bool> {
+    /// Does one round, and says whether to call again at once.
+    pub fn tend(&mut self, dir: &DataDir, policy: HistoryPolicy) -> Result<bool> {
         let layout = Layout { level: dir.options().volume_level };
         let (public, mut seen) = (&dir.options().public_archives[self.nth], std::mem::take(&mut self.seen));
-        let skipped = seen.unchecked..archived.0 / layout.entries();
+        let checked = policy.archive(&public.name).map_or(Position(0), |named| named.checked);
+        self.policy = policy;
+        let skipped = seen.unchecked..checked.0 / layout.entries();
         if !skipped.is_empty() {
-            // The earlier samples say nothing about these volumes, and the quorum may have found them elsewhere.
+            // The earlier samples say nothing about these volumes, and the archive may have lost them since.
             (seen.unchecked, seen.passed) = (skipped.end, 0);
             seen.unsearched.extend(public.is_published_to.then_some(skipped));
         }
@@ -149,7 +174,7 @@ impl Keeper {
         let Seen { unchecked, passed, lost, unanswered, is_untried, is_unreachable, .. } = self.seen;
         let is_answering = !is_untried && !is_unreachable && unanswered.is_none();
         let is_sound = lost.is_none() && is_answering && (unchecked == 0 || passed >= SAMPLES);
-        Standing { checked: is_sound.then_some(unchecked), is_damaged: lost.is_some() }
+        Standing { checked: is_sound.then_some(unchecked), is_damaged: lost.is_some(), is_unreachable }
     }
 
     fn tend_one(
@@ -173,8 +198,12 @@ impl Keeper {
 
         // While recent history is missing here, a proof could need volumes that have yet to be published.
         let (under, has_gap) = {
-            let mut catalog = dir.catalog();
-            (catalog.synced().0, catalog.missing().is_some())
+            let (catalog, archived) = (dir.catalog(), self.policy.archived().0);
+            let is_needed = |hole: Range<u64>| {
+                let start = hole.start.max(archived - archived % layout.entries());
+                start < hole.end && !self.is_waived(start..hole.end)
+            };
+            (catalog.synced().0, catalog.holes().any(is_needed))
         };
         let leaves = under.min(seen.unchecked * layout.entries());
         if has_gap || leaves == 0 {
@@ -211,7 +240,14 @@ impl Keeper {
                 }
             }
         }
-        outcome.map(drop)
+        match outcome {
+            Err(Fault::Lost(volume)) if self.is_waived(layout.leaves(volume)) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    fn is_waived(&self, leaves: Range<u64>) -> bool {
+        self.policy.waives(&(Position(leaves.start + 1)..Position(leaves.end + 1)))
     }
 
     /// Looks for the last few of the `unsearched` volumes, and uploads those that the archive lacks.
@@ -238,6 +274,7 @@ impl Keeper {
     }
 
     /// Whether the archive has exactly this volume, after uploading it if need be and if this node publishes there.
+    /// A volume that is wholly waived counts as there.
     fn ensure(
         &mut self,
         dir: &DataDir,
@@ -249,6 +286,9 @@ impl Keeper {
         let name = layout.name(volume);
         if dir.catalog().synced().0 < (volume + 1) * layout.entries() {
             return Ok(false);
+        }
+        if self.is_waived(layout.leaves(volume)) {
+            return Ok(true);
         }
         let size = || public.archive.size_of(&name).map_err(Fault::Unreachable);
         if !public.is_published_to && size()?.is_none() {

@@ -10,7 +10,8 @@
 //! 1. An archive is never trusted. Whatever is read from one is proved against this node's own log tree.
 //! 2. An archive counts as *checked* only as far as this node has compared every byte of it with the true entries,
 //!    from the position through which the ledger says that a quorum has done the same.
-//! 3. The node does without old entries only while at least two archives are not known to have lost any.
+//! 3. The node does without old entries only while at least two archives that the ledger names are within reach,
+//!    and are not known to have lost any.
 
 mod keeper;
 mod order;

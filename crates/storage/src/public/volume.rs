@@ -46,6 +46,11 @@ impl Layout {
         1 << self.level
     }
 
+    /// The leaves of the log that a volume holds.
+    pub fn leaves(self, volume: u64) -> Range<u64> {
+        volume * self.entries()..(volume + 1) * self.entries()
+    }
+
     /// How many entries a group has.
     pub fn group_entries(self) -> u64 {
         1 << self.group_level()

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use epochal_protocol::Position;
 use epochal_storage::{Archive, Disk, DiskFile, FaultyDisk, Lane, Options};
 
-use crate::archive::{archived, indexes, pruning};
+use crate::archive::{archived, indexes, local_name, pruning};
 use crate::chain::{BLOCKS, CHAIN};
 use crate::node::{Node, founded, options};
 
@@ -116,7 +116,7 @@ fn a_lost_object_becomes_a_gap_that_outlives_a_restart_and_is_filled_and_archive
     while node.backfill().unwrap() {}
     maintain(&mut node);
     assert!(indexes(&archive).iter().any(|name| name.starts_with("fill-")));
-    assert!(disk.list().unwrap().iter().all(|name| !name.starts_with(&segment(&archive, 1))));
+    assert!(disk.list().unwrap().iter().all(|name| !name.starts_with(&local_name(&segment(&archive, 1)))));
     let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
     maintain(&mut node);
     assert!(node.gap.is_none() && node.serves_all(BLOCKS));
@@ -137,7 +137,8 @@ fn a_running_node_finds_what_was_lost_or_truncated_though_nobody_reads() {
     let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
     maintain(&mut node);
     let (rounds, checkpoint) = (archive.list().unwrap().len(), "checkpoint-0000000002");
-    let still_local = indexes(&disk).remove(0);
+    let still_local =
+        indexes(&archive).into_iter().find(|name| local_name(name) == indexes(&disk)[0]).unwrap();
     archive.open(&segment(&archive, 2)).unwrap().unwrap().set_size(100).unwrap();
     archive.remove(&still_local).unwrap();
     archive.remove(checkpoint).unwrap();
@@ -188,21 +189,98 @@ fn a_segment_that_was_given_up_is_taken_back_without_peers_once_the_archive_serv
     }
 }
 
+/// Whether the store's reports would let its node vouch for the history.
+fn vouches(node: &mut Node) -> bool {
+    node.run(Lane::Background, Vec::new()).unwrap();
+    node.is_readable && node.gap.is_none()
+}
+
 #[test]
-fn an_archive_out_of_reach_costs_old_reads_and_nothing_else() {
+fn an_archive_out_of_reach_costs_old_reads_and_the_claim_to_them_but_makes_no_gap() {
     let (disk, archive) = pruned();
     let (flaky, end) = (Flaky::new(&archive), CHAIN.ledger_head(BLOCKS).position);
-    for options in [flaky.options(), options()] {
-        flaky.is_down.store(false, Relaxed);
-        let mut node = Node::open_with(&disk, options).unwrap();
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    assert!(!vouches(&mut node), "the archive has shown nothing yet");
+    while node.store.archive().unwrap() {}
+    assert!(vouches(&mut node));
+    flaky.is_down.store(true, Relaxed);
+    assert!(node.read(1, end, 1).is_none() && node.read(end.0, end, 1).is_some());
+    (0..20).for_each(|_| _ = node.store.archive());
+    assert!(!vouches(&mut node) && node.gap.is_none());
+    flaky.is_down.store(false, Relaxed);
+    node.store.archive().unwrap();
+    assert!(vouches(&mut node) && node.serves_all(BLOCKS));
+}
+
+#[test]
+fn without_an_archive_pruned_segments_are_a_gap_until_peers_or_the_archive_fill_it() {
+    let (disk, archive) = pruned();
+    let node = Node::open_with(&disk, options()).unwrap();
+    assert_eq!(node.gap.map(|gap| gap.start), Some(Position(1)));
+
+    let mut from_peers = Node::open_with(&disk.copy(0), options()).unwrap();
+    while from_peers.backfill().unwrap() {}
+    assert!(from_peers.serves_all(BLOCKS));
+
+    let mut from_archive = Node::open_with(&disk, pruning(&archive)).unwrap();
+    maintain(&mut from_archive);
+    assert!(from_archive.gap.is_none() && from_archive.serves_all(BLOCKS));
+}
+
+fn contents(archive: &FaultyDisk) -> Vec<(String, Vec<u8>)> {
+    let read = |(name, size): (String, u64)| (name.clone(), archive.get(&name, 0..size).unwrap());
+    archive.objects().unwrap().into_iter().map(read).collect()
+}
+
+/// The segment that was growing at the backup is sealed short after the restore, and has the same name on the disk.
+#[test]
+fn a_restored_backup_replaces_no_object_of_the_archive() {
+    for height in 3..9 {
+        let (disk, backup, archive) = (founded(0), FaultyDisk::new(0), FaultyDisk::new(0));
+        let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
+        node.run_to(height).unwrap();
+        epochal_storage::copy_data(&disk, Arc::new(backup.clone()), |_| ()).unwrap();
+        node.run_to(BLOCKS).unwrap();
         maintain(&mut node);
-        flaky.is_down.store(true, Relaxed);
-        assert!(node.read(1, end, 1).is_none() && node.read(end.0, end, 1).is_some());
-        (0..20).for_each(|_| _ = node.store.archive());
-        node.run(Lane::Background, Vec::new()).unwrap();
-        assert_eq!(node.gap, None);
+        let before = contents(&archive);
+        maintain(&mut Node::open_with(&backup, pruning(&archive)).unwrap());
+        let after = contents(&archive);
+        assert!(before.iter().all(|object| after.contains(object)), "with a backup at height {height}");
     }
-    assert!(Node::open_with(&disk, pruning(&archive)).unwrap().serves_all(BLOCKS));
+}
+
+#[test]
+fn a_segment_that_is_damaged_on_the_disk_is_read_from_the_archive_and_replaces_nothing_there() {
+    for is_truncated in [true, false] {
+        let (disk, archive) = (founded(0), FaultyDisk::new(0));
+        let options = Options { keep_segments: None, ..pruning(&archive) };
+        let mut node = archived(&disk, options.clone()).unwrap();
+        let (before, name) = (contents(&archive), local_name(&segment(&archive, 1)));
+        let file = disk.open(&name).unwrap().unwrap();
+        if is_truncated {
+            file.set_size(file.size().unwrap() / 2).unwrap()
+        } else {
+            (0..file.size().unwrap()).step_by(1000).for_each(|offset| assert!(disk.corrupt(&name, offset)))
+        }
+        assert!(!node.serves_all(BLOCKS));
+        (0..3).for_each(|_| maintain(&mut node));
+        assert!(node.gap.is_none() && node.serves_all(BLOCKS));
+        let after = contents(&archive);
+        assert!(before.iter().all(|object| after.contains(object)));
+        assert!(Node::open_with(&disk, options).unwrap().serves_all(BLOCKS));
+    }
+}
+
+#[test]
+fn the_scrub_finds_an_object_that_has_rotted_in_the_archive() {
+    let (disk, archive) = pruned();
+    let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
+    (0..8000).step_by(1000).for_each(|offset| _ = archive.corrupt(&segment(&archive, 1), offset));
+    for _ in 0..300 {
+        node.store.scrub().unwrap();
+        maintain(&mut node);
+    }
+    assert!(node.gap.is_some());
 }
 
 #[test]

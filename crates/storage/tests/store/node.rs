@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use epochal_ledger::Ledger;
 use epochal_protocol::{AccountId, CommitProof, Epoch, Position, ProvedEntries, Receipt, RequestId, Time};
-use epochal_storage::{Committed, FaultyDisk, Lane, Options, Store, StoreError, Task, TaskResult};
+use epochal_storage::{
+    ArchiveReport, Committed, FaultyDisk, Lane, Options, Store, StoreError, Task, TaskResult,
+};
 
 use crate::chain::{BLOCKS, CHAIN};
 
@@ -16,6 +18,7 @@ pub struct Node {
     pub store: Store,
     pub ledger: Option<Ledger>,
     pub gap: Option<Range<Position>>,
+    pub is_readable: bool,
     pub committed: usize,
     pub appended: usize,
     pub checkpoints: Option<(Epoch, Epoch)>,
@@ -65,7 +68,8 @@ impl Node {
         Ok(Self {
             store,
             ledger: recovered.state.map(|state| state.ledger),
-            gap: recovered.gap,
+            gap: recovered.gaps.first().cloned(),
+            is_readable: false,
             committed,
             appended,
             checkpoints: recovered.checkpoints.map(|(a, b)| (a.checkpoint.epoch(), b.checkpoint.epoch())),
@@ -76,7 +80,17 @@ impl Node {
     pub fn run(&mut self, lane: Lane, tasks: Vec<Task<u64>>) -> Result<Vec<TaskResult<u64>>, StoreError> {
         let mut reports = Vec::new();
         self.store.run::<u64>(lane, tasks, |task_result| match task_result {
-            TaskResult::Gap(gap) => self.gap = gap,
+            TaskResult::Gaps(gaps) => self.gap = gaps.first().cloned(),
+            // Every start has this to report, and it is no answer to a task.
+            TaskResult::Archives(report)
+                if report == ArchiveReport { is_readable: true, ..Default::default() } =>
+            {
+                self.is_readable = true;
+            }
+            TaskResult::Archives(report) => {
+                self.is_readable = report.is_readable;
+                reports.push(TaskResult::Archives(report));
+            }
             TaskResult::Flushed(done) => self.ledger.as_mut().unwrap().state().flushed(done),
             other => reports.push(other),
         })?;

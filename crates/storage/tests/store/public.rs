@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
+use epochal_ledger::{HistoryPolicy, NamedArchive};
 use epochal_protocol::Position;
 use epochal_storage::{
     Archive, ArchiveReport, Disk, DiskFile, FaultyDisk, Lane, Options, PublicArchive, Store, Task, TaskResult,
@@ -28,6 +29,13 @@ fn with_public(archives: &[FaultyDisk], is_published_to: bool, options: Options)
     Options { public_archives, volume_level: VOLUME_ENTRIES.ilog2(), forget_pruned: true, ..options }
 }
 
+/// The ledger names every archive of these tests, and a quorum has checked them all this far.
+fn checked_through(checked: Position) -> Task<u64> {
+    let archives =
+        ["0", "1", "third", "stuck"].map(|name| NamedArchive { checked, ..NamedArchive::at(name) });
+    Task::Policy(HistoryPolicy { archives: archives.into(), ..HistoryPolicy::default() })
+}
+
 /// Does one round for each archive, and says whether any has more to do.
 fn tend_each(store: &Store) -> bool {
     (0..store.public_archives()).filter(|&nth| store.tend_public_archive(nth).unwrap()).count() > 0
@@ -37,7 +45,7 @@ fn tend_each(store: &Store) -> bool {
 fn tend(node: &mut Node, archived: Position, rounds: usize) -> Option<ArchiveReport> {
     let mut last = None;
     for _ in 0..rounds {
-        for result in node.run(Lane::Background, vec![Task::Archived(archived)]).unwrap() {
+        for result in node.run(Lane::Background, vec![checked_through(archived)]).unwrap() {
             if let TaskResult::Archives(report) = result {
                 last = Some(report);
             }
@@ -110,7 +118,7 @@ fn no_corrupt_byte_of_a_volume_is_ever_served() {
 }
 
 #[test]
-fn a_lost_volume_opens_the_gap_until_that_volume_is_back_but_an_outage_does_not() {
+fn a_lost_volume_or_an_outage_opens_the_gap_until_two_archives_are_sound_again() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, mut options, end) = forgetful(&archives);
     let flaky = Flaky::new(&archives[1]);
@@ -129,7 +137,14 @@ fn a_lost_volume_opens_the_gap_until_that_volume_is_back_but_an_outage_does_not(
 
     flaky.is_down.store(true, Relaxed);
     let report = tend(&mut node, end, 3).unwrap();
-    assert_eq!((report.checked, report.damaged, node.gap), (None, 0, None));
+    assert_eq!((report.checked, report.damaged), (None, 0));
+    assert_eq!(
+        node.gap.clone().map(|gap| gap.start),
+        Some(Position(1)),
+        "leavers would wait for the archive"
+    );
+    flaky.is_down.store(false, Relaxed);
+    assert_eq!((tend(&mut node, end, 3).unwrap().sound, node.gap), (2, None));
 }
 
 /// The replica may take a turn between any two results. If it then knew of no gap and of nothing that is left to the
@@ -147,7 +162,7 @@ fn a_node_that_lacks_old_entries_never_seems_to_hold_them_all() {
         }
         let mut results = Vec::new();
         node.store
-            .run::<u64>(Lane::Background, vec![Task::Archived(end)], |result| results.push(result))
+            .run::<u64>(Lane::Background, vec![checked_through(end)], |result| results.push(result))
             .unwrap();
         for result in results {
             match result {
@@ -155,7 +170,7 @@ fn a_node_that_lacks_old_entries_never_seems_to_hold_them_all() {
                     exempt = report.exempt;
                     has_found_loss |= report.damaged > 0;
                 }
-                TaskResult::Gap(gap) => has_gap = gap.is_some(),
+                TaskResult::Gaps(gaps) => has_gap = !gaps.is_empty(),
                 _ => {}
             }
             assert!(has_gap || exempt > Position(0), "in round {round}");
@@ -207,8 +222,7 @@ fn an_archive_cannot_pass_by_answering_only_the_samples_that_it_holds() {
     assert!(tend(&mut node, end, 3).unwrap().checked >= Some(end));
 }
 
-/// Two archives are enough to move the archived position, so it can pass a third whose publisher is down or slow.
-/// Samples would take as long to find the volumes that were missed as the log took to grow.
+/// An archive can lose volumes while its publisher is down. Samples would take as long to find them as the log took to grow.
 #[test]
 fn a_publisher_uploads_the_volumes_that_the_archived_position_passed_without_it() {
     let archives = [0, 1].map(FaultyDisk::new);
@@ -225,7 +239,7 @@ fn a_publisher_uploads_the_volumes_that_the_archived_position_passed_without_it(
     // One round draws one sample, which seldom falls in the missed volume.
     for salt in 0..8 {
         let mut node = Node::open_with(&disk.copy(0), Options { salt, ..options.clone() }).unwrap();
-        node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+        node.run(Lane::Background, vec![checked_through(end)]).unwrap();
         (0..2).for_each(|_| _ = tend_each(&node.store));
         assert_eq!(count(&third, &missed), 1, "with salt {salt}");
         third.remove(&missed).unwrap();
@@ -242,7 +256,7 @@ fn a_lost_volume_is_remembered_through_a_power_loss_until_it_is_back() {
 
     disk.lose_power();
     let mut node = Node::open_with(&disk, options.clone()).unwrap();
-    node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
     assert_eq!(
         node.gap.clone().map(|gap| gap.start),
         Some(Position(1)),
@@ -252,7 +266,7 @@ fn a_lost_volume_is_remembered_through_a_power_loss_until_it_is_back() {
     archives[0].rename("aside", name).unwrap();
     assert_eq!(tend(&mut node, end, 3).unwrap().sound, 2);
     let mut node = Node::open_with(&disk, options).unwrap();
-    node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
     assert_eq!(node.gap, None);
 }
 
@@ -267,7 +281,7 @@ fn a_false_header_is_blamed_on_its_own_volume_and_not_on_the_samples_that_it_spo
     for salt in 0..8 {
         let disk = disk.copy(0);
         let mut node = Node::open_with(&disk, Options { salt, ..options.clone() }).unwrap();
-        node.run(Lane::Background, vec![Task::Archived(end)]).unwrap();
+        node.run(Lane::Background, vec![checked_through(end)]).unwrap();
         let loss = (0..400).find_map(|_| {
             tend_each(&node.store);
             disk.list().unwrap().into_iter().find(|name| name.starts_with("lost-volume-"))
@@ -322,7 +336,7 @@ fn an_archive_that_does_not_answer_delays_neither_the_comparison_of_the_others_n
     let first = PublicArchive { name: "stuck".into(), archive: stuck.clone(), is_published_to: false };
     options.public_archives.insert(0, first);
     let store = Node::open_with(&disk, options).unwrap().store;
-    store.run::<u64>(Lane::Background, vec![Task::Archived(end)], drop).unwrap();
+    store.run::<u64>(Lane::Background, vec![checked_through(end)], drop).unwrap();
 
     let mut results = Vec::new();
     std::thread::scope(|scope| {

@@ -267,8 +267,12 @@ fn pending_words_reach_a_backup_a_verdict_and_the_file_that_a_copy_starts_from()
     let (mut node, complete) = (Busy::open(&disk, SMALL_CACHE).unwrap(), disk.copy(0));
     let writes_all = Options { rewritten_pages: usize::MAX, ..Options::default() };
     Store::open(Arc::new(complete.clone()), Arc::new(FaultyDisk::new(0)), writes_all).unwrap();
-    let begun =
-        |task_result| assert!(matches!(task_result, TaskResult::StateSync(StateSyncResult::Begun(..))));
+    let begun = |task_result| {
+        assert!(matches!(
+            task_result,
+            TaskResult::StateSync(StateSyncResult::Begun(..)) | TaskResult::Archives(_)
+        ))
+    };
     node.store
         .run::<u64>(Lane::Background, vec![Task::StateSync(StateSyncTask::Begin(SyncStart::Afresh))], begun)
         .unwrap();

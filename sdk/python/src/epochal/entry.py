@@ -54,6 +54,7 @@ class Refusal(enum.StrEnum):
     INVALID_RULES = enum.auto()
     WEAK_KEY = enum.auto()
     KEY_NOT_PROVED = enum.auto()
+    OUT_OF_BOUNDS = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -283,6 +283,28 @@ class UpholdKeyChange:
 
 
 @dataclass(frozen=True)
+class AddArchive:
+    """Names a public archive on which the network relies."""
+
+    location: str
+
+
+@dataclass(frozen=True)
+class DropArchive:
+    """Stops relying on a public archive."""
+
+    location: str
+
+
+@dataclass(frozen=True)
+class WaiveHistory:
+    """Accepts that a range of the log is lost."""
+
+    first: U64
+    last: U64
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -296,6 +318,9 @@ class Approve:
         | FreezeMember
         | SetRules
         | UpholdKeyChange
+        | AddArchive
+        | DropArchive
+        | WaiveHistory
     )
 
 
@@ -316,6 +341,7 @@ class Close:
 class HoldHistory:
     epoch: U64
     through: U64
+    revision: U64
 
 
 @dataclass(frozen=True)
@@ -407,6 +433,7 @@ class FreezeAccount:
 @dataclass(frozen=True)
 class VouchArchives:
     epoch: U64
+    revision: U64
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use epochal_protocol::MemberId;
-use epochal_replica::{Activity, Role, Status};
+use epochal_replica::{Activity, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -30,12 +30,13 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
         ("position", "The position of the latest committed entry", status.position.0 as f64),
         ("ready", "1 if the node has a recent certificate", dispatcher.is_ready(status).into()),
         ("seated", "1 if the node has a seat in this epoch", seated.into()),
-        ("voting", "1 if the node votes", (status.role == Role::Voting).into()),
+        ("voting", "1 if the node votes", status.role.votes().into()),
+        ("whole", "1 if the node has made up for anything that its disk lost", status.whole.into()),
         ("trouble", "1 if the node waits for its operator", status.trouble.is_some().into()),
         (
             "history_complete",
-            "1 if it holds every entry that is not left to the public archives",
-            status.history_gap.is_none().into(),
+            "1 if it can read every entry that is neither left to the public archives nor waived",
+            (status.history_gap.is_none() && status.history.archives.is_readable).into(),
         ),
         (
             "history_least_held_stake",
@@ -47,7 +48,11 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
             "The position through which a quorum vouches for the public archives",
             status.history.archived.0 as f64,
         ),
-        ("public_archives", "Public archives that are configured", status.history.archives.configured as f64),
+        (
+            "public_archives",
+            "Public archives that the ledger names",
+            status.history.policy.archives.len() as f64,
+        ),
         (
             "public_archives_sound",
             "Public archives that pass this node's samples",
@@ -64,6 +69,11 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
         ("stake", "The stake of the committee", status.total_stake() as f64),
         ("stake_quorum", "The stake that decides", status.quorum as f64),
         ("stake_voting", "The stake that this node sees voting", status.voting_stake() as f64),
+        (
+            "stake_whole",
+            "The stake that this node sees voting, and that is whole",
+            status.whole_stake() as f64,
+        ),
         ("wire_version", "The newest wire version that this node speaks", WIRE_VERSION.into()),
         ("protocol_version", "The protocol version of this epoch", status.version.into()),
         (

@@ -103,7 +103,7 @@ impl Encoder {
                 self.put((8u8, pages, flush.as_of, flush.redo_from));
             }
             Task::Backfill(proved) => self.put((9u8, proved)),
-            Task::Archived(position) => self.put((11u8, position)),
+            Task::Policy(policy) => self.put((11u8, policy)),
             Task::StateSync(task) => {
                 self.put(10u8);
                 self.state_sync_task(task);

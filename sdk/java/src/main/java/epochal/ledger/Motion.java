@@ -85,6 +85,18 @@ public sealed interface Motion {
     record UpholdKeyChange(
             int member, KeyRole replaces, @Fixed(32) Bytes key) implements Motion {}
 
+    /** Names a public archive on which the network relies. */
+    @Variant(11)
+    record AddArchive(String location) implements Motion {}
+
+    /** Stops relying on a public archive. */
+    @Variant(12)
+    record DropArchive(String location) implements Motion {}
+
+    /** Accepts that a range of the log is lost. */
+    @Variant(13)
+    record WaiveHistory(long first, long last) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */

@@ -135,7 +135,7 @@ public sealed interface Operation {
     /** A node states how much of the log it holds. */
     @Variant(17)
     @SentBy(Role.NODE)
-    record HoldHistory(long epoch, long through) implements Operation {}
+    record HoldHistory(long epoch, long through, long revision) implements Operation {}
 
     /** A node presents evidence of equivocation. */
     @Variant(18)
@@ -191,7 +191,7 @@ public sealed interface Operation {
     /** A node vouches for the public archives that hold old history. */
     @Variant(27)
     @SentBy(Role.NODE)
-    record VouchArchives(long epoch) implements Operation {}
+    record VouchArchives(long epoch, long revision) implements Operation {}
 
     /** An operator names its recovery key. To replace one, it sends this before the recovery delay and after it. */
     @Variant(28)

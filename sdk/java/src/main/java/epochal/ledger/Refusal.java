@@ -43,5 +43,6 @@ public enum Refusal {
     NO_KEY_CHANGE,
     INVALID_RULES,
     WEAK_KEY,
-    KEY_NOT_PROVED
+    KEY_NOT_PROVED,
+    OUT_OF_BOUNDS
 }

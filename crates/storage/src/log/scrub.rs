@@ -1,0 +1,62 @@
+//! Reads the whole history, slowly and for ever, so that rot is found and repaired before the other copies rot too.
+//!
+//! It reads as a client would. So damage puts a segment up for repair in the usual way, on the disk or in the archive.
+
+use crate::data_dir::DataDir;
+use crate::error::Result;
+use crate::file_names::Kind;
+use crate::log::catalog::Stage;
+use crate::log::reader::Reader;
+
+/// The most that one step reads. At a step a second that is 340 GB a day, or 1.4 billion small entries.
+const STEP_BYTES: u64 = 4 << 20;
+const STEP_ENTRIES: u64 = 16_384;
+/// The steps that are left out after a start and after each pass, so that a short log is not read without pause.
+const REST_STEPS: u32 = 30;
+/// The steps that are left out after one in the archive, where reads cost money.
+const ARCHIVE_REST_STEPS: u32 = 7;
+
+/// How far the scrub has got.
+pub struct Scrub {
+    /// The next leaf to read. The first is chosen at random, so that frequent restarts neglect no part of the log.
+    next: Option<u64>,
+    rest: u32,
+}
+
+impl Default for Scrub {
+    fn default() -> Self {
+        Self { next: None, rest: REST_STEPS }
+    }
+}
+
+impl Scrub {
+    /// Reads a little more of one segment. Pruned ones are passed over unless the archive `is_within_reach`.
+    pub fn step(&mut self, dir: &DataDir, is_within_reach: bool) -> Result<()> {
+        if self.rest > 0 {
+            self.rest -= 1;
+            return Ok(());
+        }
+        let catalog = dir.catalog();
+        let next = self.next.unwrap_or_else(|| dir.options().salt % catalog.written().0.max(1));
+        let Some(segment) = catalog.holding(next).or_else(|| catalog.at_or_after(next)).cloned() else {
+            (self.next, self.rest) = (Some(0), REST_STEPS);
+            return Ok(());
+        };
+        drop(catalog);
+        let (first, is_pruned) = (next.max(segment.leaves.start), matches!(segment.stage, Stage::Pruned));
+        let end = segment.leaves.end.min(first + STEP_ENTRIES);
+        let reached = if is_pruned && !is_within_reach {
+            None
+        } else {
+            Reader::new(dir).scrub(first..end, STEP_BYTES)?
+        };
+        self.next = Some(reached.unwrap_or(segment.leaves.end));
+        if segment.is_growing() && self.next == Some(segment.leaves.end) && segment.name.kind == Kind::Log {
+            // It would otherwise follow the head of the log, and never begin again.
+            (self.next, self.rest) = (Some(0), REST_STEPS);
+        } else if is_pruned {
+            self.rest = ARCHIVE_REST_STEPS;
+        }
+        Ok(())
+    }
+}
