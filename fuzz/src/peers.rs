@@ -50,6 +50,7 @@ fn start() -> Replica {
         seeds: Vec::new(),
         tuning: Tuning::default(),
         rng: SeededRng::seed_from_u64(0),
+        entropy: |_| (),
     };
     let commit_proof = Some(CommitProof::Checkpoint(Arc::new(genesis.ledger_head)));
     let recovered = Recovered {

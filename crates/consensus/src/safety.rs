@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Epoch, Header, Height, MemberId,
-    Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender,
-    Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Header, Height,
+    MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng,
+    Sender, Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use crate::signing_record::LastSigned;
@@ -293,12 +293,13 @@ impl Safety {
         member: MemberId,
         node_key: &SecretKey,
         rng: &mut SeededRng,
+        entropy: Entropy,
     ) -> (Pledge, Option<VotingKey>) {
         let (network, epoch) = (self.committee.network(), self.committee.epoch());
         if let Some(answer) = self.keyring.answer_for(epoch.next()) {
             return (self.pledge(Signed::Answer(answer.clone())), None);
         }
-        let secret = VotingSecret::generate(rng);
+        let secret = VotingSecret::generate_with(rng, entropy);
         let (key, possession) = (secret.public(), secret.prove_possession(network, member, epoch));
         let operation =
             Operation::Answer { epoch, key, possession, newest_version: epochal_protocol::VERSION };

@@ -48,6 +48,10 @@ const _: () = assert!(!epochal_protocol::TOY_SIGNATURES, "the node must never be
 /// Randomness from the operating system.
 fn rng() -> epochal_protocol::SeededRng {
     let mut seed = zeroize::Zeroizing::new([0; 32]);
-    getrandom::fill(&mut *seed).expect("the operating system has randomness");
+    entropy(&mut *seed);
     rand::SeedableRng::from_seed(*seed)
+}
+
+fn entropy(bytes: &mut [u8]) {
+    getrandom::fill(bytes).expect("the operating system has randomness");
 }

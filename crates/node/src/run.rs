@@ -89,7 +89,14 @@ pub fn run_with<M: Machine>(
     let (key, seeds) = (node_key.public(), config.seeds.iter());
     let seeds =
         seeds.map(|seed| Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }).collect();
-    let setup = Setup { node_key, trusted, seeds, tuning: config.tuning.clone(), rng: crate::rng() };
+    let setup = Setup {
+        node_key,
+        trusted,
+        seeds,
+        tuning: config.tuning.clone(),
+        rng: crate::rng(),
+        entropy: crate::entropy,
+    };
     let mut clock = Clock::start();
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 

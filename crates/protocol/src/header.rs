@@ -130,7 +130,7 @@ pub struct Proposal {
 impl Proposal {
     /// Signs a header. A validator does this only through its safety rules.
     pub fn sign(network: NetworkId, header: Header, key: &VotingSecret) -> Self {
-        let signature = key.ed25519().sign(network, SigningDomain::Proposal, &codec::encode(&header.id()));
+        let signature = key.sign(network, SigningDomain::Proposal, &codec::encode(&header.id()));
         Self { header, signature }
     }
 

@@ -28,7 +28,7 @@ impl Timeout {
     pub fn sign(committee: &Committee, seat: SeatIndex, key: &VotingSecret, view: View, high: Rank) -> Self {
         let epoch = committee.epoch();
         let message = codec::encode(&(epoch, view, high));
-        let signature = key.ed25519().sign(committee.network(), SigningDomain::Timeout, &message);
+        let signature = key.sign(committee.network(), SigningDomain::Timeout, &message);
         Self { epoch, view, high, seat, signature }
     }
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, CommitProof, Epoch, Equivocation, Invalid, LightClient, LogPage,
-    Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex, SecretKey,
-    SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
+    Block, BlockRef, CertifiedCheckpoint, CommitProof, Entropy, Epoch, Equivocation, Invalid, LightClient,
+    LogPage, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex,
+    SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
 };
 use rand::Rng;
 
@@ -51,11 +51,14 @@ pub struct Setup {
     pub tuning: Tuning,
     /// The source of voting keys, nonces and every random choice.
     pub rng: SeededRng,
+    /// What each voting key takes besides, so that nothing in memory leads back to an erased one.
+    pub entropy: Entropy,
 }
 
 /// One validator or observer. Give it each event with [`Self::handle`], then carry out what [`Self::advance`] returns.
 pub struct Replica {
     cx: Context,
+    entropy: Entropy,
     out: Outbox,
     mode: Mode,
     safety: Safety,
@@ -96,7 +99,7 @@ impl Replica {
     /// Resumes from what the disks hold. Fails if they and the trusted checkpoint are of different networks.
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
         SmallShardEngine::prepare();
-        let Setup { node_key, trusted, seeds, tuning, mut rng } = setup;
+        let Setup { node_key, trusted, seeds, tuning, mut rng, entropy } = setup;
         let latest = Arc::new(epoch::latest_checkpoint(&trusted, &recovered)?.clone());
         let Recovered { signing, state, checkpoints, gaps } = recovered;
         let light_client = LightClient::new(latest.checkpoint.clone())?;
@@ -125,6 +128,7 @@ impl Replica {
         }
         let last_commit = mode.executor().and_then(ExecutorHandle::commit_proof).cloned();
         let mut replica = Self {
+            entropy,
             startup,
             out,
             epoch: EpochState::new(&cx, &safety, last_commit.as_ref()),
@@ -1236,7 +1240,8 @@ impl Replica {
             own_requests.ask_for_rekeying(&self.cx, directory.committed(), &mut self.out);
         }
         if roll_call.take_call(member) {
-            let (pledge, fresh_key) = self.safety.answer(member, &self.cx.node_key, &mut self.out.rng);
+            let (pledge, fresh_key) =
+                self.safety.answer(member, &self.cx.node_key, &mut self.out.rng, self.entropy);
             self.startup.on_answered(fresh_key);
             self.out.pledge(pledge);
             self.out.reached(Milestone::Answered);

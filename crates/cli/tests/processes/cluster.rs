@@ -201,6 +201,21 @@ impl Cluster {
         self.nodes.remove(&node);
     }
 
+    /// The parts of a running node's memory that it can write.
+    pub fn memory(&self, node: usize) -> Vec<Vec<u8>> {
+        use std::os::unix::fs::FileExt;
+        let process = Path::new("/proc").join(self.nodes[&node].0.id().to_string());
+        let memory = fs::File::open(process.join("mem")).unwrap();
+        let read = |line: &str| {
+            let (range, _) = line.split_once(" rw")?;
+            let (start, end) = range.split_once('-')?;
+            let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+            let mut bytes = vec![0; (end - start) as usize];
+            memory.read_exact_at(&mut bytes, start).ok().map(|()| bytes)
+        };
+        fs::read_to_string(process.join("maps")).unwrap().lines().filter_map(read).collect()
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
         kill_process(Pid::from_child(&self.nodes[&node].0), signal).unwrap();
     }

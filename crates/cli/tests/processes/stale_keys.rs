@@ -253,3 +253,27 @@ fn a_retired_validator_leaves_nothing_behind_that_could_sign_for_any_epoch() {
         assert_eq!(traces(cluster.path(), secret), [""; 0]);
     }
 }
+
+#[test]
+fn a_running_validator_has_nothing_of_its_erased_voting_keys_in_memory() {
+    let mut cluster = Cluster::running(&[1000], "");
+    let (mut stolen, mut keys) = (RetiredKeys::default(), Vec::new());
+    for epoch in 1..=6 {
+        if epoch > 1 {
+            cluster.close_epoch();
+        }
+        cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+        let keyring = Store::read_keyring(&FsDisk::open(home(&cluster, 0).keys()).unwrap()).unwrap().unwrap();
+        stolen.steal(&keyring);
+        keys.extend(keyring.public_keys());
+    }
+    let memory = cluster.memory(0);
+    let copies = |piece: &[u8]| {
+        memory.iter().map(|part| memchr::memmem::find_iter(part, piece).count()).sum::<usize>()
+    };
+    let mut found = Vec::from_iter(
+        keys.iter().map(|key| stolen.get(key).unwrap().seed().chunks(16).map(copies).sum::<usize>()),
+    );
+    assert!(found.pop().unwrap() > 0, "the search finds the key that is in use");
+    assert_eq!(found, [0; 5]);
+}

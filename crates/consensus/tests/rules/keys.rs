@@ -7,7 +7,8 @@ use rand::SeedableRng;
 use crate::stage::{Stage, checkpoint, node_key, secret};
 
 fn answer(stage: &mut Stage, seed: u64) -> VotingKey {
-    let (pledge, _) = stage.safety.answer(MemberId(0), &node_key(0), &mut SeededRng::seed_from_u64(seed));
+    let (pledge, _) =
+        stage.safety.answer(MemberId(0), &node_key(0), &mut SeededRng::seed_from_u64(seed), |_| ());
     let Signed::Answer(answer) = stage.persist(pledge) else { panic!("not an answer") };
     let Operation::Answer { key, .. } = answer.operation() else { panic!("not an answer") };
     key
@@ -86,4 +87,14 @@ fn a_key_is_not_used_under_a_rival_of_the_checkpoint_that_it_was_kept_with() {
     rival.checkpoint.ledger_head.time = Time(1);
     stage.restart_under(&rival);
     assert_eq!(stage.safety.seat(), None);
+}
+
+#[test]
+fn whoever_knows_the_generators_state_does_not_know_the_voting_key() {
+    let sources: [Entropy; 2] = [|bytes| bytes.fill(1), |bytes| bytes.fill(2)];
+    let [one, other] = sources.map(|entropy| {
+        let rng = &mut SeededRng::seed_from_u64(0);
+        Stage::new().safety.answer(MemberId(0), &node_key(0), rng, entropy).1.unwrap()
+    });
+    assert!(one.bls != other.bls && one.ed25519 != other.ed25519);
 }

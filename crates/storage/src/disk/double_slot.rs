@@ -14,6 +14,9 @@ use crate::{Disk, DiskFile, StoreError};
 /// Slots are this far apart, in a sparse file. A keyring with the largest committee's checkpoint fits.
 const SLOT_BYTES: u64 = 1 << 20;
 
+/// Every save reaches this far. A shorter file may have lost both copies of its newest version, and so holds no value.
+const MIN_FILE_BYTES: u64 = 2 * SLOT_BYTES + 1;
+
 /// A file that holds one small value, which is replaced atomically.
 pub struct DoubleSlot {
     file: Arc<dyn DiskFile>,
@@ -35,11 +38,20 @@ impl DoubleSlot {
         // Otherwise the next version could tear while the one before was still unsynced.
         file.sync()?;
         let (version, value) = Self::newest(&*file)?.unzip();
-        Ok((Self { file, version: version.unwrap_or(0), used: [None; 2] }, value))
+        let is_cut_short = (1..MIN_FILE_BYTES).contains(&file.size()?);
+        let mut this = Self { file, version: version.unwrap_or(0), used: [None; 2] };
+        if is_cut_short {
+            // What is left would count again once a save had made the file longer.
+            this.erase()?;
+        }
+        Ok((this, value))
     }
 
     /// The newest intact version in a file, and its number. It writes nothing.
     pub fn newest(file: &dyn DiskFile) -> Result<Option<(u64, Zeroizing<Vec<u8>>)>> {
+        if file.size()? < MIN_FILE_BYTES {
+            return Ok(None);
+        }
         let mut copies = Vec::new();
         for slot in 0..4 {
             let Some(mut frame) = Frame::read(file, slot * SLOT_BYTES)? else { continue };
