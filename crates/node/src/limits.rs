@@ -9,6 +9,12 @@ use epochal_flow::CreditLimits;
 pub const PENDING_CONNECTIONS: usize = 1024;
 /// How long a connection has to authenticate.
 pub const HANDSHAKE: Duration = Duration::from_secs(10);
+/// What is read from a caller, apart from TLS, before it has shown a credential. The headers of its first call must fit.
+pub const STRANGER_BYTES: usize = 8 << 10;
+/// How long a caller that was refused has to read why, before its connection is closed.
+pub const LINGER: Duration = Duration::from_secs(1);
+/// File descriptors that are kept for the store and for peers' links, or half of the limit if that is less.
+pub const RESERVED_DESCRIPTORS: usize = 6 << 10;
 /// Connections that the kernel queues for a port until they are accepted.
 pub const LISTEN_BACKLOG: u32 = 4096;
 /// The pause after `accept` fails, as it does when file descriptors run out.
@@ -70,12 +76,14 @@ pub const LEAST_CREDENTIAL_BYTES: usize = 2 << 20;
 pub const LEAST_CREDENTIAL_CONNECTIONS: usize = 2;
 /// How long the node waits for the rest of a call's body, or of one message on a stream.
 pub const UNFINISHED_CALL: Duration = Duration::from_secs(20);
-/// A connection whose responses have been backed up for this long is charged its flow-control window.
-pub const UNREAD_RESPONSE: Duration = Duration::from_secs(2);
+/// What a header is charged beside its name and value: its place in a parsed request.
+pub const HEADER_OVERHEAD_BYTES: usize = 96;
 /// The TCP keepalive period on the API and admin ports.
 pub const CLIENT_KEEPALIVE: Duration = Duration::from_secs(30);
-/// Concurrent connections to the admin port.
-pub const ADMIN_CONNECTIONS: usize = 64;
+/// Concurrent connections to the admin port. Beyond that, the oldest from the address that has most is closed.
+pub const ADMIN_CONNECTIONS: usize = 128;
+/// Concurrent HTTP/2 streams on one of them. Nothing is charged for these, since they show no credential.
+pub const ADMIN_STREAMS: u32 = 2;
 /// How long the admin port waits for the replica before calling it stuck.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far back the console's plots go.

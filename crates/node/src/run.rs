@@ -1,6 +1,5 @@
 //! Starts a node: opens its home and ports, builds the replica, and connects the parts. Also stops it on a signal.
 
-use std::io::IsTerminal;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,7 +8,6 @@ use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
 use epochal_storage::Store;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use crate::account_index::Index;
 use crate::api::Auth;
@@ -18,6 +16,7 @@ use crate::home::chain;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
+use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
@@ -26,8 +25,8 @@ use crate::runtime::moderation;
 use crate::runtime::threads::Threads;
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
-use crate::telemetry::{admin, health};
-use crate::{Error, Home, LogFormat, Result, api, limits};
+use crate::telemetry::{admin, health, logging};
+use crate::{Error, Home, Result, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
 /// credentials and certificate.
@@ -42,18 +41,17 @@ pub fn run_with<M: Machine>(
 ) -> Result<()> {
     // Check the home and claim the ports first, so that mistakes show before a recovery that may take a while.
     let config = home.config()?;
-    start_logging(config.log_format);
+    logging::start(config.log_format);
     tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
     let _lock = home.lock()?;
     home.check_for_conflict()?;
-    let (node_key, trusted, auth) = (home.node_key()?, home.trusted()?, Arc::new(Auth::new(home, &config)?));
+    let descriptors = Descriptors::claim(config.max_clients);
+    let (node_key, trusted, auth) =
+        (home.node_key()?, home.trusted()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
     let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
     let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 
     let peer_runtime = runtime("peers", config.cores().div_ceil(limits::CORES_PER_PEER_THREAD))
         .build()
@@ -100,7 +98,8 @@ pub fn run_with<M: Machine>(
     let mut clock = Clock::start();
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 
-    peer_runtime.spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?));
+    peer_runtime
+        .spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?, descriptors.pending));
     peers.admit(Vec::new());
     let (replies, replied) = tokio::sync::mpsc::unbounded_channel();
     let dispatcher = within(&client_runtime, || {
@@ -113,12 +112,14 @@ pub fn run_with<M: Machine>(
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
     client_runtime.spawn(api::serve(
         within(&client_runtime, || api_port.open())?,
+        descriptors.pending,
         auth.clone(),
         dispatcher.clone(),
     ));
     if let Some(port) = admin_port {
         client_runtime.spawn(admin::serve(
             within(&client_runtime, || port.open())?,
+            descriptors.admin,
             auth,
             dispatcher.clone(),
         ));
@@ -192,15 +193,4 @@ fn runtime(name: &str, threads: usize) -> Builder {
 fn within<T>(runtime: &Runtime, make: impl FnOnce() -> T) -> T {
     let _entered = runtime.enter();
     make()
-}
-
-/// Logs to standard error, filtered by `RUST_LOG`, unless the program has already set a subscriber.
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs =
-        tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    _ = match format {
-        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
-        LogFormat::Json => logs.json().flatten_event(true).try_init(),
-    };
 }

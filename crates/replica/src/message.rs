@@ -199,7 +199,10 @@ impl Message {
     /// Whether a Byzantine peer could use it to make us verify something invalid. A banned peer's are dropped.
     pub(crate) fn can_be_false(&self) -> bool {
         self.epoch().is_some()
-            || matches!(self, Self::Checkpoints(_) | Self::StateSync(StateSyncMessage::Answer { .. }))
+            || matches!(
+                self,
+                Self::Answer(_) | Self::Checkpoints(_) | Self::StateSync(StateSyncMessage::Answer { .. })
+            )
     }
 
     pub(crate) fn certificate(qc: &Qc) -> Self {

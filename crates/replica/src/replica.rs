@@ -315,7 +315,9 @@ impl Replica {
     }
 
     fn ban(&mut self, peer: PublicKey, invalid: Invalid) {
-        tracing::warn!(?peer, %invalid, "a peer sent something false");
+        if !self.peers.is_banned(&peer, self.cx.now) {
+            tracing::warn!(?peer, %invalid, "a peer sent something false");
+        }
         self.peers.ban(&peer, self.cx.now);
     }
 

@@ -99,17 +99,17 @@ impl Budgets {
 
 impl Auth {
     /// Loads the certificate and divides the budgets. It fails if the config asks for neither TLS nor a localnet.
-    pub fn new(home: &Home, config: &Config) -> Result<Self> {
+    pub fn new(home: &Home, config: &Config, max_clients: usize) -> Result<Self> {
         if config.api_tls.is_none() && !config.localnet {
             let flaw =
                 "the client API needs `api_tls`; or, if all who can reach it are trusted, `localnet = true`";
             return Err(Error::bad_file(&home.config_file(), flaw));
         }
-        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(config.max_clients);
+        let least_connections = limits::LEAST_CREDENTIAL_CONNECTIONS.min(max_clients);
         let auth = Self {
             started_open: config.localnet && config.credentials.is_empty(),
             audiences: config.audiences(),
-            connections: Resource::new(config.max_clients, least_connections),
+            connections: Resource::new(max_clients, least_connections),
             memory: Resource::new(config.call_memory_mib << 20, limits::LEAST_CREDENTIAL_BYTES),
             current: RwLock::default(),
         };

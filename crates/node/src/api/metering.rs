@@ -5,14 +5,11 @@
 //! - each open call, at a flat rate plus its headers;
 //! - a request's body, or on a stream the largest message so far, since the decoder keeps a buffer of that size;
 //! - a response, until it has been written to the socket;
-//! - a connection's whole flow-control window, while the caller leaves a response unread. The node then stops reading
-//!   that call, and HTTP/2 buffers what the caller goes on sending.
+//! - what the caller has sent and the call has not yet read, because it has no credit or its response is unread.
 //!
 //! A call that finds no room fails at once, which frees what it held.
 
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
@@ -24,11 +21,14 @@ use tonic::Status;
 
 use super::budget::{Budget, Charge};
 use crate::limits;
+use crate::runtime::unread::Unread;
 
 /// A flag for compression, and a big-endian length of 32 bits.
 const GRPC_PREFIX_BYTES: usize = 5;
 /// A growing body is charged in steps of this many bytes, so that a trickle makes few charges.
 const CHARGE_STEP: usize = 1024;
+/// The same for bytes that wait to be read.
+const UNREAD_STEP: usize = 8 << 10;
 
 /// How a call's body is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,24 +42,32 @@ pub enum Kind {
 }
 
 /// What one connection's calls are charged to.
+#[derive(Clone)]
 pub struct Meter {
     memory: Budget,
-    /// Responses that had something to send when they were last polled.
-    sending: AtomicUsize,
-    /// Whether there has been a moment with none, since the last look.
-    has_drained: AtomicBool,
 }
 
 impl Meter {
     /// A meter for a connection whose credential has this budget of bytes.
-    pub fn new(memory: Budget) -> Arc<Self> {
-        Arc::new(Self { memory, sending: 0.into(), has_drained: false.into() })
+    pub fn new(memory: Budget) -> Self {
+        Self { memory }
     }
 
     /// Charges for a new call, and meters its body. The charge is to be given to [`Self::respond`].
     pub fn admit(&self, request: Request<Body>, kind: Kind) -> Result<(Request<Body>, Charge), Status> {
         let charge = self.memory.charge(limits::CALL_OVERHEAD_BYTES + size_of_head(&request));
         let charge = charge.ok_or_else(out_of_memory)?;
+        if let Some(unread) = request.extensions().get::<Unread>() {
+            let (memory, mut steps) = (self.memory.clone(), Vec::new());
+            unread.charge_to(move |held| {
+                // Less than a step is part of the call's overhead.
+                steps.truncate(held / UNREAD_STEP);
+                while steps.len() < held / UNREAD_STEP {
+                    steps.push(memory.charge(UNREAD_STEP).ok_or_else(out_of_memory)?);
+                }
+                Ok(())
+            });
+        }
         let metered = |inner| RequestBody {
             inner,
             memory: self.memory.clone(),
@@ -74,32 +82,16 @@ impl Meter {
     }
 
     /// Meters a response's body. The call's own charge lasts as long as that body does.
-    pub fn respond(self: Arc<Self>, response: Response<Body>, call: Charge) -> Response<Body> {
-        response.map(|inner| Body::new(ResponseBody { inner, meter: self, is_sending: false, _call: call }))
-    }
-
-    /// Charges for the flow-control window while a response is stuck. It returns when there is no room for that, and
-    /// the connection must then be closed.
-    pub async fn watch_window(&self) {
-        let mut window = None;
-        loop {
-            sleep(limits::UNREAD_RESPONSE).await;
-            if self.has_drained.swap(false, Relaxed) || self.sending.load(Relaxed) == 0 {
-                window = None;
-            } else if window.is_none() {
-                window = self.memory.charge(limits::CONNECTION_WINDOW_BYTES as usize);
-                if window.is_none() {
-                    return;
-                }
-            }
-        }
+    pub fn respond(self, response: Response<Body>, call: Charge) -> Response<Body> {
+        response.map(|inner| Body::new(ResponseBody { inner, meter: self, is_first: true, _call: call }))
     }
 }
 
 fn size_of_head(request: &Request<Body>) -> usize {
     let headers = request.headers();
     let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-    target + headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+    let text: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    target + text + headers.len() * limits::HEADER_OVERHEAD_BYTES
 }
 
 fn out_of_memory() -> Status {
@@ -220,9 +212,8 @@ impl Framing {
 
 struct ResponseBody {
     inner: Body,
-    meter: Arc<Meter>,
-    /// Whether it is counted in [`Meter::sending`].
-    is_sending: bool,
+    meter: Meter,
+    is_first: bool,
     _call: Charge,
 }
 
@@ -238,17 +229,6 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-impl ResponseBody {
-    fn set_sending(&mut self, is_sending: bool) {
-        if is_sending && !self.is_sending {
-            self.meter.sending.fetch_add(1, Relaxed);
-        } else if !is_sending && self.is_sending && self.meter.sending.fetch_sub(1, Relaxed) == 1 {
-            self.meter.has_drained.store(true, Relaxed);
-        }
-        self.is_sending = is_sending;
-    }
-}
-
 impl HttpBody for ResponseBody {
     type Data = Bytes;
     type Error = axum::BoxError;
@@ -259,9 +239,11 @@ impl HttpBody for ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let this = self.get_mut();
         let polled = Pin::new(&mut this.inner).poll_frame(context);
-        this.set_sending(polled.is_ready());
         let Some(frame) = ready!(polled).transpose()? else { return Poll::Ready(None) };
+        let is_first = std::mem::take(&mut this.is_first);
         let frame = match frame.into_data() {
+            // The call's overhead covers it. Otherwise a call that found no room might find none to say so.
+            Ok(bytes) if is_first && bytes.len() <= CHARGE_STEP => Frame::data(bytes),
             Ok(bytes) => {
                 let charge = this.meter.memory.charge(bytes.len()).ok_or_else(out_of_memory)?;
                 Frame::data(Bytes::from_owner(Unsent { bytes, _charge: charge }))
@@ -280,12 +262,6 @@ impl HttpBody for ResponseBody {
     }
 }
 
-impl Drop for ResponseBody {
-    fn drop(&mut self) {
-        self.set_sending(false);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
@@ -298,7 +274,7 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn meter(bytes: usize) -> Arc<Meter> {
+    fn meter(bytes: usize) -> Meter {
         Meter::new(Budget::divide(bytes, 1, bytes).remove(0))
     }
 
@@ -346,6 +322,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_call_that_finds_no_room_can_say_so() {
+        let meter = meter(MIB);
+        let (refusal, call) =
+            (Response::new(Body::from(out_of_memory().to_string())), meter.memory.charge(MIB).unwrap());
+        assert!(meter.respond(refusal, call).into_body().collect().await.is_ok());
+    }
+
+    #[tokio::test]
     async fn a_response_is_charged_until_its_bytes_are_dropped() {
         let meter = meter(MIB);
         let respond = async || {
@@ -357,21 +341,5 @@ mod tests {
         assert!(respond().await.is_err());
         drop(unsent);
         assert!(respond().await.is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_unread_response_costs_the_window_or_else_the_connection() {
-        for (bytes, is_read, survives) in
-            [(MIB / 2, true, true), (2 * MIB, false, true), (MIB / 2, false, false)]
-        {
-            let (meter, (feed, body)) = (meter(bytes), fed_body());
-            let mut body = meter.clone().respond(Response::new(body), meter.memory.charge(1).unwrap());
-            feed.send(vec![1]).unwrap();
-            body.frame().await.unwrap().unwrap();
-            if is_read {
-                assert!(timeout(limits::UNREAD_RESPONSE, body.frame()).await.is_err());
-            }
-            assert_eq!(timeout(10 * limits::UNREAD_RESPONSE, meter.watch_window()).await.is_err(), survives);
-        }
     }
 }

@@ -25,12 +25,13 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
-use futures_util::TryFutureExt;
-use futures_util::future::{Either, ready};
-use hyper::body::Incoming;
+use futures_util::future::{Either, Ready, ready};
+use futures_util::{StreamExt, TryFutureExt, stream};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tonic::Status;
 use tower::ServiceExt;
 
@@ -42,7 +43,9 @@ use self::metering::{Kind, Meter};
 pub use self::responses::account_in;
 use crate::limits;
 use crate::runtime::dispatcher::{Caller, Dispatcher};
+use crate::runtime::http::Verdict;
 use crate::runtime::pending::{Authenticated, PendingConnections};
+use crate::runtime::probation::Probation;
 use crate::runtime::{http, listen};
 
 struct Api {
@@ -51,31 +54,63 @@ struct Api {
     routes: Router,
 }
 
-/// A connection that has been let in. It belongs to the first credential that it showed.
+/// One credential's use of a connection. A gateway may show several on one.
 struct Session {
     caller: Caller,
-    meter: Arc<Meter>,
+    meter: Meter,
     budgets: Arc<Budgets>,
     _guard: ConnectionGuard,
 }
 
-/// Serves clients for as long as the node runs.
-pub async fn serve(listener: TcpListener, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
+/// A connection, as its calls see it.
+struct Connection {
+    authenticated: Authenticated,
+    sessions: Mutex<Vec<Session>>,
+    /// Gets the budgets of each credential that is shown, so that the connection ends with any of them.
+    shown: UnboundedSender<Arc<Budgets>>,
+}
+
+impl Connection {
+    fn add(&self, sessions: &mut Vec<Session>, session: Session) {
+        _ = self.shown.send(session.budgets.clone());
+        sessions.push(session);
+        self.authenticated.set();
+    }
+}
+
+/// Serves clients for as long as the node runs. At most `strangers` connections have yet to show a credential.
+pub async fn serve(listener: TcpListener, strangers: usize, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
     let api = Arc::new(Api { auth, dispatcher, routes: json::routes().merge(grpc::routes()).with_state(()) });
-    let mut pending = PendingConnections::default();
+    let (mut pending, runtime) = (PendingConnections::new(strangers, limits::HANDSHAKE), Handle::current());
     loop {
         let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
         // Where no credential is asked for, a connection is let in or closed at once.
         let Ok(session) = api.auth.anyone().map(|budgets| api.open_session(budgets)).transpose() else {
             continue;
         };
-        pending.spawn(from.ip(), |authenticated| {
-            if session.is_some() {
-                authenticated.set();
+        let task = |authenticated| {
+            let (shown, credentials) = unbounded_channel();
+            let connection = Connection { authenticated, sessions: Mutex::default(), shown };
+            if let Some(session) = session {
+                connection.add(&mut connection.sessions.lock(), session);
             }
-            api.clone().accept(socket, authenticated, SetOnce::new_with(session))
-        });
+            let api = api.clone();
+            async move {
+                tokio::select! {
+                    () = api.accept(socket, &connection) => {}
+                    () = any_ends(credentials) => {}
+                }
+            }
+        };
+        pending.spawn(&runtime, from.ip(), task).await;
     }
+}
+
+/// Returns when any of these credentials is revoked or expires.
+async fn any_ends(mut credentials: UnboundedReceiver<Arc<Budgets>>) {
+    let shown = stream::poll_fn(|context| credentials.poll_recv(context));
+    let ends = shown.map(|budgets| async move { _ = budgets.ended.wait().await });
+    ends.buffer_unordered(usize::MAX).next().await;
 }
 
 impl Api {
@@ -94,68 +129,77 @@ impl Api {
         })
     }
 
-    async fn accept(
-        self: Arc<Self>,
-        socket: TcpStream,
-        authenticated: Authenticated,
-        session: SetOnce<Session>,
-    ) {
+    async fn accept(&self, socket: TcpStream, connection: &Connection) {
+        let respond = |request| self.respond(request, connection);
         match self.auth.tls() {
-            None => Box::pin(self.serve_calls(socket, authenticated, session)).await,
-            Some(_) if !begins_with_tls(&socket).await => Box::pin(http::serve(socket, demand_tls)).await,
+            None => Box::pin(serve_calls(socket, connection, respond)).await,
+            Some(_) if !begins_with_tls(&socket).await => {
+                Box::pin(serve_calls(socket, connection, demand_tls)).await
+            }
             Some(tls) => match Box::pin(tls.accept(socket)).await {
-                Ok(stream) => Box::pin(self.serve_calls(stream, authenticated, session)).await,
+                Ok(stream) => Box::pin(serve_calls(stream, connection, respond)).await,
                 Err(error) => tracing::debug!(%error, "a caller's TLS failed"),
             },
         }
     }
 
-    async fn serve_calls(
+    fn respond(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        authenticated: Authenticated,
-        session: SetOnce<Session>,
-    ) {
-        let respond = |request: Request<Incoming>| {
-            let refuse = refusal_for(&request);
-            match self.admit(request, &authenticated, &session) {
-                Ok((request, meter, charge)) => {
-                    let response = self.routes.clone().oneshot(request);
-                    Either::Left(response.map_ok(|response| meter.respond(response, charge)))
-                }
-                Err(status) => Either::Right(ready(Ok(refuse(status)))),
+        request: Request<Body>,
+        connection: &Connection,
+    ) -> Verdict<impl Future<Output = Result<Response, Infallible>> + use<>> {
+        let refuse = refusal_for(&request);
+        match self.admit(request, connection) {
+            Ok((request, meter, charge)) => {
+                let response = self.routes.clone().oneshot(request);
+                Verdict::Answer(Either::Left(response.map_ok(|response| meter.respond(response, charge))))
             }
-        };
-        tokio::select! {
-            () = http::serve(stream, respond) => {}
-            () = async { session.wait().await.meter.watch_window().await } => {
-                self.dispatcher.metrics.over_quota.inc();
+            Err(status) if connection.authenticated.is_set() => {
+                Verdict::Answer(Either::Right(ready(Ok(refuse(status)))))
             }
-            _ = async { session.wait().await.budgets.ended.wait().await } => {}
+            Err(status) => Verdict::Dismiss(refuse(status)),
         }
     }
 
-    /// Authenticates a call, and charges it to its connection's credential.
+    /// Authenticates a call, and charges it to the credential that it shows.
     fn admit(
         &self,
-        request: Request<Incoming>,
-        authenticated: &Authenticated,
-        session: &SetOnce<Session>,
-    ) -> Result<(Request<Body>, Arc<Meter>, Charge), Status> {
+        request: Request<Body>,
+        connection: &Connection,
+    ) -> Result<(Request<Body>, Meter, Charge), Status> {
         let metrics = &self.dispatcher.metrics;
         let budgets =
             self.auth.authenticate(request.headers()).inspect_err(|_| _ = metrics.unauthorized.inc())?;
-        if !session.initialized() {
-            _ = session.set(self.open_session(budgets)?);
-            authenticated.set();
+        let mut sessions = connection.sessions.lock();
+        let known = sessions.iter().position(|session| Arc::ptr_eq(&session.budgets, &budgets));
+        let place = known.unwrap_or(sessions.len());
+        if known.is_none() {
+            connection.add(&mut sessions, self.open_session(budgets)?);
         }
-        let Session { caller, meter, .. } = session.get().expect("it is set by now");
+        let Session { caller, meter, .. } = &sessions[place];
         let kind = grpc::kind_of(request.uri().path()).unwrap_or(Kind::Json);
-        let admitted = meter.admit(request.map(Body::new), kind);
-        let (mut request, charge) = admitted.inspect_err(|_| _ = metrics.over_quota.inc())?;
+        let (mut request, charge) =
+            meter.admit(request, kind).inspect_err(|_| _ = metrics.over_quota.inc())?;
         request.extensions_mut().insert(caller.clone());
         Ok((request, meter.clone(), charge))
     }
+}
+
+/// Serves a connection's plaintext. A stranger gets one refusal, and is read no further.
+async fn serve_calls<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: &Connection,
+    respond: impl Fn(Request<Body>) -> Verdict<F>,
+) {
+    let (stream, refused) = Probation::new(stream, connection.authenticated.clone());
+    let respond = |request| {
+        let verdict = respond(request);
+        if matches!(verdict, Verdict::Dismiss(_)) {
+            refused.set();
+        }
+        verdict
+    };
+    http::serve(stream, limits::STREAMS_PER_CONNECTION, respond).await;
 }
 
 /// Whether the caller's first byte is that of a TLS handshake record. Any error is left for TLS to report.
@@ -167,15 +211,15 @@ async fn begins_with_tls(socket: &TcpStream) -> bool {
 }
 
 /// Answers a call that came in the clear to a port that needs TLS. Hanging up would look like a crash, and be retried.
-async fn demand_tls(request: Request<Incoming>) -> Result<Response, Infallible> {
+fn demand_tls(request: Request<Body>) -> Verdict<Ready<Result<Response, Infallible>>> {
     let advice = "this port needs TLS, so write https://; if a token was sent in the clear, have it replaced";
     let mut response = refusal_for(&request)(Status::unauthenticated(advice));
     response.headers_mut().insert(epochal_api::NEEDS_TLS_HEADER, HeaderValue::from_static("1"));
-    Ok(response)
+    Verdict::Dismiss(response)
 }
 
 /// How to word a failure in the protocol that the caller speaks.
-fn refusal_for(request: &Request<Incoming>) -> fn(Status) -> Response {
+fn refusal_for(request: &Request<Body>) -> fn(Status) -> Response {
     let content_type = request.headers().get(CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")) {
         Status::into_http

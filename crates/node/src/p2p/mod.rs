@@ -230,14 +230,13 @@ impl Peers {
         peers.chain([(self.handshaker.key, self.handshaker.build)]).collect()
     }
 
-    /// Accepts connections from peers for as long as the node runs.
-    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let mut pending = PendingConnections::default();
+    /// Accepts connections from peers for as long as the node runs. At most `strangers` are in their handshakes.
+    pub async fn listen(self: Arc<Self>, listener: TcpListener, strangers: usize) {
+        let mut pending = PendingConnections::new(strangers, limits::HANDSHAKE);
         loop {
             let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
-            // Anyone can make us do a handshake, so that is kept off the threads that carry votes.
-            let (peers, _elsewhere) = (self.clone(), self.runtimes[Channel::Bulk as usize].enter());
-            pending.spawn(from.ip(), |_| async move {
+            let peers = self.clone();
+            let handshake = |_| async move {
                 match peers.handshaker.answer(socket, |key| peers.known.lock().contains_key(key)).await {
                     Ok(connection) => peers.install(connection, None),
                     Err(error) if error.kind() == OVERTAKEN => {}
@@ -246,7 +245,9 @@ impl Peers {
                         tracing::debug!(%from, %error, "refused a connection");
                     }
                 }
-            });
+            };
+            // Anyone can make us do a handshake, so that is kept off the threads that carry votes.
+            pending.spawn(&self.runtimes[Channel::Bulk as usize], from.ip(), handshake).await;
         }
     }
 

@@ -1,37 +1,164 @@
 //! Serves HTTP/1 and HTTP/2 on one connection, for the client API and the admin port.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io::Cursor;
+use std::pin::pin;
 
+use axum::BoxError;
+use axum::body::Body;
+use axum::http::HeaderValue;
+use axum::http::header::CONNECTION;
 use axum::response::Response;
+use bytes::Bytes;
+use futures_util::future::{Either, ready};
+use h2::server::SendResponse;
+use http_body_util::BodyExt;
 use hyper::Request;
-use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
-use tokio::io::{AsyncRead, AsyncWrite};
+use hyper::body::{Body as _, Incoming};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
+use super::unread::Unread;
 use crate::limits;
 
-/// Answers each request on the stream with `respond`, until the connection ends.
+/// What becomes of a request.
+pub enum Verdict<F> {
+    /// This answers it.
+    Answer(F),
+    /// It gets this response, and the connection is closed.
+    Dismiss(Response),
+}
+
+/// Answers each request on the stream as `respond` says, until the connection ends. At most `calls` are open at once.
 pub async fn serve<F>(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    respond: impl Fn(Request<Incoming>) -> F,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    calls: u32,
+    respond: impl Fn(Request<Body>) -> Verdict<F>,
 ) where
     F: Future<Output = Result<Response, Infallible>> + Send + 'static,
 {
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).max_buf_size(limits::HEADER_BYTES);
+    let mut method = [0; 4];
+    if !matches!(
+        tokio::time::timeout(limits::CLIENT_KEEPALIVE, stream.read_exact(&mut method)).await,
+        Ok(Ok(_))
+    ) {
+        return;
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    let stream = tokio::io::join(Cursor::new(method).chain(reader), writer);
+    let served = match &method {
+        b"PRI " => Box::pin(serve_http2(stream, calls, respond)).await,
+        _ => Box::pin(serve_http1(stream, respond)).await,
+    };
+    if let Err(error) = served {
+        tracing::debug!(%error, "a caller's connection failed");
+    }
+}
+
+async fn serve_http1<F>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    respond: impl Fn(Request<Body>) -> Verdict<F>,
+) -> Result<(), BoxError>
+where
+    F: Future<Output = Result<Response, Infallible>>,
+{
+    let service =
+        hyper::service::service_fn(|request: Request<Incoming>| match respond(request.map(Body::new)) {
+            Verdict::Answer(answer) => Either::Left(answer),
+            Verdict::Dismiss(mut response) => {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                Either::Right(ready(Ok(response)))
+            }
+        });
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.timer(TokioTimer::new()).max_buf_size(limits::HEADER_BYTES);
+    Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+}
+
+/// It drives `h2` itself, because Hyper gives a body's window back as soon as the body is [copied](Unread).
+async fn serve_http2<F>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    calls: u32,
+    respond: impl Fn(Request<Body>) -> Verdict<F>,
+) -> Result<(), BoxError>
+where
+    F: Future<Output = Result<Response, Infallible>> + Send + 'static,
+{
+    let mut builder = h2::server::Builder::new();
     builder
-        .http2()
         .initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
-        .initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
-        .max_concurrent_streams(limits::STREAMS_PER_CONNECTION)
+        .initial_window_size(limits::STREAM_WINDOW_BYTES)
+        .max_concurrent_streams(calls)
         // A client that has gone elsewhere withdraws all its calls at once, and must not lose its connection for that.
         .max_pending_accept_reset_streams(limits::STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(limits::HEADER_BYTES as u32);
-    let served = builder.serve_connection(TokioIo::new(stream), hyper::service::service_fn(respond));
-    if let Err(error) = served.await {
-        tracing::debug!(%error, "a caller's connection failed");
+    let mut connection = builder.handshake(stream).await?;
+    while let Some((request, reply)) = connection.accept().await.transpose()? {
+        let (head, body) = request.into_parts();
+        let (unread, body) = Unread::of(body);
+        let mut request = Request::from_parts(head, body);
+        request.extensions_mut().insert(unread.clone());
+        match respond(request) {
+            Verdict::Answer(answer) => {
+                tokio::spawn(async move {
+                    let mut call = pin!(send(answer, reply));
+                    let called = poll_fn(|context| {
+                        unread.fill(context);
+                        call.as_mut().poll(context)
+                    });
+                    _ = called.await.inspect_err(|error| tracing::debug!(%error, "a call failed"));
+                });
+            }
+            Verdict::Dismiss(response) => {
+                send(ready(Ok(response)), reply).await?;
+                connection.graceful_shutdown();
+                // Closing a socket with unread bytes resets it, which the caller might notice before the response.
+                _ = tokio::time::timeout(limits::LINGER, poll_fn(|context| connection.poll_closed(context)))
+                    .await;
+                break;
+            }
+        }
     }
+    Ok(())
+}
+
+/// Sends the answer to a call. It ends as soon as the caller withdraws the call, or the connection is closed.
+async fn send(
+    answer: impl Future<Output = Result<Response, Infallible>>,
+    mut reply: SendResponse<Bytes>,
+) -> Result<(), BoxError> {
+    let Ok(response) = tokio::select! {
+        biased;
+        reset = poll_fn(|context| reply.poll_reset(context)) => return Err(h2::Error::from(reset?).into()),
+        response = answer => response,
+    };
+    let (head, mut body) = response.into_parts();
+    let mut has_ended = body.is_end_stream();
+    let mut stream = reply.send_response(Response::from_parts(head, ()), has_ended)?;
+    while !has_ended {
+        let frame = tokio::select! {
+            biased;
+            reset = poll_fn(|context| stream.poll_reset(context)) => return Err(h2::Error::from(reset?).into()),
+            frame = body.frame() => frame,
+        };
+        let frame = frame.transpose().inspect_err(|_| stream.send_reset(h2::Reason::INTERNAL_ERROR))?;
+        let Some(frame) = frame else { return Ok(stream.send_data(Bytes::new(), true)?) };
+        let data = match frame.into_data() {
+            Ok(data) => data,
+            Err(frame) => return Ok(stream.send_trailers(frame.into_trailers().unwrap_or_default())?),
+        };
+        has_ended = body.is_end_stream();
+        // The body is polled no faster than the caller reads. Its last bytes need no task to wait with them.
+        if !has_ended && !data.is_empty() {
+            stream.reserve_capacity(1);
+            while stream.capacity() == 0 {
+                poll_fn(|context| stream.poll_capacity(context)).await.ok_or("the stream is closed")??;
+            }
+        }
+        stream.send_data(data, has_ended)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -60,7 +187,9 @@ mod tests {
         drop(calls);
         all_is_sent().await;
         // Only now does the node look, as a busy one might, and finds each call withdrawn before it was taken up.
-        tokio::spawn(serve(far, async |_| Ok(Response::default())));
+        tokio::spawn(serve(far, limits::STREAMS_PER_CONNECTION, |_| {
+            Verdict::Answer(ready(Ok(Response::default())))
+        }));
         all_is_sent().await;
         assert!(call().await.0.await.unwrap().status().is_success());
     }

@@ -9,6 +9,7 @@
 pub mod clock;
 pub mod contention;
 pub mod credit;
+pub mod descriptors;
 pub mod dispatcher;
 pub mod driver;
 pub mod http;
@@ -16,6 +17,8 @@ pub mod inbox;
 pub mod listen;
 pub mod moderation;
 pub mod pending;
+pub mod probation;
 pub mod queue;
 pub mod threads;
+pub mod unread;
 pub mod waiters;

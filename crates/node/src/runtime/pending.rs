@@ -2,54 +2,91 @@
 //!
 //! When there are too many, the oldest from the IP address that has most is closed. Refusing new ones instead would
 //! let anyone block the port with a few idle sockets.
+//!
+//! An aborted task keeps its socket until its runtime next turns to it, which a busy one may not do for seconds. So a
+//! socket counts until it is closed, and new connections meanwhile wait in the kernel's queue, where they take no descriptor.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 
-use crate::limits;
-
 /// Owns the tasks of one port's unauthenticated connections, oldest first.
-#[derive(Default)]
 pub struct PendingConnections {
     connections: VecDeque<(IpAddr, Authenticated, AbortHandle)>,
+    most: usize,
+    /// One for each socket that is open, evicted or not. There is an eighth more than `most`, so that accepting need not wait
+    /// for each eviction in turn.
+    sockets: Arc<Semaphore>,
+    patience: Duration,
 }
 
 /// A flag that a connection's task sets once the other end has authenticated.
 #[derive(Clone, Default)]
-pub struct Authenticated(Arc<AtomicBool>);
+pub struct Authenticated(Arc<(AtomicBool, Mutex<Option<OwnedSemaphorePermit>>)>);
 
 impl Authenticated {
-    /// Exempts the connection from the timeout and from eviction.
+    /// Exempts the connection from the timeout, from eviction and from the count of sockets.
     pub fn set(&self) {
-        self.0.store(true, Relaxed);
+        self.0.0.store(true, Relaxed);
+        self.0.1.lock().take();
     }
 
-    fn is_set(&self) -> bool {
-        self.0.load(Relaxed)
+    /// Whether the other end has authenticated.
+    pub fn is_set(&self) -> bool {
+        self.0.0.load(Relaxed)
+    }
+}
+
+/// A connection's task, and its place among the sockets, which is given back after the task has been dropped.
+struct Running<F> {
+    task: F,
+    place: Place,
+}
+
+struct Place(Authenticated);
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.0.1.lock().take();
     }
 }
 
 impl PendingConnections {
-    /// Runs a connection's task, and ends it unless it authenticates in time.
-    pub fn spawn<F: Future<Output = ()> + Send + 'static>(
+    /// Keeps at most `most`, each for as long as `patience`.
+    pub fn new(most: usize, patience: Duration) -> Self {
+        let sockets = Arc::new(Semaphore::new(most + most.div_ceil(8)));
+        Self { connections: VecDeque::new(), most, sockets, patience }
+    }
+
+    /// Runs a connection's task on `runtime`, and ends it unless it authenticates in time. It waits while too many sockets
+    /// are open.
+    pub async fn spawn<F: Future<Output = ()> + Send + 'static>(
         &mut self,
+        runtime: &Handle,
         from: IpAddr,
         task: impl FnOnce(Authenticated) -> F,
     ) {
         self.connections.retain(|(_, authenticated, task)| !authenticated.is_set() && !task.is_finished());
-        if self.connections.len() >= limits::PENDING_CONNECTIONS {
+        if self.connections.len() >= self.most {
             self.evict();
         }
-        let authenticated = Authenticated::default();
+        let permit = self.sockets.clone().acquire_owned().await.ok();
+        let (authenticated, patience) =
+            (Authenticated(Arc::new((false.into(), permit.into()))), self.patience);
         // Boxed, so that the abort handle of a finished task keeps little memory alive.
-        let (mut task, shown) = (Box::pin(task(authenticated.clone())), authenticated.clone());
-        let task = tokio::spawn(async move {
-            if tokio::time::timeout(limits::HANDSHAKE, &mut task).await.is_err() && shown.is_set() {
-                task.await;
+        let running =
+            Running { task: Box::pin(task(authenticated.clone())), place: Place(authenticated.clone()) };
+        let task = runtime.spawn(async move {
+            let mut running = running;
+            if tokio::time::timeout(patience, &mut running.task).await.is_err() && running.place.0.is_set() {
+                (&mut running.task).await;
             }
         });
         self.connections.push_back((from, authenticated, task.abort_handle()));
@@ -68,15 +105,23 @@ impl PendingConnections {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tokio::sync::oneshot;
     use tokio::time::Instant;
 
     use super::*;
+    use crate::limits;
+
+    const MOST: usize = 64;
 
     /// The receiver fails when the connection is closed.
-    fn connection(pending: &mut PendingConnections, from: [u8; 4], known: bool) -> oneshot::Receiver<()> {
+    async fn connection(
+        pending: &mut PendingConnections,
+        from: [u8; 4],
+        known: bool,
+    ) -> oneshot::Receiver<()> {
         let (present, evicted) = oneshot::channel();
-        pending.spawn(from.into(), |authenticated| {
+        let task = |authenticated: Authenticated| {
             if known {
                 authenticated.set();
             }
@@ -84,19 +129,21 @@ mod tests {
                 let _present = present;
                 std::future::pending().await
             }
-        });
+        };
+        pending.spawn(&Handle::current(), from.into(), task).await;
         evicted
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_displaces_only_itself_and_a_silent_connection_leaves_in_time() {
-        let (mut pending, start) = (PendingConnections::default(), Instant::now());
-        let slow = connection(&mut pending, [10, 0, 0, 1], false);
-        let known = connection(&mut pending, [10, 0, 0, 2], true);
-        let flood: Vec<_> = (0..2 * limits::PENDING_CONNECTIONS)
-            .map(|_| connection(&mut pending, [10, 0, 0, 2], false))
-            .collect();
-        for connection in flood.into_iter().take(limits::PENDING_CONNECTIONS) {
+        let (mut pending, start) = (PendingConnections::new(MOST, limits::HANDSHAKE), Instant::now());
+        let slow = connection(&mut pending, [10, 0, 0, 1], false).await;
+        let known = connection(&mut pending, [10, 0, 0, 2], true).await;
+        let mut flood = Vec::new();
+        for _ in 0..2 * MOST {
+            flood.push(connection(&mut pending, [10, 0, 0, 2], false).await);
+        }
+        for connection in flood.into_iter().take(MOST) {
             connection.await.unwrap_err();
         }
         assert!(start.elapsed().is_zero());
@@ -107,8 +154,30 @@ mod tests {
 
     #[tokio::test]
     async fn nothing_is_kept_of_those_who_were_let_in() {
-        let mut pending = PendingConnections::default();
-        let _known: Vec<_> = (0..10).map(|_| connection(&mut pending, [10, 0, 0, 1], true)).collect();
+        let mut pending = PendingConnections::new(MOST, limits::HANDSHAKE);
+        for _ in 0..2 * MOST {
+            _ = connection(&mut pending, [10, 0, 0, 1], true).await;
+        }
         assert_eq!(pending.connections.len(), 1);
+    }
+
+    #[test]
+    fn an_evicted_socket_counts_until_its_busy_runtime_has_closed_it() {
+        // Nothing runs on it until the test says so.
+        let busy = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (mut pending, socket) = (PendingConnections::new(MOST, limits::HANDSHAKE), Arc::new(()));
+        let mut knock = || {
+            let task = |_| {
+                std::future::pending().map({
+                    let socket = socket.clone();
+                    move |()| drop(socket)
+                })
+            };
+            pending.spawn(busy.handle(), [10, 0, 0, 1].into(), task).now_or_never().is_some()
+        };
+        (0..10 * MOST).for_each(|_| _ = knock());
+        assert_eq!(Arc::strong_count(&socket) - 1, MOST + MOST / 8);
+        busy.block_on(async { tokio::time::sleep(Duration::from_millis(1)).await });
+        assert!(knock());
     }
 }

@@ -5,6 +5,7 @@
 pub mod admin;
 pub mod disks;
 pub mod health;
+pub mod logging;
 pub mod metrics;
 pub mod series;
 pub mod tally;

@@ -7,7 +7,7 @@ mod lookup;
 mod prometheus;
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -19,18 +19,20 @@ use epochal_protocol::PublicKey;
 use epochal_replica::Status;
 use serde::Serialize;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
 use tower::ServiceExt;
 
 use self::lookup::Failure;
 use crate::api::Auth;
 use crate::limits;
 use crate::runtime::dispatcher::{Caller, Detail, Dispatcher};
+use crate::runtime::http::Verdict;
+use crate::runtime::pending::PendingConnections;
 use crate::runtime::{http, listen};
 use crate::telemetry::series::Sample;
 
-/// Serves the admin port for as long as the node runs.
-pub async fn serve(listener: TcpListener, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
+/// Serves the admin port for as long as the node runs, on at most `connections` at once.
+pub async fn serve(listener: TcpListener, connections: usize, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
     let routes = Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("../../../console/index.html")))
         .route("/console.css", file("text/css", include_str!("../../../console/console.css")))
@@ -47,15 +49,13 @@ pub async fn serve(listener: TcpListener, auth: Arc<Auth>, dispatcher: Arc<Dispa
         .route("/status", get(overview))
         .merge(lookup::routes())
         .layer(Extension(auth));
-    let places = Arc::new(Semaphore::new(limits::ADMIN_CONNECTIONS));
+    // Nobody authenticates here, so a connection stays until a newer one needs its place.
+    let (mut open, runtime) = (PendingConnections::new(connections, Duration::MAX), Handle::current());
     loop {
-        let (socket, _) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
-        let Ok(place) = places.clone().try_acquire_owned() else { continue };
+        let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
         let routes: Router = routes.clone().with_state(dispatcher.caller());
-        tokio::spawn(async move {
-            http::serve(socket, move |request| routes.clone().oneshot(request)).await;
-            drop(place);
-        });
+        let respond = move |request| Verdict::Answer(routes.clone().oneshot(request));
+        open.spawn(&runtime, from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond)).await;
     }
 }
 

@@ -1,0 +1,55 @@
+//! Divides the limit on open files, so that no number of connections leaves the store without a descriptor.
+
+use crate::limits;
+
+/// How many connections of each kind a node may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Descriptors {
+    /// Those that have not authenticated, on the peer port and again on the API's.
+    pub pending: usize,
+    /// Those to the admin port.
+    pub admin: usize,
+    /// Those that have shown a credential.
+    pub clients: usize,
+}
+
+impl Descriptors {
+    /// Raises the process's limit as far as it may, and divides that.
+    pub fn claim(max_clients: usize) -> Self {
+        let limit = rlimit::increase_nofile_limit(u64::MAX).or_else(|error| {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+            rlimit::Resource::NOFILE.get_soft()
+        });
+        let limit = limit.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(usize::MAX));
+        let descriptors = Self::divide(limit, max_clients);
+        if descriptors.clients < max_clients {
+            let clients = descriptors.clients;
+            tracing::warn!(
+                limit,
+                clients,
+                "the limit on open files leaves room for fewer than `max_clients`"
+            );
+        }
+        descriptors
+    }
+
+    fn divide(limit: usize, max_clients: usize) -> Self {
+        let sockets = limit - (limit / 2).min(limits::RESERVED_DESCRIPTORS);
+        let pending = (sockets / 8).clamp(1, limits::PENDING_CONNECTIONS);
+        let admin = pending.min(limits::ADMIN_CONNECTIONS);
+        // A quarter more covers the sockets that are being closed.
+        let clients = sockets.saturating_sub((2 * pending + admin) * 5 / 4).clamp(1, max_clients);
+        Self { pending, admin, clients }
+    }
+}
+
+#[test]
+fn a_low_limit_costs_connections_and_leaves_the_store_its_half() {
+    let usual =
+        Descriptors { pending: limits::PENDING_CONNECTIONS, admin: limits::ADMIN_CONNECTIONS, clients: 8192 };
+    assert_eq!([20_000, 65_536].map(|limit| Descriptors::divide(limit, 8192)), [usual; 2]);
+    for limit in [256, 1024, 4096] {
+        let Descriptors { pending, admin, clients } = Descriptors::divide(limit, 8192);
+        assert!((2 * pending + admin) * 9 / 8 + 3 + clients <= limit / 2 && clients > limit / 4);
+    }
+}
