@@ -42,6 +42,9 @@ pub enum Error {
         /// What is wrong with it.
         flaw: String,
     },
+    /// The wall clock is now far behind the replica's time. [`run`](crate::run()) then starts the node again.
+    #[error("the clock was set back, so the node must start again")]
+    ClockSetBack,
     /// The directory has no `config.toml`.
     #[error("{} is not a node's home, for it has no config.toml; check the path", .0.display())]
     NoHome(PathBuf),

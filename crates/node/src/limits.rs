@@ -72,6 +72,9 @@ pub const STREAM_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / 8 * 7;
 pub const CALL_OVERHEAD_BYTES: usize = 16 << 10;
 /// Memory that a credential is sure of, however many there are. A page of the log fits, in Base64.
 pub const LEAST_CREDENTIAL_BYTES: usize = 2 << 20;
+/// A credential is also sure of room for one response that is longer than this. Only the status can be, since it lists every
+/// member that the governors have admitted.
+pub const OUTSIZE_BYTES: usize = 3 << 19;
 /// Connections that a credential is sure of: one in use, and one to replace it.
 pub const LEAST_CREDENTIAL_CONNECTIONS: usize = 2;
 /// How long the node waits for the rest of a call's body, or of one message on a stream.
@@ -92,6 +95,8 @@ pub const SERIES_SECONDS: u64 = 300;
 // Account statements.
 /// The most entries on a page of a statement.
 pub const STATEMENT_ENTRIES: usize = 100;
+/// A page of a statement or a feed is sent with what it has by then, which leaves time to encode it within [`REPLY_TIMEOUT`].
+pub const PAGE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The most accounts in one page of a client's list.
 pub const LISTED_ACCOUNTS: usize = 1_000;
 /// How many of a page's entries are fetched from the log at once.
@@ -116,6 +121,8 @@ pub const BLOCKING_THREADS: usize = 16;
 pub const RESIGNATION: Duration = Duration::from_millis(500);
 /// How long a stopping node waits for its async runtimes.
 pub const SHUTDOWN: Duration = Duration::from_secs(5);
+/// How long a stopping node waits for a thread that may be waiting for an archive.
+pub const ARCHIVE_SHUTDOWN: Duration = Duration::from_secs(3);
 /// The most cores that a node uses unless `threads` is set.
 pub const DEFAULT_THREADS: usize = 8;
 

@@ -31,7 +31,13 @@ use crate::{Error, Home, Result, api, limits};
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
 /// credentials and certificate.
 pub fn run(home: &Home) -> Result<()> {
-    run_with(home, Replica::new)
+    loop {
+        match run_with(home, Replica::new) {
+            // The replica's time never goes back, and all its timers are set by it, so only a new one can follow.
+            Err(Error::ClockSetBack) => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Like [`run()`], but drives whatever `build` makes in place of a plain [`Replica`]. The lab and tests wrap one.
@@ -43,7 +49,7 @@ pub fn run_with<M: Machine>(
     let config = home.config()?;
     logging::start(config.log_format);
     tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
-    let _lock = home.lock()?;
+    let lock = Arc::new(home.lock()?);
     home.check_for_conflict()?;
     let descriptors = Descriptors::claim(config.max_clients);
     let (node_key, trusted, auth) =
@@ -127,7 +133,15 @@ pub fn run_with<M: Machine>(
     peer_runtime.spawn(resign(signalled, inbox.clone(), metrics.clone()));
     let verifier = config.batch_verifier();
     tracing::info!(?verifier, "chose the verifier for batches of requests");
-    let threads = Threads::start(config.cores(), verifier, store, inbox.clone(), contention)?;
+    let threads = Threads::start(
+        config.cores(),
+        verifier,
+        store,
+        inbox.clone(),
+        contention,
+        dispatcher.stalls.clone(),
+        lock.clone(),
+    )?;
     let (peer, api, admin) =
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");

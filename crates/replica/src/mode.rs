@@ -88,7 +88,7 @@ impl Mode {
             return Ok(Some(ReplayEnd::Abandoned));
         }
         replay.shift();
-        while !out.has_pledges() && executor.wants_entries() {
+        while !out.has_pledges() && !out.is_log_congested() && executor.wants_entries() {
             let blocks = replay.take_blocks();
             if blocks.is_empty() {
                 break;

@@ -10,8 +10,8 @@ use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, CommitProof, Entropy, Epoch, Equivocation, Invalid, LightClient,
-    LogPage, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId, SeatIndex,
-    SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
+    LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
+    SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
 };
 use rand::Rng;
 
@@ -867,7 +867,9 @@ impl Replica {
     fn assemble_blocks(&mut self) {
         let EpochState { pending, tree, .. } = &mut self.epoch;
         pending.prune(tree.root().height);
-        if matches!(&self.mode, Mode::Live(executor) if !executor.is_congested()) {
+        if matches!(&self.mode, Mode::Live(executor) if !executor.is_congested())
+            && !self.out.is_log_congested()
+        {
             pending.assemble(&self.cx, &self.safety, tree, &mut self.out);
         }
     }
@@ -1260,7 +1262,10 @@ impl Replica {
     }
 
     fn on_answer(&mut self, from: PublicKey, answer: Request) -> Result<(), Invalid> {
-        if self.epoch.governance.roll_call.on_answer(&self.cx, from, &answer)?
+        let is_anothers = matches!(answer.operation(), Operation::Answer { .. })
+            && self.peers.member_of(&from).is_some_and(|member| answer.id().sender != Sender::Node(member));
+        if !is_anothers
+            && self.epoch.governance.roll_call.on_answer(&self.cx, from, &answer)?
             && self.epoch.proposer.is_leading()
         {
             self.proposal_queue.push_answer(answer, self.cx.now);

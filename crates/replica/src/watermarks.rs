@@ -1,8 +1,13 @@
 //! How far the log has got on disk, which is a little behind the ledger, and the tasks that wait for it to get further.
 
-use epochal_protocol::Position;
+use epochal_protocol::{Entry, Position};
 
 use crate::Task;
+
+/// Blocks and commits that may wait for the log's lane. Beyond that the node takes on no more, and falls behind.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// What a task, or an entry of a commit, is counted as beside its requests.
+const OVERHEAD_BYTES: usize = 512;
 
 /// The number of waiting tasks is bounded by the parts that make them.
 #[derive(Debug)]
@@ -13,11 +18,42 @@ pub(crate) struct LogWatermarks {
     syncing: Position,
     await_write: Vec<(Position, Task)>,
     await_sync: Vec<(Position, Task)>,
+    /// The bytes that the lane was given before its last report, and since. It takes all that waits at once, so what
+    /// it was given before one report has been written by the next.
+    unwritten: [usize; 2],
 }
 
 impl LogWatermarks {
     pub fn new(at: Position) -> Self {
-        Self { written: at, synced: at, syncing: at, await_write: Vec::new(), await_sync: Vec::new() }
+        Self {
+            written: at,
+            synced: at,
+            syncing: at,
+            await_write: Vec::new(),
+            await_sync: Vec::new(),
+            unwritten: [0; 2],
+        }
+    }
+
+    /// Counts a task that goes to the disk. Gives a sync if one is needed to make the lane report.
+    pub fn count(&mut self, task: &Task) -> Option<Task> {
+        let entry_bytes =
+            |entry: &Entry| OVERHEAD_BYTES + entry.request().map_or(0, |(request, _)| request.bytes().len());
+        let bytes = match task {
+            Task::Append(_, block) => block.payload.bytes().len(),
+            Task::Commit(committed) => {
+                committed.executions.iter().flat_map(|(_, it)| &it.entries).map(entry_bytes).sum()
+            }
+            _ => return None,
+        };
+        let was_congested = self.is_congested();
+        self.unwritten[1] += OVERHEAD_BYTES + bytes;
+        (!was_congested && self.is_congested()).then_some(Task::Sync)
+    }
+
+    /// Whether the disk is so far behind that new blocks and replayed entries must wait. A report is then on its way.
+    pub fn is_congested(&self) -> bool {
+        self.unwritten.iter().sum::<usize>() > MAX_UNWRITTEN_BYTES
     }
 
     /// Gives the task back if it can run now, and otherwise keeps it.
@@ -51,9 +87,11 @@ impl LogWatermarks {
         // State sync moves the log from another lane, so reports can overtake one another.
         let (written, synced) = (written.max(self.written), synced.max(self.synced));
         (self.written, self.synced) = (written, synced);
+        self.unwritten = [self.unwritten[1], 0];
+        let next_report = self.is_congested().then_some(Task::Sync);
         let written = self.await_write.extract_if(.., move |(needs, _)| *needs <= written);
         let synced = self.await_sync.extract_if(.., move |(needs, _)| *needs <= synced);
-        written.chain(synced).map(|(_, task)| task)
+        written.chain(synced).map(|(_, task)| task).chain(next_report)
     }
 }
 
@@ -115,5 +153,16 @@ mod tests {
         log.when_synced(Position(1), read());
         log.cancel_flushes();
         assert!(matches!(advance(&mut log, 1, 1)[..], [Task::ReadCheckpoints { .. }]));
+    }
+
+    #[test]
+    fn a_disk_that_falls_behind_is_congested_until_it_has_caught_up() {
+        let mut log = LogWatermarks::new(Position(0));
+        let commit = Task::Commit(epochal_storage::Committed { executions: Vec::new(), commit_proof: None });
+        let syncs = (0..2 * MAX_UNWRITTEN_BYTES / OVERHEAD_BYTES).filter_map(|_| log.count(&commit)).count();
+        assert!(log.is_congested() && syncs == 1);
+        // That may be the report of an earlier batch.
+        assert!(matches!(advance(&mut log, 0, 0)[..], [Task::Sync]) && log.is_congested());
+        assert!(advance(&mut log, 0, 0).is_empty() && !log.is_congested());
     }
 }

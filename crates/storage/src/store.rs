@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use crate::archive::{self, Archiver};
 use crate::data_dir::DataDir;
+use crate::disk::bad_sectors::BadSectors;
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
@@ -142,6 +143,7 @@ impl Store {
         keys: Arc<dyn Disk>,
         options: Options,
     ) -> Result<(Self, Recovered), StoreError> {
+        let data = BadSectors::around(data);
         let (signing_folder, signing) = SigningFolder::open(&*keys)?;
         if data.open(backup::LIST)?.is_some() {
             data.remove(backup::LIST)?;

@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::io::Read;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochal_node::{Config, Home, LogFormat};
 use epochal_replica::Role;
@@ -12,7 +12,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 
 use crate::cluster::Cluster;
-use crate::command::{Child, epochal, eventually, until};
+use crate::command::{self, Child, epochal, eventually, until};
 use crate::traffic::Traffic;
 
 #[test]
@@ -88,4 +88,97 @@ fn strangers_cannot_take_the_descriptors_that_the_store_needs() {
     assert_eq!(last.read(&mut [0]).ok(), Some(0), "a connection beyond what the limit allows is closed");
     let open = fs::read_dir(format!("/proc/{}/fd", node.0.id())).unwrap().count();
     assert!(open < LIMIT * 3 / 4 && node.0.try_wait().unwrap().is_none(), "it holds {open} descriptors");
+}
+
+#[test]
+fn a_silent_archive_does_not_hold_up_a_stop() {
+    let (mut cluster, silent) = (Cluster::found(&[1000], ""), TcpListener::bind("127.0.0.1:0").unwrap());
+    let home = Home::at(cluster.path().join("node-0"));
+    let mut config = home.config().unwrap();
+    let endpoint = format!("http://{}", silent.local_addr().unwrap());
+    let s3 = [
+        ("endpoint", &*endpoint),
+        ("allow_http", "true"),
+        ("access_key_id", "a"),
+        ("secret_access_key", "b"),
+    ];
+    config.history.archive = Some("s3://history".into());
+    config.history.s3 = s3.map(|(name, value)| (name.into(), value.into())).into();
+    home.set_config(&config).unwrap();
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    let (_unanswered, began) = (silent.accept().unwrap(), Instant::now());
+    assert_eq!(cluster.terminate(0), Some(0));
+    assert!(began.elapsed() < Duration::from_secs(25), "systemd would have killed it");
+}
+
+/// While the file `fault` exists, the wall clock is 100 days ahead if `FAULT` is `clock`, and otherwise a sync hangs.
+const FAULTS: &str = r#"
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static int is_faulty(char kind) { return *getenv("FAULT") == kind && access("fault", F_OK) == 0; }
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int ahead = clock == CLOCK_REALTIME && is_faulty('c'), result = syscall(SYS_clock_gettime, clock, time);
+    if (ahead) time->tv_sec += 100 * 86400;
+    return result;
+}
+int fdatasync(int file) {
+    while (is_faulty('d')) usleep(10000);
+    return syscall(SYS_fdatasync, file);
+}
+"#;
+
+/// Four validators, of which the last has [`FAULTS`] in front of its C library.
+fn with_a_faulty_node(fault: &str, prepare: impl FnOnce(&Cluster)) -> (Child, Cluster) {
+    let mut cluster = Cluster::found(&[1000; 4], "");
+    prepare(&cluster);
+    fs::write(cluster.path().join("faults.c"), FAULTS).unwrap();
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "faults.so", "faults.c"]).current_dir(cluster.path());
+    assert!(compile.status().unwrap().success());
+    let mut node = epochal(cluster.path(), "node --home node-3");
+    node.env("LD_PRELOAD", cluster.path().join("faults.so")).env("FAULT", fault);
+    let node =
+        Child(node.stderr(fs::File::create(cluster.path().join("node-3.log")).unwrap()).spawn().unwrap());
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.use_nodes(0..3);
+    (node, cluster)
+}
+
+#[test]
+fn a_node_whose_clock_was_wrong_for_a_moment_recovers() {
+    let credential = "credential payroll --out payroll.token --expires 90days --home node-3";
+    let (_node, mut cluster) = with_a_faulty_node("clock", |cluster| _ = cluster.succeeds(credential));
+    let (folder, at_3) =
+        (cluster.path().to_owned(), format!("--endpoint {} --token-file payroll.token", cluster.endpoint(3)));
+    let works = |line: &str| command::run(&folder, &format!("{line} {at_3} --timeout 2s")).0 == 0;
+    until("it serves", || works("balance 0"));
+    fs::write(folder.join("fault"), "").unwrap();
+    let log = || fs::read_to_string(folder.join("node-3.log")).unwrap();
+    until("the credential expires", || log().contains("a credential has expired"));
+    fs::remove_file(folder.join("fault")).unwrap();
+
+    until("it serves again", || works("balance 0"));
+    until("its replica has a new clock", || log().matches("started").count() > 1);
+    cluster.kill(0);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1 --timeout 80s");
+}
+
+#[test]
+fn a_node_whose_disk_hangs_says_so_and_catches_up_afterwards() {
+    let (_node, cluster) = with_a_faulty_node("disk", |_| {});
+    cluster.await_role(3, Role::Voting);
+    let traffic = Traffic::start(&cluster, 3);
+    fs::write(cluster.path().join("fault"), "").unwrap();
+    until("it says so", || {
+        let status = cluster.status(3);
+        !status.ready && status.trouble.is_some_and(|trouble| trouble.contains("check its disk"))
+    });
+    fs::remove_file(cluster.path().join("fault")).unwrap();
+    let saved = traffic.finish(&cluster);
+    until("it is ready", || cluster.status(3).ready);
+    cluster.assert_serves(3, &saved);
 }

@@ -1,15 +1,20 @@
 //! Answers a query with a page of a statement, of a feed or of a client's accounts.
 
-use epochal_protocol::{AccountId, ClientId, Notice, Position, Posting, Receipt, Reference};
+use epochal_protocol::{AccountId, ClientId, Notice, Position, Posting, Receipt, Reference, codec};
 use epochal_replica::{Call, CallError, Response};
 use futures_util::{StreamExt, stream};
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout_at};
 
 use super::error::IndexError;
 use super::index::Index;
 use super::store::{IndexStore, Row};
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
+
+/// About what a line of a statement takes in JSON, and what the accounts of one movement take in a notice.
+const LINE_BYTES: usize = 300;
+const NOTICE_BYTES: usize = 16;
 
 /// A request for one page of a statement.
 pub struct Query {
@@ -40,13 +45,15 @@ impl Index {
     /// A page of a statement.
     pub async fn page(&self, caller: &Caller, query: Query) -> Option<Result<Page, CallError>> {
         let Query { account, reference, from, limit, min_position } = query;
+        let due = Instant::now() + limits::PAGE_TIMEOUT;
         let read =
             move |store: &IndexStore, through| store.rows(account, reference, [from, through], limit + 1);
         let (rows, through) = match self.read(caller, min_position, read).await? {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
-        let receipts = prove(caller, rows.iter().take(limit).map(|row| row.position).collect()).await;
+        let receipts =
+            prove(caller, rows.iter().take(limit).map(|row| row.position).collect(), due, LINE_BYTES).await;
         Some(receipts.map(|receipts| {
             let next = rows.get(receipts.len()).map(|row| row.position);
             let posting = |(receipt, Row { before, after, .. })| Posting { receipt, before, after };
@@ -63,13 +70,15 @@ impl Index {
         limit: usize,
         min_position: Position,
     ) -> Option<Result<(Vec<Notice>, Position), CallError>> {
+        let due = Instant::now() + limits::PAGE_TIMEOUT;
         let read = move |store: &IndexStore, _| store.feed(client, from, limit);
         let (mut rows, through) = match self.read(caller, min_position, read).await? {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
         rows.retain(|(position, _)| *position <= through);
-        let receipts = prove(caller, rows.iter().map(|(position, _)| *position).collect()).await;
+        let receipts =
+            prove(caller, rows.iter().map(|(position, _)| *position).collect(), due, NOTICE_BYTES).await;
         let notice = |(receipt, (_, accounts))| Notice { receipt, accounts };
         Some(receipts.map(|receipts| (receipts.into_iter().zip(rows).map(notice).collect(), through)))
     }
@@ -122,8 +131,14 @@ impl Index {
     }
 }
 
-/// Fetches each entry with its proof, until the page is full.
-async fn prove(caller: &Caller, positions: Vec<Position>) -> Result<Vec<Receipt>, CallError> {
+/// Fetches each entry with its proof, until the page is full or is due. The answer spells out each movement again,
+/// in `movement_bytes`.
+async fn prove(
+    caller: &Caller,
+    positions: Vec<Position>,
+    due: Instant,
+    movement_bytes: usize,
+) -> Result<Vec<Receipt>, CallError> {
     let fetch = |position| async move {
         let Response::Log(mut page) = caller.ask(Call::Log { from: position, limit: 1 }).await.answer? else {
             unreachable!("an answer is of its call's kind")
@@ -133,10 +148,17 @@ async fn prove(caller: &Caller, positions: Vec<Position>) -> Result<Vec<Receipt>
     };
     let mut fetched = stream::iter(positions).map(fetch).buffered(limits::STATEMENT_FETCHES);
     let (mut receipts, mut bytes) = (Vec::new(), 0);
-    while bytes < limits::PAGE_BYTES
-        && let Some(receipt) = fetched.next().await.transpose()?
-    {
-        bytes += receipt.entry.request().map_or(0, |(request, _)| request.bytes().len());
+    loop {
+        let receipt = match timeout_at(due, fetched.next()).await {
+            Ok(None) => break,
+            Ok(Some(receipt)) => receipt?,
+            Err(_) if receipts.is_empty() => return Err(caller.dispatcher.metrics.why_pending()),
+            Err(_) => break,
+        };
+        bytes += codec::encode(&receipt).len() + movement_bytes * receipt.entry.movements().len();
+        if bytes > limits::PAGE_BYTES && !receipts.is_empty() {
+            break;
+        }
         receipts.push(receipt);
     }
     Ok(receipts)

@@ -162,13 +162,15 @@ impl Auth {
         self.divide(current);
     }
 
-    /// Closes the connections of the credentials that have expired.
+    /// Closes the connections of the credentials that have expired, and lets in those that only seemed to, by a wrong clock.
     pub fn expire(&self, now: SystemTime) {
         let current = &mut *self.current.write();
         for Listing { name, grant, budgets, .. } in current.credentials.values_mut() {
             if let Some(budgets) = budgets.take_if(|_| grant.has_expired(now)) {
                 tracing::warn!(credential = name, "a credential has expired");
                 _ = budgets.ended.set(());
+            } else if budgets.is_none() && !grant.has_expired(now) {
+                *budgets = Some(self.new_budgets(&mut current.issued));
             }
         }
         self.divide(current);

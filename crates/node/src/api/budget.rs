@@ -20,6 +20,8 @@ pub struct Resource {
 pub struct Budget {
     reserved: Arc<Part>,
     shared: Arc<Part>,
+    /// Room for one thing, whatever its size.
+    outsize: Arc<Part>,
 }
 
 #[derive(Default)]
@@ -51,7 +53,11 @@ impl Resource {
     /// The budget of a new holder.
     pub fn budget(&self) -> Budget {
         let reserved = Arc::new(Part { size: self.reserved.clone(), used: 0.into() });
-        Budget { reserved, shared: self.shared.clone() }
+        Budget {
+            reserved,
+            shared: self.shared.clone(),
+            outsize: Arc::new(Part { size: Arc::new(1.into()), used: 0.into() }),
+        }
     }
 }
 
@@ -66,12 +72,20 @@ impl Budget {
 
     /// Takes `amount`, from the reserved part if it has room. It never waits.
     pub fn charge(&self, amount: usize) -> Option<Charge> {
-        let take = |part: &Arc<Part>| {
-            let add = |used: usize| used.checked_add(amount).filter(|&sum| sum <= part.size.load(Relaxed));
-            part.used.fetch_update(Relaxed, Relaxed, add).ok()?;
-            Some(Charge { part: part.clone(), amount })
-        };
-        take(&self.reserved).or_else(|| take(&self.shared))
+        self.reserved.take(amount).or_else(|| self.shared.take(amount))
+    }
+
+    /// Takes the holder's one place for something that its reserved part might never have room for.
+    pub fn charge_outsize(&self) -> Option<Charge> {
+        self.outsize.take(1)
+    }
+}
+
+impl Part {
+    fn take(self: &Arc<Self>, amount: usize) -> Option<Charge> {
+        let add = |used: usize| used.checked_add(amount).filter(|&sum| sum <= self.size.load(Relaxed));
+        self.used.fetch_update(Relaxed, Relaxed, add).ok()?;
+        Some(Charge { part: self.clone(), amount })
     }
 }
 

@@ -245,7 +245,10 @@ impl HttpBody for ResponseBody {
             // The call's overhead covers it. Otherwise a call that found no room might find none to say so.
             Ok(bytes) if is_first && bytes.len() <= CHARGE_STEP => Frame::data(bytes),
             Ok(bytes) => {
-                let charge = this.meter.memory.charge(bytes.len()).ok_or_else(out_of_memory)?;
+                let memory = &this.meter.memory;
+                let outsize =
+                    || (bytes.len() > limits::OUTSIZE_BYTES).then(|| memory.charge_outsize()).flatten();
+                let charge = memory.charge(bytes.len()).or_else(outsize).ok_or_else(out_of_memory)?;
                 Frame::data(Bytes::from_owner(Unsent { bytes, _charge: charge }))
             }
             Err(trailers) => trailers,

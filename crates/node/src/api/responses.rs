@@ -10,6 +10,7 @@ use epochal_replica::{CallError, Reply, Response};
 
 use crate::account_index::Page;
 use crate::api::codes::{code_of, outcome_name};
+use crate::limits;
 
 /// What all responses have in common.
 pub trait ApiResponse: Default + serde::Serialize {
@@ -114,7 +115,13 @@ pub fn statement(
 /// The response to a read of checkpoints.
 pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
     let Ok(Response::Checkpoints(page)) = &reply.answer else { return unanswered(reply) };
-    let checkpoints = page.iter().map(|checkpoint| codec::encode(checkpoint).into()).collect();
+    let mut bytes = 0;
+    let encoded = page.iter().map(codec::encode).take_while(|checkpoint| {
+        let is_first = bytes == 0;
+        bytes += checkpoint.len();
+        is_first || bytes <= limits::PAGE_BYTES
+    });
+    let checkpoints = encoded.map(Into::into).collect();
     CheckpointsResponse { epoch: reply.epoch.0, position: reply.position.0, problem: None, checkpoints }
 }
 

@@ -9,26 +9,35 @@ const SLEW: u32 = 16;
 /// A clock that is further behind than this steps forward. A few early timeouts are better than rejecting every
 /// block as being from the future.
 const LEAP: Duration = Duration::from_secs(2);
+/// A clock that is further ahead than this is given up. Slewing would take sixteen times as long, and all that while
+/// the others would refuse this node's blocks.
+const LOST: Duration = Duration::from_secs(10);
 
 /// A monotonic clock that converges on the wall clock.
 pub struct Clock {
     read_at: Instant,
     /// Since 1970.
     reading: Duration,
+    is_lost: bool,
 }
 
 impl Clock {
     /// Starts at the wall clock's time.
     pub fn start() -> Self {
-        Self { read_at: Instant::now(), reading: wall() }
+        Self { read_at: Instant::now(), reading: wall(), is_lost: false }
     }
 
     /// Reads the clock.
     pub fn now(&mut self) -> Time {
-        let now = Instant::now();
-        self.reading = follow(self.reading, now - self.read_at, wall());
-        self.read_at = now;
+        let (now, wall) = (Instant::now(), wall());
+        self.reading = follow(self.reading, now - self.read_at, wall);
+        (self.read_at, self.is_lost) = (now, self.reading > wall + LOST);
         Time(0) + self.reading
+    }
+
+    /// Whether, when it was last read, the wall clock had been set back too far to follow.
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
     }
 
     /// The instant at which the clock will show `time`, or `None` for [`Time::NEVER`].

@@ -21,6 +21,7 @@ use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
 use crate::runtime::inbox::Inbox;
 use crate::runtime::waiters::{Replies, ReplyTo, Waiter, Waiters};
 use crate::telemetry::metrics::Metrics;
+use crate::telemetry::stalls::Stalls;
 
 /// Passes calls to the replica, and holds the other parts of the node that handlers read.
 pub struct Dispatcher {
@@ -36,6 +37,8 @@ pub struct Dispatcher {
     pub metrics: Arc<Metrics>,
     /// The account index, if the node keeps one.
     pub statements: Option<Arc<Index>>,
+    /// Which lanes of the store are stuck.
+    pub stalls: Arc<Stalls>,
 }
 
 /// One connection's handle on the dispatcher. Its clones share its credit.
@@ -70,7 +73,15 @@ impl Dispatcher {
     ) -> Arc<Self> {
         let (calls, submitted) = mpsc::unbounded_channel();
         tokio::spawn(Waiters::new(inbox, metrics.clone()).run(submitted, replies));
-        Arc::new(Self { calls, credit: Pools::default(), own: Groups::new(0), peers, metrics, statements })
+        Arc::new(Self {
+            calls,
+            credit: Pools::default(),
+            own: Groups::new(0),
+            peers,
+            metrics,
+            statements,
+            stalls: Arc::default(),
+        })
     }
 
     /// A handle for a part of the node itself. Those parts count together as one credential.
@@ -137,13 +148,25 @@ impl Caller {
         }
         let (reply_to, reply) = oneshot::channel();
         self.submit(call, Instant::now(), ReplyTo::Call(reply_to));
-        reply.await.unwrap_or_else(|_| self.dispatcher.metrics.refusal(CallError::Busy))
+        // The dispatcher's own timeout runs from now, and so would come late by the wait for credit.
+        let metrics = &self.dispatcher.metrics;
+        let reply = match waited {
+            Duration::ZERO => reply.await,
+            _ => match tokio::time::timeout(limits::REPLY_TIMEOUT - waited, reply).await {
+                Ok(reply) => reply,
+                Err(_) => return metrics.refusal(metrics.why_pending()),
+            },
+        };
+        reply.unwrap_or_else(|_| metrics.refusal(CallError::Busy))
     }
 
     /// The replica's status, or `None` if it is stuck or the connection has no credit.
     pub async fn status(&self) -> Option<Box<Status>> {
         match self.ask(Call::Status).await.answer {
-            Ok(Response::Status(status)) => Some(status),
+            Ok(Response::Status(mut status)) => {
+                self.dispatcher.stalls.amend(&mut status);
+                Some(status)
+            }
             _ => None,
         }
     }

@@ -2,6 +2,7 @@
 //! until its deadline or the next event.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use epochal_protocol::Time;
@@ -66,6 +67,11 @@ impl Driver {
         let (mut inputs, mut credits) = (Vec::new(), Vec::new());
         loop {
             let (began, now) = (Instant::now(), self.clock.now());
+            // A node that has been told to stop must not start again.
+            if self.clock.is_lost() && !self.metrics.stopping.load(Relaxed) {
+                self.threads.store(vec![Task::Sync]);
+                return Err(Error::ClockSetBack);
+            }
             for input in inputs {
                 let event = match input {
                     Input::Message { from, message, credit } => {

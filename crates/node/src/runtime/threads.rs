@@ -20,13 +20,15 @@ use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
+use crate::telemetry::stalls::Stalls;
 use crate::{Error, Result, limits};
 
 /// Page readers wait for the disk much of the time, so even one core has use for two. Each keeps many reads in flight.
 const MIN_PAGE_READERS: usize = 2;
 const MAX_PAGE_READERS: usize = 8;
 
-/// Owns those threads and their queues. Dropping it waits for them to finish what they were given.
+/// Owns those threads and their queues. Dropping it waits for them to finish what they were given, but for those that
+/// may be waiting for an archive. What those do is safe to cut short, and they keep the home locked until they end.
 pub struct Threads {
     inbox: Inbox,
     jobs: Arc<Queue<(Job, Instant)>>,
@@ -35,7 +37,10 @@ pub struct Threads {
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
     /// Nothing is ever queued here. Closing it wakes the archives' threads.
     stop: Arc<Queue<()>>,
-    running: Vec<JoinHandle<()>>,
+    stalls: Arc<Stalls>,
+    lock: Arc<dyn Send + Sync>,
+    /// Each thread, and whether it may wait for an archive.
+    running: Vec<(JoinHandle<()>, bool)>,
 }
 
 impl Threads {
@@ -46,6 +51,8 @@ impl Threads {
         store: Arc<Store>,
         inbox: Inbox,
         contention: Arc<Contention>,
+        stalls: Arc<Stalls>,
+        lock: Arc<dyn Send + Sync>,
     ) -> Result<Self> {
         let mut threads = Self {
             inbox,
@@ -54,6 +61,8 @@ impl Threads {
             fetches: Arc::default(),
             lanes: BTreeMap::new(),
             stop: Arc::default(),
+            stalls,
+            lock,
             running: Vec::new(),
         };
         for _ in 0..workers {
@@ -92,8 +101,8 @@ impl Threads {
         }
         for lane in [Lane::Log, Lane::Read, Lane::Background] {
             let (store, tasks) = (store.clone(), threads.lanes.entry(lane).or_default().clone());
-            let name = format!("{lane:?}").to_lowercase();
-            threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, inbox))?;
+            let (name, stalls) = (format!("{lane:?}").to_lowercase(), threads.stalls.clone());
+            threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, &stalls, inbox))?;
         }
         for nth in 0..store.public_archives() {
             let (store, stop) = (store.clone(), threads.stop.clone());
@@ -125,6 +134,7 @@ impl Threads {
         for (lane, queue) in &self.lanes {
             let batch: Vec<_> = tasks.extract_if(.., |task| task.lane() == *lane).collect();
             if !batch.is_empty() {
+                self.stalls.on_work(*lane);
                 queue.extend(batch);
             }
         }
@@ -136,14 +146,16 @@ impl Threads {
         name: String,
         body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let inbox = self.inbox.clone();
+        let (inbox, lock) = (self.inbox.clone(), self.lock.clone());
+        let uses_archive = name == "read" || name.ends_with("archive");
         let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
+            let _lock = lock;
             let ended = catch_unwind(AssertUnwindSafe(|| body(&inbox)));
             inbox.push(Input::Stop(
                 ended.unwrap_or(Err(Error::Halted(format!("its {name} thread panicked")))),
             ));
         });
-        self.running.push(thread.map_err(Error::System)?);
+        self.running.push((thread.map_err(Error::System)?, uses_archive));
         Ok(())
     }
 }
@@ -206,14 +218,19 @@ fn run_executor(inputs: &Queue<ExecutorInput>, fetches: &Queue<Fetch>, inbox: &I
     }
 }
 
-fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, inbox: &Inbox) -> Result<()> {
+fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inbox: &Inbox) -> Result<()> {
     loop {
         let batch = tasks.take_all((lane == Lane::Background).then(|| Instant::now() + limits::UPKEEP));
         if batch.is_empty() && tasks.is_closed() {
             return Ok(());
         }
-        let report = |task_result| inbox.push(Input::Event(Event::TaskDone(task_result)));
+        stalls.on_progress(lane);
+        let report = |task_result| {
+            stalls.on_progress(lane);
+            inbox.push(Input::Event(Event::TaskDone(task_result)));
+        };
         store.run(lane, batch, report).map_err(Error::DiskFailed)?;
+        stalls.on_idle(lane);
     }
 }
 
@@ -259,6 +276,14 @@ impl Drop for Threads {
         self.fetches.close();
         self.stop.close();
         self.lanes.values().for_each(|tasks| tasks.close());
-        self.running.drain(..).for_each(|thread| _ = thread.join());
+        let given_up = Instant::now() + limits::ARCHIVE_SHUTDOWN;
+        for (thread, uses_archive) in self.running.drain(..) {
+            while uses_archive && !thread.is_finished() && Instant::now() < given_up {
+                std::thread::sleep(limits::ARCHIVE_SHUTDOWN / 500);
+            }
+            if !uses_archive || thread.is_finished() {
+                _ = thread.join();
+            }
+        }
     }
 }

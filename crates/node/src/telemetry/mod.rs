@@ -8,4 +8,5 @@ pub mod health;
 pub mod logging;
 pub mod metrics;
 pub mod series;
+pub mod stalls;
 pub mod tally;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, PublicKey, SeededRng, Stake, Time};
+use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -290,6 +290,11 @@ impl Peers {
     /// The flow to which a peer's requests are charged in every fair queue.
     pub fn flow(&self, peer: &PublicKey) -> Flow {
         self.weights.of(peer)
+    }
+
+    /// The member whose node or observer it is, unless it is only a seed, or is this node.
+    pub fn member_of(&self, peer: &PublicKey) -> Option<MemberId> {
+        self.wanted[self.wanted.binary_search_by_key(peer, |wanted| wanted.key).ok()?].member
     }
 
     pub fn is_banned(&self, peer: &PublicKey, now: Time) -> bool {

@@ -35,9 +35,16 @@ impl FsDisk {
     }
 }
 
-/// Names the file in an error, which keeps its kind.
+/// Names the file in an error, which keeps its kind and its cause.
 fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+    move |error| io::Error::new(error.kind(), Named { path: path.to_owned(), source: error })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {source}", path.display())]
+struct Named {
+    path: PathBuf,
+    source: io::Error,
 }
 
 impl Disk for FsDisk {

@@ -4,6 +4,7 @@
 //! stored. Its structures keep one invariant: bytes that were torn, misplaced or corrupted are never returned as
 //! data.
 
+pub mod bad_sectors;
 pub mod double_slot;
 #[cfg(feature = "faulty")]
 pub mod faulty;
