@@ -74,7 +74,10 @@ impl Client {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let is_asked_for = |number| (from.0..state_tree::FIRST_ACCOUNT).contains(number);
-            if !answer.accounts.is_sorted_by(|a, b| a < b) || !answer.accounts.iter().all(is_asked_for) {
+            if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS
+                || !answer.accounts.is_sorted_by(|a, b| a < b)
+                || !answer.accounts.iter().all(is_asked_for)
+            {
                 return Err(AttemptError::Invalid("the accounts are not those that were asked for".into()));
             }
             Ok(answer.accounts)

@@ -365,7 +365,12 @@ pub async fn status(
 
 async fn ask_status(pool: &Pool, deadline: Duration) -> Result<StatusResponse, Error> {
     let attempt = |connection: Arc<Connection>| async move {
-        Ok(connection.api()?.get_status(GetStatusRequest {}).await?.into_inner())
+        Ok(connection
+            .api()?
+            .max_decoding_message_size(crate::limits::MAX_STATUS_BYTES)
+            .get_status(GetStatusRequest {})
+            .await?
+            .into_inner())
     };
     Ok(unary::call(pool, deadline, attempt).await?.0)
 }

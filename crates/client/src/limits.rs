@@ -10,10 +10,18 @@ const fn ms(millis: u64) -> Duration {
 pub const MAX_DEADLINE: Duration = Duration::from_secs(365 * 86_400);
 /// A message is closed once its calls take this many bytes. The largest request then still fits in a node's limit.
 pub const BATCH_BYTES: usize = 32 << 10;
-/// One answer. A page of the log is the largest.
-pub const MAX_ANSWER_BYTES: usize = 16 << 20;
-/// One response on a stream of batches. A node closes one at about 64 KiB, and an item of two bytes takes over a hundred
-/// once it is decoded, so a Byzantine validator must not be allowed much more.
+/// One answer: twice a page. An item of two bytes takes over a hundred once it is decoded.
+pub const MAX_ANSWER_BYTES: usize = 2 << 20;
+/// A node's status, which lists every member. It has no such items.
+pub const MAX_STATUS_BYTES: usize = 32 << 20;
+/// The calls that one response on a stream may answer. No node grants credit for more.
+pub const MAX_REPLIES: usize = 1 << 16;
+/// The characters that are kept of a validator's message.
+pub const MAX_MESSAGE_CHARS: usize = 500;
+/// The accounts in one page of a client's list, as an honest node sends it. Each costs a proved read.
+pub const MAX_LISTED_ACCOUNTS: usize = 1_000;
+/// One response on a stream of batches. A node closes one at about 64 KiB, and a Byzantine validator must not be allowed
+/// much more.
 pub const MAX_BATCH_RESPONSE_BYTES: usize = 1 << 20;
 /// For how long what a validator said also explains the delay of calls that begin later.
 pub const REASON_LIFE: Duration = ms(6_000);

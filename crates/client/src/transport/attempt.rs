@@ -8,7 +8,7 @@ use epochal_protocol::codec::Malformed;
 use epochal_protocol::{Invalid, TrustError};
 
 use crate::policy::{Fault, Refusal};
-use crate::{Error, Rejection};
+use crate::{Error, Rejection, limits};
 
 #[derive(Clone, Debug)]
 pub enum AttemptError {
@@ -29,7 +29,13 @@ pub enum AttemptError {
 
 impl AttemptError {
     pub fn if_any(problem: Option<Problem>) -> Result<(), Self> {
-        problem.map_or(Ok(()), |problem| Err(Self::Refused(problem)))
+        problem.map_or(Ok(()), |problem| Err(Self::refused(problem)))
+    }
+
+    /// The error may be kept for each of many calls, so a long message is cut.
+    pub fn refused(problem: Problem) -> Self {
+        let message = problem.message.chars().take(limits::MAX_MESSAGE_CHARS).collect();
+        Self::Refused(Problem { message, ..problem })
     }
 
     pub fn not_yet() -> Self {

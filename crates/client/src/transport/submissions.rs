@@ -63,6 +63,10 @@ impl Method for Submission {
         verifier: &Verifier,
         sender: &Connection,
     ) -> Result<Replies<Self::Evidence>, AttemptError> {
+        let tags: usize = message.groups.iter().map(|group| group.tags.len()).sum();
+        if tags + message.refusals.len() > crate::limits::MAX_REPLIES {
+            return Err(AttemptError::Invalid("it answers more calls than can be open".into()));
+        }
         let mut replies = Vec::new();
         for group in message.groups {
             let commit_proof: CommitProof = codec::decode(&group.commit_proof)?;
@@ -85,7 +89,7 @@ impl Method for Submission {
             }
         }
         for refusal in message.refusals {
-            let error = AttemptError::Refused(refusal.problem.unwrap_or_default());
+            let error = AttemptError::refused(refusal.problem.unwrap_or_default());
             replies.push((refusal.tag, Reply::Failed(error, Position(refusal.position))));
         }
         Ok(Replies { credit: message.credit.unwrap_or_default(), replies })

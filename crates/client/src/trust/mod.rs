@@ -6,6 +6,7 @@
 //! - [`file`](mod@file) keeps the light client on disk.
 
 pub mod cross_check;
+mod discovery;
 pub mod file;
 pub mod network;
 pub mod polls;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Epoch, Hash, LedgerHead, LightClient, NetworkId, Time, TrustError,
 };
@@ -15,6 +16,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::discovery;
 use crate::policy::Progress;
 use crate::transport::access::{Access, Options};
 use crate::transport::attempt::AttemptError;
@@ -149,6 +151,11 @@ impl Network {
         commit_proof: &CommitProof,
         sender: &Connection,
     ) -> Result<LedgerHead, AttemptError> {
+        // A proof is remembered whole, whether or not it verifies.
+        if matches!(commit_proof, CommitProof::Commit(qc) if qc.quorum.signers.len() > MAX_SEATS.div_ceil(8))
+        {
+            return Err(AttemptError::Invalid("no committee has so many seats".into()));
+        }
         match self.check(commit_proof).await {
             Err(TrustError::Behind { needs }) => {
                 Box::pin(self.reach(needs, sender)).await?;
@@ -268,15 +275,12 @@ impl TrustState {
 
 /// Looks through a validator's checkpoints for the one with this digest.
 async fn find(digest: Hash, connection: &Connection) -> Result<Option<LightClient>, AttemptError> {
-    let mut from = Epoch(0);
-    loop {
-        let (page, _) = connection.checkpoints(from).await?;
-        let Some(last) = page.last() else { return Ok(None) };
-        from = last.checkpoint.epoch().next();
-        if let Some(found) = page.into_iter().find(|certified| certified.checkpoint.digest() == digest) {
-            return Ok(Some(LightClient::new(found.checkpoint)?));
-        }
-    }
+    let fetch =
+        |from| async move { connection.checkpoints(Epoch(from)).await.map(|(page, epoch)| (page, epoch.0)) };
+    let found =
+        discovery::search(fetch, |certified: &CertifiedCheckpoint| certified.checkpoint.digest() == digest)
+            .await?;
+    Ok(found.map(|found| LightClient::new(found.checkpoint)).transpose()?)
 }
 
 /// The time by the system's clock, against which trust expires.

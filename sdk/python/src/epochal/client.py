@@ -13,11 +13,12 @@ from .access import tls_for, token_for
 from .certificates import LedgerHead
 from .codec import decode, require
 from .cross_check import CrossCheck
+from .discovery import likeliest_first
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .flow import Flow
-from .limits import DEADLINE, MAX_RACES, MIN_TIMEOUT, READS_AT_ONCE, SECOND_OPINIONS
+from .limits import DEADLINE, MAX_LISTED_ACCOUNTS, MAX_RACES, MIN_TIMEOUT, READS_AT_ONCE, SECOND_OPINIONS
 from .movement import movements
 from .operations import Operation, Void
 from .outbox import Outbox
@@ -304,8 +305,8 @@ class AsyncClient:
 
         async def attempt(endpoint: Endpoint) -> list[int]:
             listed = (await endpoint.call("get_accounts", fields)).get("accounts")
-            if not isinstance(listed, list):
-                raise Invalid("there is no list of accounts")
+            if not isinstance(listed, list) or len(listed) > MAX_LISTED_ACCOUNTS:
+                raise Invalid("there is no list of accounts, or it is too long")
             numbers = sorted(number({"account": each}, "account") for each in listed)
             if not all(start <= each < MAX_ACCOUNTS for each in numbers):
                 raise Invalid("the accounts are not those that were asked for")
@@ -436,10 +437,7 @@ async def _first_light_client(
 
 async def _find(digest: bytes, endpoint: Endpoint) -> LightClient:
     """The digest is what is trusted, so the checkpoint itself may come from anyone."""
-    epoch = 0
-    while page := (await endpoint.checkpoints(epoch))[0]:
-        for certified in page:
-            if certified.checkpoint.digest == digest:
-                return LightClient(certified.checkpoint)
-        epoch += len(page)
+    async for certified in likeliest_first(endpoint.checkpoints):
+        if certified.checkpoint.digest == digest:
+            return LightClient(certified.checkpoint)
     raise Problem("NOT_FOUND", f"no checkpoint has the digest {digest.hex()}; check it and the endpoints")

@@ -63,6 +63,8 @@ def fixed(size: int) -> Codec:
 
 
 _COUNT = integer(4)
+_MAX_ITEMS = 1 << 16
+"""The longest true list is a page of the log, with fewer entries than this."""
 BYTES = Codec(lambda value: _COUNT.write(len(value)) + value, lambda reader: reader.take(_COUNT.read(reader)))
 REST = Codec(bytes, lambda reader: reader.take(reader.left))
 
@@ -140,11 +142,12 @@ def _option(item: Codec) -> Codec:
 
 
 def _list(item: Codec) -> Codec:
-    # Every item takes at least a byte, so a false count soon runs out of them.
-    return Codec(
-        lambda values: _COUNT.write(len(values)) + b"".join(map(item.write, values)),
-        lambda reader: tuple(item.read(reader) for _ in range(_COUNT.read(reader))),
-    )
+    def read(reader: Reader) -> tuple[Any, ...]:
+        count = _COUNT.read(reader)
+        require(count <= _MAX_ITEMS, "a list is too long")
+        return tuple(item.read(reader) for _ in range(count))
+
+    return Codec(lambda values: _COUNT.write(len(values)) + b"".join(map(item.write, values)), read)
 
 
 def _fields(kind: Any) -> Codec:

@@ -5,8 +5,10 @@ import base64
 import json
 import ssl
 import time
+from http.cookiejar import CookieJar, DefaultCookiePolicy
 from typing import Any
 
+import anyio
 import httpx
 
 from . import limits
@@ -15,6 +17,9 @@ from .codec import decode, require
 from .errors import EpochalError, Malformed
 
 Answer = dict[str, Any]
+
+_MAX_BYTES = dict.fromkeys(["submit", "get_receipt", "get_balance", "get_sequence"], limits.MAX_ANSWER_BYTES)
+_MAX_BYTES["get_status"] = limits.MAX_STATUS_BYTES
 
 
 class Unreachable(EpochalError):
@@ -34,12 +39,14 @@ class Endpoint:
         self.url = url
         self._ejected_until = 0.0
         self._attempts: set[asyncio.Task[Any]] = set()
+        self._turns = asyncio.Semaphore(limits.MAX_CONNECTIONS)
         self._http = httpx.AsyncClient(
             base_url=url,
             headers={"Accept-Encoding": "identity"} | ({"Authorization": f"Bearer {token}"} if token else {}),
             verify=tls,
             timeout=None,
-            limits=httpx.Limits(max_connections=limits.MAX_CONNECTIONS),
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=limits.MAX_CONNECTIONS),
+            cookies=CookieJar(DefaultCookiePolicy(allowed_domains=[])),
             trust_env=False,
         )
 
@@ -61,13 +68,31 @@ class Endpoint:
         self._ejected_until = max(self._ejected_until, time.monotonic() + seconds)
 
     async def call(self, method: str, fields: dict[str, str | int]) -> Answer:
-        body = bytearray()
+        # httpcore shields its clean-up from anyio's cancellation. With asyncio's, it leaks the connection.
+        scope = anyio.CancelScope()
+
+        async def exchange() -> Answer:
+            with scope:
+                async with self._turns:
+                    return await self._exchange(method, fields)
+            return {}
+
+        try:
+            return await asyncio.shield(exchange())
+        finally:
+            scope.cancel()
+
+    async def _exchange(self, method: str, fields: dict[str, str | int]) -> Answer:
+        body, most = bytearray(), _MAX_BYTES.get(method, limits.MAX_PAGE_BYTES)
         try:
             async with self._http.stream("POST", f"/v1/{method}", json=fields) as response:
                 async for chunk in response.aiter_raw():
                     body += chunk
-                    require(len(body) <= limits.MAX_ANSWER_BYTES, "the answer is too long")
-        except httpx.HTTPError as error:
+                    require(len(body) <= most, "the answer is too long")
+        except Malformed:
+            raise
+        except Exception as error:
+            # A hostile header can make httpx raise errors of any kind.
             raise _tls_problem(error) or Unreachable(f"cannot be reached: {error!r}") from None
         if response.status_code == httpx.codes.UNAUTHORIZED:
             if "epochal-needs-tls" in response.headers:

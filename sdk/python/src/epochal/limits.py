@@ -22,7 +22,12 @@ EJECT_DOWN, EJECT_SLOW, EJECT_BYZANTINE = 1.0, 30.0, 300.0
 
 MAX_CONNECTIONS = 32
 """To one validator. It is within the credit that every node grants. Further calls wait their turn."""
-MAX_ANSWER_BYTES = 24 << 20
+MAX_ANSWER_BYTES, MAX_PAGE_BYTES = 512 << 10, 3 << 20
+"""Twice what an honest validator sends, or more. An answer is decoded on the event loop."""
+MAX_STATUS_BYTES = 24 << 20
+"""A status lists every member."""
+MAX_LISTED_ACCOUNTS = 1000
+"""In one page, as an honest validator lists them. Each costs a proved read."""
 
 POLL_WIDTH, POLL_GAP = 7, 5.0
 """How many validators are asked for their checkpoints, and how often."""

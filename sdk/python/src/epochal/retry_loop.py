@@ -63,7 +63,10 @@ class RetryLoop(Generic[T]):
                         except ATTEMPT_ERRORS as error:
                             self._note(self._waiting.pop(task), error)
         except TimeoutError:
-            pass
+            # Otherwise a resend would begin with the same silent validators.
+            for endpoint in self._waiting.values():
+                if time.monotonic() - self._sent[endpoint] >= limits.MIN_TIMEOUT:
+                    endpoint.eject(limits.EJECT_SLOW)
         finally:
             for task in self._waiting:
                 task.cancel()
@@ -101,6 +104,9 @@ class RetryLoop(Generic[T]):
             return self._tries[each] + each.is_ejected, each.is_ejected, queue
 
         if free := self._free():
+            if len(self._waiting) == limits.MAX_ATTEMPTS - 1:
+                # However many of the first are silent, the last attempt has a fair chance.
+                random.shuffle(free)
             endpoint = min(free, key=objections)
             self._tries[endpoint] += 1
             self._sent[endpoint] = time.monotonic() + self._pauses.get(endpoint, 0)
@@ -135,7 +141,8 @@ class RetryLoop(Generic[T]):
                 self._declined[endpoint] = error
         elif not isinstance(error, Behind | Retired):
             self._failed.add(endpoint)
-            endpoint.eject(limits.EJECT_BYZANTINE if isinstance(error, LIES) else limits.EJECT_DOWN)
+            down = limits.EJECT_SLOW if isinstance(error, TimeoutError) else limits.EJECT_DOWN
+            endpoint.eject(limits.EJECT_BYZANTINE if isinstance(error, LIES) else down)
         # The jitter keeps calls that were refused together from coming back together.
         self._pauses[endpoint] = min(pause, limits.MAX_PAUSE) * random.uniform(1, 1.5)
 

@@ -26,6 +26,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** The connection to one validator. Nothing that it says is believed here. */
@@ -76,7 +77,7 @@ public final class Endpoint implements AutoCloseable {
     LedgerStub streaming() {
         // Our own back-off decides when to try again. gRPC's would grow to two minutes.
         channel.resetConnectBackoff();
-        return LedgerGrpc.newStub(channel);
+        return LedgerGrpc.newStub(channel).withMaxInboundMessageSize(Limits.MAX_BATCH_RESPONSE_BYTES);
     }
 
     Checkpoints checkpoints(long fromEpoch) {
@@ -98,14 +99,14 @@ public final class Endpoint implements AutoCloseable {
 
     /** Finds the checkpoint with that digest. The digest is what is trusted, so any validator may supply it. */
     public Checkpoint find(Bytes digest) {
-        long epoch = 0;
-        for (var page = checkpoints(0).page; !page.isEmpty(); page = checkpoints(epoch).page) {
-            for (CertifiedCheckpoint certified : page) {
-                if (certified.checkpoint().digest().equals(digest)) {
-                    return certified.checkpoint();
-                }
-            }
-            epoch += page.size();
+        Optional<CertifiedCheckpoint> found = Discovery.search(
+                epoch -> {
+                    Checkpoints checkpoints = checkpoints(epoch);
+                    return new Discovery.Page<>(checkpoints.page, checkpoints.epoch);
+                },
+                certified -> certified.checkpoint().digest().equals(digest));
+        if (found.isPresent()) {
+            return found.get().checkpoint();
         }
         var problem = Problem.newBuilder()
                 .setCode(Problem.Code.NOT_FOUND)

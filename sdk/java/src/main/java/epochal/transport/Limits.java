@@ -23,8 +23,10 @@ final class Limits {
     static final int MAX_HEDGES = 3;
     /** How many validators must decline a call before that is reported. */
     static final int DECLINES = 3;
-    /** The longest response that is read. */
-    static final int MAX_RESPONSE_BYTES = 24 << 20;
+    /** The longest response that is read: twice a page. An item of two bytes takes sixty once it is decoded. */
+    static final int MAX_RESPONSE_BYTES = 2 << 20;
+    /** The same on a stream, where an honest validator closes a response at about 64 KiB. */
+    static final int MAX_BATCH_RESPONSE_BYTES = 1 << 20;
 
     /** How often streams are inspected. While nothing is answered, one request is sent again in this time. */
     static final long TICK = 50;

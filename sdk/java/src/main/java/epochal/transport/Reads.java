@@ -110,8 +110,13 @@ public final class Reads {
                     ejectOvertaken(began);
                     return result.value;
                 }
+                if (began + Limits.CALL_TIMEOUT <= Scheduling.now()) {
+                    endpoints.get(result.validator).health.eject(Scheduling.now(), Limits.EJECT_SLOW);
+                }
                 reason = endpoints.get(result.validator) + ": " + onError(result.validator, result.error);
             }
+            // Otherwise the next call would begin with the same silent validators.
+            ejectOvertaken(Scheduling.now());
             throw new OutcomeUnknownException(reason);
         }
 
@@ -120,7 +125,11 @@ public final class Reads {
             if (running.size() == Limits.MAX_HEDGES) {
                 return;
             }
+            // However many of the first are silent, the last attempt has a fair chance.
+            boolean isLast = running.size() == Limits.MAX_HEDGES - 1;
+            int first = isLast ? ThreadLocalRandom.current().nextInt(endpoints.size()) : 0;
             IntStream.range(0, endpoints.size())
+                    .map(each -> (first + each) % endpoints.size())
                     .filter(each -> !running.containsKey(each) && !declines.includes(each))
                     .boxed()
                     .min(Comparator.comparingInt(each ->
