@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_protocol::{
-    Content, Entry, MemberId, Motion, Operation, Outcome, Seat, Sender, Stake, VotingKey,
+    Content, Entry, MemberId, Motion, Operation, Outcome, PublicKey, Seat, Sender, Stake, VotingKey,
 };
 
 #[derive(Default)]
@@ -16,13 +16,24 @@ pub(crate) struct Members {
     frozen: BTreeMap<MemberId, Stake>,
     /// Whether the next roll call only renews the voting keys, and so freezes nothing.
     rekey_requested: bool,
-    answers: BTreeMap<MemberId, VotingKey>,
+    answers: BTreeMap<MemberId, Answer>,
+    /// The node key that each last asked for, which alone may answer for it.
+    node_keys: BTreeMap<MemberId, PublicKey>,
     key_holders: BTreeMap<VotingKey, MemberId>,
     evicted: BTreeSet<MemberId>,
+    /// Those that evidence against a retired key accuses, until the governors decide.
+    accused: BTreeSet<MemberId>,
+    /// Those whose join or rise the governors have cancelled, so that their ceilings follow their stakes.
+    capped: BTreeSet<MemberId>,
     /// Those that the governors have decided to remove, and that have not answered since.
     being_removed: BTreeSet<MemberId>,
     /// The ceilings that the log has set. The history does not give those of genesis.
     ceilings: BTreeMap<MemberId, Stake>,
+}
+
+struct Answer {
+    voting_key: VotingKey,
+    node_key: PublicKey,
 }
 
 impl Members {
@@ -47,7 +58,7 @@ impl Members {
             Content::Request { request, outcome } => match request.id().sender {
                 Sender::Client(_) => {}
                 sender if matches!(outcome, Outcome::Done | Outcome::Moved(_)) => {
-                    self.grant(sender, request.operation())
+                    self.grant(sender, request.key(), request.operation())
                 }
                 _ => self.admit(&request.operation(), outcome),
             },
@@ -70,6 +81,15 @@ impl Members {
         }
         self.frozen.clear();
         self.answers.clear();
+        self.capped.clone().into_iter().for_each(|member| self.cap(member));
+    }
+
+    fn cap(&mut self, member: MemberId) {
+        let stake = self.stake(member);
+        for wishes in [&mut self.asked, &mut self.frozen] {
+            wishes.retain(|&of, wish| of != member || *wish <= stake);
+        }
+        self.ceilings.insert(member, stake);
     }
 
     fn admit(&mut self, operation: &Operation, outcome: &Outcome) {
@@ -80,21 +100,40 @@ impl Members {
         }
     }
 
-    fn grant(&mut self, sender: Sender, operation: Operation) {
+    fn grant(&mut self, sender: Sender, signer: PublicKey, operation: Operation) {
         match (sender, operation) {
             (Sender::Operator(member), Operation::SetStake { stake, .. }) => {
                 _ = self.asked.insert(member, stake)
             }
             (Sender::Operator(member), Operation::Leave) => _ = self.asked.insert(member, Stake(0)),
-            (Sender::Node(member), Operation::Answer { key, .. }) => {
-                _ = self.answers.entry(member).or_insert(key)
+            (Sender::Node(member), Operation::Answer { key, .. })
+                if self.node_keys.get(&member).is_none_or(|&named| named == signer) =>
+            {
+                _ = self.answers.entry(member).or_insert(Answer { voting_key: key, node_key: signer })
+            }
+            (Sender::Operator(member), Operation::RotateNodeKey { key, .. }) => {
+                self.node_keys.insert(member, key);
+                self.answers.retain(|&of, answer| of != member || answer.node_key == key);
             }
             (_, Operation::RequestRekey { .. }) => self.rekey_requested = true,
             (_, Operation::Approve(Motion::Remove { member })) => _ = self.being_removed.insert(member),
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
-                _ = self.ceilings.insert(member, ceiling)
+                self.capped.remove(&member);
+                self.ceilings.insert(member, ceiling);
             }
-            (_, Operation::Accuse(evidence)) => self.evicted.extend(self.key_holders.get(&evidence.key)),
+            (_, Operation::Approve(Motion::CancelJoin { member })) => {
+                self.capped.insert(member);
+                self.cap(member);
+            }
+            (_, Operation::Accuse(evidence)) => {
+                let sits = self.seats.values().any(|seat| seat.voting_key == evidence.key);
+                let charged = if sits { &mut self.evicted } else { &mut self.accused };
+                charged.extend(self.key_holders.get(&evidence.key));
+            }
+            (_, Operation::Approve(Motion::Evict { member })) => {
+                self.evicted.extend(self.accused.take(&member))
+            }
+            (_, Operation::Approve(Motion::Acquit { member })) => _ = self.accused.remove(&member),
             _ => {}
         }
     }
@@ -106,20 +145,42 @@ impl Members {
         wishes.fold(self.stake(member), Stake::max)
     }
 
+    /// Whether the member's deposit is frozen until the governors decide on evidence.
+    pub fn is_accused(&self, member: MemberId) -> bool {
+        self.accused.contains(&member)
+    }
+
+    /// The stake that each has asked for, of those that have asked for less than they have.
+    pub fn cuts(&self) -> BTreeMap<MemberId, Stake> {
+        let wishes = self.asked.iter().map(|(&member, &wish)| (member, wish));
+        wishes.filter(|&(member, wish)| wish < self.stake(member)).collect()
+    }
+
+    /// Whether some member that is not on its way out asked for more stake, and did not answer.
+    fn is_stake_missing(&self) -> bool {
+        self.frozen.iter().any(|(member, &wish)| {
+            let is_going = self.evicted.contains(member) || self.being_removed.contains(member);
+            wish > self.stake(*member) && !self.answers.contains_key(member) && !is_going
+        })
+    }
+
     fn stake(&self, member: MemberId) -> Stake {
         self.seats.get(&member).map_or(Stake(0), |seat| seat.stake)
     }
 
     /// Reports to `wrong` each flaw in the committee that a close names. A leave or a cut in stake may be
-    /// postponed, so this checks only that it was requested, and not when it took effect.
+    /// postponed, so this checks that it was requested and not made too soon, but not that it was made in time.
     pub fn judge(&self, next: &[Seat], mut wrong: impl FnMut(MemberId, &str)) {
         let next: BTreeMap<_, _> = next.iter().map(|seat| (seat.member, seat)).collect();
+        let is_stake_missing = self.is_stake_missing();
         let everyone: BTreeSet<_> = self.seats.keys().chain(next.keys()).chain(self.frozen.keys()).collect();
         for &member in everyone.into_iter().filter(|member| !self.evicted.contains(member)) {
             let (before, after) = (self.stake(member), next.get(&member).map_or(Stake(0), |seat| seat.stake));
             let (wish, answer) =
                 (self.frozen.get(&member).copied().unwrap_or(before), self.answers.get(&member));
-            let key = answer.or(self.seats.get(&member).map(|seat| &seat.voting_key));
+            let seated = self.seats.get(&member);
+            let key = answer.map(|answer| answer.voting_key).or(seated.map(|seat| seat.voting_key));
+            let node_key = answer.map(|answer| answer.node_key).or(seated.map(|seat| seat.node_key));
             let is_removed = after == Stake(0) && answer.is_none() && self.being_removed.contains(&member);
             if self.ceilings.get(&member).is_some_and(|&ceiling| after > ceiling) {
                 wrong(member, "was seated with more stake than its ceiling");
@@ -129,8 +190,12 @@ impl Members {
                 wrong(member, "gained weight without answering the roll call");
             } else if after < wish && answer.is_some() {
                 wrong(member, "asked and answered, and did not get its stake");
-            } else if next.get(&member).is_some_and(|seat| Some(&seat.voting_key) != key) {
+            } else if next.get(&member).is_some_and(|seat| Some(seat.voting_key) != key) {
                 wrong(member, "was seated with a voting key other than its latest");
+            } else if next.get(&member).is_some_and(|seat| Some(seat.node_key) != node_key) {
+                wrong(member, "was seated with a node key other than that of the node with its voting key");
+            } else if after < before && !is_removed && is_stake_missing {
+                wrong(member, "gave up stake while stake that was asked for was missing");
             }
         }
     }

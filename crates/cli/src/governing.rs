@@ -127,6 +127,24 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Cancel a member's join or rise, so that leaves no longer wait for it. It cannot ask again until `set-ceiling`
+    CancelJoin {
+        member: MemberId,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Evict a member that is accused on evidence against a retired voting key. It forfeits its deposit, for good
+    Evict {
+        member: MemberId,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
+    /// Free the deposit of a member that is accused on evidence against a retired voting key
+    Acquit {
+        member: MemberId,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Close the epoch early
     Close {
         /// Any number that no earlier motion to close has had [default: the epoch's]
@@ -191,6 +209,9 @@ impl Command {
             Self::DropArchive { location, signing } => (Motion::DropArchive { location }, signing),
             Self::WaiveHistory { first, last, signing } => (Motion::WaiveHistory { first, last }, signing),
             Self::Remove { member, signing } => (Motion::Remove { member }, signing),
+            Self::CancelJoin { member, signing } => (Motion::CancelJoin { member }, signing),
+            Self::Evict { member, signing } => (Motion::Evict { member }, signing),
+            Self::Acquit { member, signing } => (Motion::Acquit { member }, signing),
             Self::Close { call: Some(call), signing } => (Motion::EarlyClose { call }, signing),
             Self::Close { call: None, signing } => {
                 let epoch = async |session: &Session| {

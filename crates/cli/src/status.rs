@@ -215,6 +215,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
     let mut note_if = |applies: bool, note: &str| notes.extend(applies.then(|| note.to_owned()));
     note_if(seat.is_some_and(|seat| seat.activity == Activity::Voting && !seat.whole), "rebuilding");
     note_if(member.evicted, "evicted on evidence");
+    note_if(member.accused, "accused with a retired key; its deposit is frozen until the governors decide");
     note_if(member.being_removed, "being removed by the governors");
     note_if(member.ceiling.0 == 0, "cannot take a seat until the governors set a ceiling");
     let (usage, quota) = (member.usage, member.quota);
@@ -235,7 +236,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
         note_if(true, &format!("its {replaces} key may be REPLACED by {key} from {}{state}", date(*due)));
     }
     note_if(member.absences > 0, &format!("missed {} roll call(s)", member.absences));
-    note_if(member.next_node_key.is_some(), "its node key changes at the next close");
+    note_if(member.next_node_key.is_some(), "has a new node key, with which a node must answer a roll call");
     if let Some(version @ 2..) = member.newest_version {
         notes.push(format!("can run protocol version {version}"));
     }

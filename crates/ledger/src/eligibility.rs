@@ -42,8 +42,8 @@ pub enum Pass {
     Sequenced(u64, Record),
     /// A node's request that would change the state.
     Node,
-    /// Evidence that convicts this member.
-    Accusation(MemberId),
+    /// Evidence against a member.
+    Accusation(evidence::Charge),
 }
 
 impl Pass {
@@ -100,10 +100,15 @@ fn judge_node(
     now: Time,
 ) -> Result<Result<Pass, Skip>, Damage> {
     let Some(member) = registry.member(id) else { return Ok(Err(Skip::UnknownSender)) };
-    if member.node_key != request.key() {
+    let operation = request.operation();
+    let key = match operation {
+        Operation::Answer { .. } | Operation::RequestRekey { .. } => member.answering_key(),
+        _ => member.node_key,
+    };
+    if key != request.key() {
         return Ok(Err(Skip::WrongKey));
     }
-    let matters = match request.operation() {
+    let matters = match operation {
         Operation::Answer { epoch, .. } => roll_call::awaits_answer(registry, id, epoch),
         Operation::Close { epoch } => roll_call::awaits_close(registry, id, epoch),
         Operation::RequestRekey { epoch } => roll_call::allows_rekey(registry, id, epoch, now),
@@ -114,8 +119,8 @@ fn judge_node(
             history::matters(registry, id, epoch, through, revision)
         }
         Operation::Accuse(evidence) => {
-            let culprit = evidence::culprit(registry, records, &evidence, now)?;
-            return Ok(culprit.map(Pass::Accusation).ok_or(Skip::Moot));
+            let charge = evidence::charge(registry, records, &evidence, now)?;
+            return Ok(charge.map(Pass::Accusation).ok_or(Skip::Moot));
         }
         _ => false,
     };

@@ -188,7 +188,7 @@ impl<'a> Run<'a> {
         let (id, position) = (request.id(), self.next_position());
         let is_late = request.deadline().is_some_and(|deadline| self.context.time >= deadline);
         let verdict = match pass {
-            Pass::Accusation(culprit) => evidence::convict(self.context.edit(), culprit),
+            Pass::Accusation(charge) => evidence::press(self.context.edit(), charge),
             _ if is_late => Err(Refusal::Late.into()),
             _ => perform(&mut self.context, position, id.sender, operation),
         };

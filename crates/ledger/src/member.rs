@@ -17,6 +17,8 @@ pub struct Member {
     pub ceiling: Stake,
     /// How often the ceiling has been set, by a motion or a removal. Approvals are for one revision.
     pub ceiling_revision: u64,
+    /// What the governors have done to its ceiling since they last set it.
+    pub sanction: Option<Sanction>,
     pub quota: Quota,
     /// How often the quota has been set.
     pub quota_revision: u64,
@@ -37,6 +39,10 @@ pub struct Member {
     pub bond: u64,
     pub unbonding: Vec<Unbonding>,
     pub evicted: bool,
+    /// Whether evidence against a retired key of its awaits the governors' decision.
+    pub accused: bool,
+    /// The epoch in which they last acquitted it. No key that had retired by then is evidence against it.
+    pub acquitted_in: Epoch,
     pub left: Option<Departure>,
     /// The position through which it has declared, while in its current seat, that it holds the log.
     pub holds: Position,
@@ -82,12 +88,22 @@ pub enum Removal {
     Due,
 }
 
+/// A decision of the governors that stands until they set the member's ceiling again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sanction {
+    /// They cancelled its join or rise. Its ceiling follows its stake down, so it can hold up no leave again.
+    Capped,
+    /// They took its seat. Its nodes are shut out once it has been released.
+    Removed,
+}
+
 /// A member's request to sit with some stake. A stake of zero is a request to leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MembershipRequest {
     pub stake: Stake,
     pub waits_for: Wait,
-    pub waited_for_newcomers: bool,
+    /// Whether it is a leave or a cut that was asked for before a motion to lengthen unbonding, which waits for it.
+    pub precedes_rules: bool,
     /// At how many closes it has waited for absent members.
     pub waited_for_members: u32,
 }
@@ -113,18 +129,17 @@ pub struct Offer {
 
 impl MembershipRequest {
     pub fn new(stake: Stake) -> Self {
-        Self { stake, waits_for: Wait::Close, waited_for_newcomers: false, waited_for_members: 0 }
+        Self { stake, waits_for: Wait::Close, precedes_rules: false, waited_for_members: 0 }
     }
 
     /// The same request, after a close at which it had to wait.
     pub fn postponed(self, waits_for: Wait) -> Self {
         Self {
-            stake: self.stake,
             waits_for,
-            waited_for_newcomers: self.waited_for_newcomers || waits_for == Wait::AbsentNewcomers,
             waited_for_members: self
                 .waited_for_members
                 .saturating_add((waits_for == Wait::AbsentMembers).into()),
+            ..self
         }
     }
 }
@@ -141,6 +156,7 @@ impl Member {
             name,
             ceiling,
             ceiling_revision: 0,
+            sanction: None,
             quota: Quota::default(),
             quota_revision: 0,
             usage: Usage::default(),
@@ -157,6 +173,8 @@ impl Member {
             bond: 0,
             unbonding: Vec::new(),
             evicted: false,
+            accused: false,
+            acquitted_in: Epoch(0),
             left: None,
             holds: Position(0),
             claim_revision: 0,
@@ -199,6 +217,35 @@ impl Member {
         self.ceiling_revision += 1;
     }
 
+    /// Carries out the governors' removal of a member whose seat has ended.
+    pub fn remove(&mut self) {
+        self.set_ceiling(Stake(0));
+        (self.asked, self.sanction) = (None, Some(Sanction::Removed));
+    }
+
+    /// Drops any request for more stake than it has, and lowers its ceiling to that stake.
+    pub fn cap(&mut self) {
+        let stake = self.stake();
+        self.asked.take_if(|request| request.stake > stake);
+        if let Some(call) = &mut self.call {
+            call.frozen.take_if(|request| request.stake > stake);
+        }
+        if self.ceiling > stake {
+            self.set_ceiling(stake);
+        }
+    }
+
+    /// Its latest request and its frozen one.
+    pub fn requests_mut(&mut self) -> impl Iterator<Item = &mut MembershipRequest> {
+        self.asked.iter_mut().chain(self.call.iter_mut().flat_map(|call| &mut call.frozen))
+    }
+
+    /// The node key that may answer a roll call, or ask for one. While a new key waits, it is that one alone: the old
+    /// may have been stolen, and only the first answer counts.
+    pub fn answering_key(&self) -> PublicKey {
+        self.next_node_key.unwrap_or(self.node_key)
+    }
+
     /// The pending request to replace one of its two keys.
     pub fn key_change(&self, replaces: KeyRole) -> Option<KeyChange> {
         self.key_changes.iter().copied().find(|change| change.replaces == replaces)
@@ -219,7 +266,7 @@ impl Member {
         self.node_key == key || self.next_node_key == Some(key) || self.observers.contains(&key)
     }
 
-    /// Puts a pending node key and address into effect. This must wait for the close if the member is seated
+    /// Puts a pending node key and address into effect. This must wait for a close if the member is seated
     /// or has been called in a roll call.
     pub fn move_node(&mut self) {
         if let Some(key) = self.next_node_key.take() {
@@ -258,8 +305,8 @@ impl Member {
         Some(Seat { member, stake, voting_key: key, node_key: self.node_key, address: self.address.clone() })
     }
 
-    /// The member's nodes. A pending node key may connect as an observer, so that its node has caught up by
-    /// the close.
+    /// The member's nodes. A pending node key may connect as an observer, so that its node can catch up and
+    /// answer a roll call.
     pub fn contacts(&self, member: MemberId) -> impl Iterator<Item = Contact> {
         let address = self.has_or_wants_seat().then(|| self.address.clone());
         let own = Contact { node_key: self.node_key, member, address, observer: false };
@@ -298,6 +345,7 @@ impl Member {
             absences: self.absences,
             being_removed: self.removal.is_some(),
             evicted: self.evicted,
+            accused: self.accused,
             frozen: self.freeze,
             left_at: self.left.map(|left| (left.epoch, left.position)),
             safe_to_switch_off: self.left.is_some()

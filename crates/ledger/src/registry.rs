@@ -288,8 +288,25 @@ impl Registry {
         MemberId(self.members.len() as u32 - 1)
     }
 
+    /// Marks every leave and cut that has been asked for as one that the next rules must wait for.
+    pub fn exempt_leavers(&mut self) {
+        for id in self.select(|member| member.asked.or(member.frozen()).is_some()) {
+            let stake = self[id].stake();
+            self[id].requests_mut().for_each(|request| request.precedes_rules = request.stake < stake);
+        }
+    }
+
     /// Puts into force the rules that the governors have set, if they have.
+    ///
+    /// A longer unbonding period must not bind a member that had already asked to go. The rules wait for it, since a
+    /// shorter period for that member alone could end within the trusting period of a committee in which it sat.
     pub fn adopt_next_rules(&mut self) {
+        let still_waits = |member: &Arc<Member>| {
+            member.asked.is_some_and(|request| request.precedes_rules && request.stake < member.stake())
+        };
+        if self.members.iter().any(still_waits) {
+            return;
+        }
         let Some(rules) = self.header.next_rules.take() else { return };
         self.header.rules = rules;
         for id in self.select(|member| member.quota_revision == 0 && member.quota != rules.quota) {
@@ -414,7 +431,7 @@ mod tests {
 
     use super::*;
     use crate::limits::{MAX_OBSERVERS, MAX_OPEN_APPROVALS, MAX_UNBONDING};
-    use crate::member::{Call, Departure, MembershipRequest, Offer, Removal, Tenure};
+    use crate::member::{Call, Departure, MembershipRequest, Offer, Removal, Sanction, Tenure};
     use crate::{KeyChange, Unbonding};
 
     #[test]
@@ -443,6 +460,7 @@ mod tests {
             unbonding: vec![Unbonding { amount: 1, until: Time(1) }; MAX_UNBONDING],
             left: Some(Departure { epoch: Epoch(1), position: Position(1), relieved: false }),
             removal: Some(Removal::Due),
+            sanction: Some(Sanction::Capped),
             asked: request,
             call: Some(Call {
                 frozen: request,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position};
+use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey};
 
 use crate::epoch::{history, roll_call};
 use crate::operations::motions;
@@ -45,6 +45,18 @@ impl Snapshot {
             !member.evicted || member.seat.is_some() || member.awaits_relief().is_some()
         });
         welcome.flat_map(|(id, member)| member.contacts(id)).collect()
+    }
+
+    /// The member for which the node with this key answers roll calls, if there is one.
+    pub fn answered_for_by(&self, node_key: PublicKey) -> Option<MemberId> {
+        self.registry.members().find(|(_, member)| member.answering_key() == node_key).map(|(id, _)| id)
+    }
+
+    /// The node keys that must answer the open roll call, and have no answer on the log.
+    pub fn awaited_nodes(&self) -> Vec<PublicKey> {
+        let awaited =
+            self.registry.members().filter(|(_, member)| member.call.is_some_and(|call| !call.answered));
+        awaited.map(|(_, member)| member.answering_key()).collect()
     }
 
     /// The status of every member that was ever admitted, in the order of their numbers.

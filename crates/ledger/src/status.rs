@@ -109,9 +109,9 @@ pub struct MemberStatus {
     pub node_key: PublicKey,
     /// Where its validator listens for peers.
     pub address: String,
-    /// A new node key, which takes effect at the next close.
+    /// A new node key. It takes effect at the close of the first roll call that a node answers with it.
     pub next_node_key: Option<PublicKey>,
-    /// A new address, which takes effect at the next close.
+    /// A new address, which takes effect with the new node key if there is one, or else at the next close.
     pub next_address: Option<String>,
     /// The node keys of its observers.
     pub observers: Vec<PublicKey>,
@@ -139,6 +139,8 @@ pub struct MemberStatus {
     pub being_removed: bool,
     /// Whether it was convicted of equivocation. It has forfeited its deposit, and can never sit again.
     pub evicted: bool,
+    /// Whether evidence against a retired voting key has frozen its deposit, until the governors evict or acquit it.
+    pub accused: bool,
     /// Which payments of its clients the governors have stopped.
     pub frozen: Freeze,
     /// The close that ended its seat.
@@ -195,7 +197,7 @@ pub enum Wait {
     /// It would have left over a tenth of the stake with members that did not answer or, if it is overdue, no
     /// quorum that answered.
     AbsentMembers,
-    /// Joins and rises that would have been over a twentieth of the stake went unanswered.
+    /// A join or a rise went unanswered, and may have been meant to replace this stake.
     AbsentNewcomers,
     /// It would have emptied the committee.
     Successor,
@@ -207,7 +209,9 @@ impl std::fmt::Display for Wait {
             Self::Close => "the close of an epoch",
             Self::OwnAnswer => "its validator to answer a roll call",
             Self::AbsentMembers => "absent members to answer a roll call, or to be removed",
-            Self::AbsentNewcomers => "one more roll call, since too much new stake missed the last",
+            Self::AbsentNewcomers => {
+                "an absent member that asked to join or rise to answer, or to be cancelled"
+            }
             Self::Successor => "another member to take a seat",
         })
     }

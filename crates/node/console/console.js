@@ -154,6 +154,7 @@ function notesOn(id, member, status) {
     status.roll_call?.answered.includes(id) && tag("good", "answered"),
     member?.absences > 0 && tag("warn", `missed ${member.absences} roll call${member.absences > 1 ? "s" : ""}`),
     member?.being_removed && tag("bad", "being removed"),
+    member?.accused && tag("warn", "accused"),
     member?.evicted && tag("bad", "evicted"),
   ].filter(Boolean);
 }

@@ -257,4 +257,12 @@ pub enum Refusal {
         "an archive's location is 1 to 255 bytes, and a waived range lies between 1 and the last ordinary close"
     )]
     OutOfBounds,
+    /// No evidence against the member awaits the governors' decision.
+    #[error("no evidence against the member awaits a decision")]
+    NotAccused,
+    /// Evidence against a retired key of the member awaits the governors' decision.
+    #[error(
+        "the deposit is frozen by evidence against a retired voting key; ask the governors to acquit the member"
+    )]
+    BondFrozen,
 }

@@ -114,6 +114,22 @@ pub enum Motion {
         /// Its last position.
         last: Position,
     },
+    /// Cancels any request of a member to join or to raise its stake, so that leaves no longer wait for it. Until a motion
+    /// sets its ceiling again, that is the stake with which it sits.
+    CancelJoin {
+        /// The member that asked.
+        member: MemberId,
+    },
+    /// Evicts a member that is accused on evidence against a retired key, as if that key still sat.
+    Evict {
+        /// The accused member.
+        member: MemberId,
+    },
+    /// Frees the deposit of such a member. No key of its that has retired by then is evidence against it again.
+    Acquit {
+        /// The accused member.
+        member: MemberId,
+    },
 }
 
 /// One of the two offline keys of a member. Each can replace the other, after a delay.
@@ -221,6 +237,9 @@ impl Display for Motion {
             Self::WaiveHistory { first, last } => {
                 write!(f, "accepting the LOSS of the entries at positions {first} to {last}")
             }
+            Self::CancelJoin { member } => write!(f, "cancelling the join or rise of member {member}"),
+            Self::Evict { member } => write!(f, "evicting member {member}, which forfeits its deposit"),
+            Self::Acquit { member } => write!(f, "acquitting member {member}"),
         }
     }
 }

@@ -16,6 +16,8 @@ pub(crate) const PROPOSAL_QUEUE_BYTES: usize = 64 << 20;
 pub(crate) const COSTLY_PER_BLOCK: usize = 4;
 /// Overdue requests that every validator keeps for one node: so many of its own, and so many of its clients'.
 pub(crate) const OVERDUE_REQUESTS: usize = 8;
+/// How many entries a node may be behind and still answer a summons to the roll call. It replays them in a few seconds.
+pub(crate) const SHORT_REPLAY: u64 = 500_000;
 
 /// The number of pending blocks that could be evicted, and their payloads' bytes. Certified blocks do not count.
 /// A payload that has been decoded takes up to three times its bytes.

@@ -127,6 +127,13 @@ pub enum Message {
     /// The few requests that the sender has long waited to see placed, for every validator to keep. It replaces the
     /// sender's last such list.
     Overdue(Payload),
+    /// The sender has committed the opening of a roll call that calls the recipient, and has not heard its answer.
+    RollCall {
+        /// The epoch that it will close.
+        epoch: Epoch,
+        /// How far the sender has committed.
+        position: Position,
+    },
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or
@@ -191,6 +198,7 @@ impl Message {
             Self::Challenge { epoch, .. }
             | Self::Report { epoch, .. }
             | Self::FetchBlocks { epoch, .. }
+            | Self::RollCall { epoch, .. }
             | Self::Backlog { epoch, .. } => *epoch,
             _ => return None,
         })

@@ -247,6 +247,7 @@ impl Replica {
         self.serve_blocks();
         self.history_server.poll(self.cx.now, &mut self.out);
         // Requests and reads. What is forwarded now can share a packet with the vote above.
+        self.answer_roll_call();
         self.attend_roll_call();
         self.serve_new_calls();
         self.run_mempool();
@@ -351,6 +352,9 @@ impl Replica {
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
 
             Message::Answer(answer) => self.on_answer(from, answer)?,
+            Message::RollCall { position, .. } => {
+                self.epoch.governance.roll_call.on_summons(&self.cx, &from, position)
+            }
             Message::CheckpointShare { digest, share, commit_proof } => {
                 if !self.epoch.handover.is_closing() {
                     self.learn_from(&commit_proof)?;
@@ -1230,25 +1234,44 @@ impl Replica {
         }
     }
 
-    fn attend_roll_call(&mut self) {
-        let is_active = self.is_ready() && !self.epoch.handover.is_closing();
+    /// A node answers when its own ledger calls it. It also answers a summons, if it has followed the head since it
+    /// started, holds the whole state, and is within a short replay of the summoners: it will then soon be able to vote.
+    fn answer_roll_call(&mut self) {
+        let (is_ready, is_closing) = (self.is_ready(), self.epoch.handover.is_closing());
         let epoch::Governance { roll_call, own_requests, .. } = &mut self.epoch.governance;
-        let (true, Some(member), Some(executor)) =
-            (is_active, own_requests.member(), self.mode.executor_mut())
+        let (false, Some(member), Some(executor)) =
+            (is_closing, own_requests.answers_for(), self.mode.executor())
         else {
             return;
         };
-        let directory = executor.directory();
-        let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
-        if self.safety.seat().is_none() {
-            own_requests.ask_for_rekeying(&self.cx, directory.committed(), &mut self.out);
-        }
-        if roll_call.take_call(member) {
+        let is_near = |head: Position| {
+            let behind = head.0.saturating_sub(executor.position().0);
+            behind <= limits::SHORT_REPLAY
+                && !self.cx.tuning.copy.prefers_state_sync(behind, executor.state_bytes())
+        };
+        let is_called = is_ready && roll_call.take_call(member);
+        if is_called || (self.startup.is_awake() && roll_call.take_summons(&self.cx, is_near)) {
             let (pledge, fresh_key) =
                 self.safety.answer(member, &self.cx.node_key, &mut self.out.rng, self.entropy);
             self.startup.on_answered(fresh_key);
             self.out.pledge(pledge);
             self.out.reached(Milestone::Answered);
+        }
+        roll_call.answer_summoners(&self.cx, &mut self.out);
+    }
+
+    fn attend_roll_call(&mut self) {
+        let is_active = self.is_ready() && !self.epoch.handover.is_closing();
+        let epoch::Governance { roll_call, own_requests, .. } = &mut self.epoch.governance;
+        let (true, Some(executor)) = (is_active && own_requests.has_member(), self.mode.executor_mut())
+        else {
+            return;
+        };
+        roll_call.summon(&self.cx, executor.position(), &mut self.out);
+        let directory = executor.directory();
+        let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
+        if self.safety.seat().is_none() {
+            own_requests.ask_for_rekeying(&self.cx, directory.committed(), &mut self.out);
         }
         roll_call.work_towards_close(&self.cx, directory, has_changed, own_requests, &mut self.out);
         if !own_requests.is_empty() {

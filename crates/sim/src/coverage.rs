@@ -20,6 +20,7 @@ const EXPECTED: &[&str] = &[
     "keys corrupted", "burst of batches", "twinned", "block forged",
     "bare quorum, the rest Dead", "bare quorum, the rest Silent", "bare quorum, the rest Hostile",
     "asked to join", "asked to leave", "asked to change its stake", "early close called",
+    "holds a member's next node key", "accused with a retired key",
     "receipt verified", "resend got the first receipt", "read verified", "log page verified",
     "client fetched checkpoints", "client refused a retired proof", "client told NoQuorum", "client told NotYet",
     "client told CatchingUp", "signatures audited", "confirmed",

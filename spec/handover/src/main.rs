@@ -7,9 +7,11 @@ mod disaster;
 mod explore;
 mod history;
 mod keys;
+mod node_keys;
 mod restart;
 mod roll_call;
 mod seating;
+mod summons;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -18,7 +20,9 @@ use explore::{Rules, STALL, explore};
 fn main() -> ExitCode {
     let mut cases = Cases { filter: env::args().nth(1), run: 0, surprises: 0 };
     check_roll_call(&mut cases);
+    check_summons(&mut cases);
     check_seating(&mut cases);
+    check_node_keys(&mut cases);
     check_keys(&mut cases);
     check_closing(&mut cases);
     check_restart(&mut cases);
@@ -44,7 +48,10 @@ fn check_roll_call(cases: &mut Cases) {
 }
 
 fn check_seating(cases: &mut Cases) {
-    use seating::{Flaw::*, HASTY, HELD, STRANDED, Seating, TAKEOVER, TRAPPED, UNREMOVED, UNREPLACED};
+    use seating::{
+        Flaw::*, HASTY, HELD, RETRAPPED, SHRUNK, STRANDED, Seating, TAKEOVER, TRAPPED, UNREMOVED, UNREPLACED,
+        USURPED,
+    };
     cases.check("seating", Seating(None), None);
     for (flaw, failure) in [
         (NoCeiling, TAKEOVER),
@@ -53,7 +60,11 @@ fn check_seating(cases: &mut Cases) {
         (RemovalKeepsRequest, TAKEOVER),
         (LeaveDodgesRemoval, TAKEOVER),
         (RisesIgnored, UNREPLACED),
-        (WaitForRisesAgain, TRAPPED),
+        (WaitForRisesOnce, SHRUNK),
+        (SmallRisesIgnored, UNREPLACED),
+        (AbsentLeaversGo, SHRUNK),
+        (CapDoesNotFollow, RETRAPPED),
+        (RetiredKeysEvict, USURPED),
         (WaitForEver, TRAPPED),
         (NeverWait, HASTY),
         (OverdueNeedsNoQuorum, STRANDED),
@@ -62,6 +73,23 @@ fn check_seating(cases: &mut Cases) {
         (RekeyingAgesLeaves, HASTY),
     ] {
         cases.check(&format!("seating/{flaw:?}"), Seating(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_summons(cases: &mut Cases) {
+    use summons::{EARLY, Flaw::*, KEPT_OUT, Summons, UNFIT};
+    cases.check("summons", Summons(None), None);
+    for (flaw, failure) in [(NoSummons, KEPT_OUT), (OneSummons, EARLY), (AnswerFromAfar, UNFIT)] {
+        cases.check(&format!("summons/{flaw:?}"), Summons(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_node_keys(cases: &mut Cases) {
+    use node_keys::{Flaw::*, NodeKeys, SPLIT, STOLEN};
+    cases.check("node_keys", NodeKeys(None), None);
+    for (flaw, failure) in [(MoveUnanswered, SPLIT), (OldKeyAnswers, STOLEN), (AnswerOutlivesRotation, SPLIT)]
+    {
+        cases.check(&format!("node_keys/{flaw:?}"), NodeKeys(Some(flaw)), Some(failure));
     }
 }
 

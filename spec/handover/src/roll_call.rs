@@ -51,7 +51,6 @@ impl RollCall {
         let unready = usize::from(joins && !state.newcomer_answered);
         let unanswered = usize::from(!state.liar_answered) + unready;
         let without_leaver = HONEST + usize::from(joins);
-        // The newcomer's one seat is always over a twentieth.
         let waits = 10 * unanswered > without_leaver || !joins;
         let stays = waits && self.0 != Some(Flaw::LeaveRegardless);
         (without_leaver + usize::from(stays), 1 + unready)

@@ -3,7 +3,7 @@
 //! Four honest members each ask for one change, at any time: a cut, a leave, a rise and a join. A
 //! Byzantine member asks for any stake, as often as it likes, even while a roll call is open. Any
 //! set of members may miss any roll call. The governors may remove the Byzantine member and readmit
-//! it, and evidence may evict it. Any number of rekeying closes may come between two ordinary ones.
+//! it, and cancel its rise. Evidence may evict it, and it may accuse anyone with a retired key. Any number of rekeying closes may come between two ordinary ones.
 //!
 //! Each promise is judged from the committees before and after a close, and from counters that the
 //! rules do not read. The progress of a leave is a bound on closes, so it is checked as safety.
@@ -15,6 +15,10 @@ use crate::explore::{Move, Rules};
 pub const TAKEOVER: &str = "a member sits with more stake than the governors allow";
 pub const HELD: &str = "a leave, a cut or an eviction waits although everyone answered";
 pub const UNREPLACED: &str = "a leave does not wait for the stake that was to replace it";
+pub const SHRUNK: &str =
+    "those who decide who is absent shrink the honest stake below all that was asked for";
+pub const USURPED: &str = "a retired key moves voting power";
+pub const RETRAPPED: &str = "a member whose rise was cancelled holds up a leave again";
 pub const HASTY: &str = "a recent leave is made while over a tenth is absent";
 pub const STRANDED: &str = "a leave leaves no quorum that answered";
 pub const TRAPPED: &str = "absentees put off an answered leave for ever";
@@ -40,8 +44,16 @@ pub enum Flaw {
     LeaveDodgesRemoval,
     /// Only absent newcomers hold back a leave, and not absent rises.
     RisesIgnored,
-    /// A leave waits for absent newcomers and rises at every close, and not only once.
-    WaitForRisesAgain,
+    /// A leave waits for absent newcomers and rises only once.
+    WaitForRisesOnce,
+    /// Missing stake of up to a twentieth of the committee holds back nothing.
+    SmallRisesIgnored,
+    /// A leaver that did not answer goes although stake is missing.
+    AbsentLeaversGo,
+    /// A cancellation lowers the ceiling once, so a cut makes room for another rise.
+    CapDoesNotFollow,
+    /// Evidence evicts a member whose key has retired.
+    RetiredKeysEvict,
     /// A leave waits for as long as over a tenth would be absent.
     WaitForEver,
     /// A leave needs only a quorum that answered, from its first close.
@@ -59,11 +71,12 @@ pub enum Flaw {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Wish {
     stake: u32,
+    /// For a flaw only.
     waited_for_newcomers: bool,
     waited_for_members: u8,
     /// For the promises only: the closes that it has been before, up to `PATIENCE`.
     age: u8,
-    /// For the promises only: the closes that put it off although a quorum would have remained.
+    /// For the promises only: the closes that put it off although no stake was missing, and a quorum would have remained.
     put_off: u8,
 }
 
@@ -83,6 +96,8 @@ pub struct State {
     /// The Byzantine member's. The honest ones never ask for more than theirs.
     ceiling: u32,
     sanction: Sanction,
+    /// The governors have cancelled its rise, and have not set its ceiling since.
+    is_capped: bool,
     /// For the promises only: the most that the governors mean the Byzantine member to have.
     allowed: u32,
     /// For the promises only: the next ordinary roll call is the Byzantine member's last chance to answer.
@@ -113,15 +128,18 @@ impl State {
         (0..MEMBERS).filter(|&m| self.wants(m) < self.stakes[m] && !self.is_expelled(m, answered)).collect()
     }
 
-    /// Whether the unanswered rises of `members` are over a twentieth of the intended committee.
-    fn lacks_stake(&self, answered: Answers, members: impl Fn(usize) -> bool) -> bool {
-        let staying = (0..MEMBERS).filter(|&m| !self.is_expelled(m, answered));
-        let intended: u32 = staying.clone().map(|m| self.wants(m)).sum();
-        let missing: u32 = staying
-            .filter(|&m| !answered[m] && members(m))
+    /// The stake that the unanswered joins and rises of `members` would have added.
+    fn missing(&self, answered: Answers, members: impl Fn(usize) -> bool) -> u32 {
+        (0..MEMBERS)
+            .filter(|&m| !self.is_expelled(m, answered) && !answered[m] && members(m))
             .map(|m| self.wants(m).saturating_sub(self.stakes[m]))
-            .sum();
-        20 * missing > intended
+            .sum()
+    }
+
+    /// Lowers the Byzantine member's ceiling to its stake, and drops any request for more.
+    fn cap(&mut self) {
+        self.ceiling = self.stakes[BYZANTINE];
+        self.wishes[BYZANTINE].take_if(|wish| wish.stake > self.ceiling);
     }
 }
 
@@ -180,6 +198,9 @@ impl Seating {
                 next.wishes[BYZANTINE] = None;
             }
         }
+        if next.is_capped && !self.has(Flaw::CapDoesNotFollow) {
+            next.cap();
+        }
         next.sanction = match before.sanction {
             Sanction::Evicted => Sanction::Evicted,
             _ if is_being_removed && next.stakes[BYZANTINE] > 0 => Sanction::RemovalDue,
@@ -205,8 +226,10 @@ impl Seating {
     }
 
     fn make_cuts(&self, before: &State, answered: Answers, next: &mut State) {
-        let lacks_stake = before
-            .lacks_stake(answered, |member| before.stakes[member] == 0 || !self.has(Flaw::RisesIgnored));
+        let missing =
+            before.missing(answered, |member| before.stakes[member] == 0 || !self.has(Flaw::RisesIgnored));
+        let intended: u32 = (0..MEMBERS).map(|member| before.wants(member)).sum();
+        let lacks_stake = missing > if self.has(Flaw::SmallRisesIgnored) { intended / 20 } else { 0 };
         let mut cutters = before.cutters(answered);
         cutters.sort_by_key(|&member| {
             let waited = before.wishes[member].map_or(0, |wish| wish.waited_for_members);
@@ -227,8 +250,10 @@ impl Seating {
             if self.has(Flaw::CeilingIsAShare) && 3 * after[BYZANTINE] >= after.iter().sum() {
                 continue;
             }
-            if lacks_stake && (!wish.waited_for_newcomers || self.has(Flaw::WaitForRisesAgain)) {
-                wish.waited_for_newcomers = true;
+            let is_exempt =
+                wish.waited_for_newcomers || (!answered[member] && self.has(Flaw::AbsentLeaversGo));
+            if lacks_stake && !is_exempt {
+                wish.waited_for_newcomers = self.has(Flaw::WaitForRisesOnce);
             } else if answered[member] && strands {
                 wish.waited_for_members = PATIENCE.min(wish.waited_for_members + 1);
             } else {
@@ -247,11 +272,17 @@ fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State
     demand(before.sanction != Sanction::Evicted || next.stakes[BYZANTINE] == 0, HELD);
     demand(!before.is_last_chance || answered[BYZANTINE] || next.stakes[BYZANTINE] == 0, UNREMOVED);
     next.is_last_chance = next.sanction == Sanction::RemovalDue;
+    let lacks_stake = before.missing(answered, |_| true) > 0;
+    demand(!before.is_capped || before.missing(answered, |member| member == BYZANTINE) == 0, RETRAPPED);
+    // By induction, the honest stake never falls below the least that it was or was asked to be.
+    let honest =
+        |stake: &dyn Fn(usize) -> u32| (0..MEMBERS).filter(|&m| m != BYZANTINE).map(stake).sum::<u32>();
+    let least = honest(&|m| before.stakes[m]).min(honest(&|m| before.wants(m)));
+    demand(honest(&|m| next.stakes[m]) >= least, SHRUNK);
     for member in before.cutters(answered) {
         let asked = before.wishes[member].expect("it asked for a cut");
         if next.stakes[member] == asked.stake {
-            let lacks_stake = before.lacks_stake(answered, |_| true);
-            demand(asked.age > 0 || !lacks_stake, UNREPLACED);
+            demand(!lacks_stake, UNREPLACED);
             if answered[member] {
                 demand(has_quorum, STRANDED);
                 demand(asked.age >= PATIENCE || !many_absent, HASTY);
@@ -263,8 +294,8 @@ fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State
         if let Some(wish) = next.wishes[member].as_mut().filter(|_| !is_replaced) {
             let (_, keeps_quorum) = attendance(with(next.stakes, member, wish.stake), answered);
             wish.age = PATIENCE.min(wish.age + 1);
-            wish.put_off += u8::from(answered[member] && keeps_quorum);
-            demand(wish.put_off <= PATIENCE + 1, TRAPPED);
+            wish.put_off += u8::from(answered[member] && keeps_quorum && !lacks_stake);
+            demand(wish.put_off <= PATIENCE, TRAPPED);
         }
     }
     next.broken = broken.first().copied();
@@ -279,6 +310,7 @@ impl Rules for Seating {
             wishes: [None; MEMBERS],
             ceiling: CEILINGS[BYZANTINE],
             sanction: Sanction::None,
+            is_capped: false,
             allowed: CEILINGS[BYZANTINE],
             is_last_chance: false,
             broken: None,
@@ -319,8 +351,21 @@ impl Rules for Seating {
             (next.sanction, next.wishes[BYZANTINE]) = (Sanction::Evicted, None);
             step("evidence", "convicts it", next);
         }
-        if state.allowed == 0 {
+        if !state.is_capped && state.allowed > 0 && state.sanction != Sanction::Evicted {
+            let mut next = State { is_capped: true, ..*state };
+            next.cap();
+            step("the governors", "cancel its rise", next);
+        }
+        for victim in (0..MEMBERS).filter(|&member| member != BYZANTINE && state.stakes[member] > 0) {
             let mut next = *state;
+            if self.has(Flaw::RetiredKeysEvict) {
+                next.stakes[victim] = 0;
+            }
+            next.broken = (next.stakes != state.stakes).then_some(USURPED);
+            step("the Byzantine member", "accuses an honest one with a retired key", next);
+        }
+        if state.allowed == 0 || state.is_capped {
+            let mut next = State { is_capped: false, ..*state };
             (next.ceiling, next.allowed) = (CEILINGS[BYZANTINE], CEILINGS[BYZANTINE]);
             step("the governors", "readmit it", next);
         }

@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochal_protocol::{Content, Entry, MemberId, Motion, Operation, Outcome, RuleChange, Sender, Time};
+use epochal_protocol::{
+    Content, Entry, MemberId, Motion, Operation, Outcome, RuleChange, Seat, Sender, Stake, Time,
+};
 
 use crate::FirstRules;
+use crate::members::Members;
 
 pub struct Epochs {
     rules: FirstRules,
     /// The rules from the next close that is no rekeying.
     next: FirstRules,
+    /// The leaves and cuts that were asked for before a motion to lengthen unbonding. The next rules wait for them.
+    exempt: BTreeMap<MemberId, Stake>,
     phase: Phase,
     reseated_at: Time,
     rekeyed_at: Time,
@@ -34,6 +39,7 @@ impl Epochs {
         Self {
             rules,
             next: rules,
+            exempt: BTreeMap::new(),
             phase: Phase::Ordering,
             reseated_at: genesis,
             rekeyed_at: genesis,
@@ -42,14 +48,18 @@ impl Epochs {
     }
 
     /// Takes the next entry, and says what is wrong with it.
-    pub fn follow(&mut self, entry: &Entry) -> Result<(), String> {
+    pub fn follow(&mut self, entry: &Entry, members: &Members) -> Result<(), String> {
         match &entry.content {
             Content::RollCall => {
                 self.phase = Phase::RollCall { rekeys_only: self.phase == Phase::RekeyRequested }
             }
-            Content::Close { .. } => {
+            Content::Close { next, .. } => {
+                let keeps_more =
+                    |member, wish| next.iter().any(|seat: &Seat| seat.member == member && seat.stake > wish);
+                self.exempt.retain(|&member, &mut wish| keeps_more(member, wish));
                 match self.phase {
                     Phase::RollCall { rekeys_only: true } => self.rekeyed_at = entry.time,
+                    _ if !self.exempt.is_empty() => self.reseated_at = entry.time,
                     _ => (self.reseated_at, self.rules) = (entry.time, self.next),
                 }
                 self.phase = Phase::Ordering;
@@ -68,14 +78,20 @@ impl Epochs {
                 if !matches!(sender, Sender::Client(_))
                     && matches!(outcome, Outcome::Done | Outcome::Moved(_))
                 {
-                    return self.grant(sender, request.operation(), entry.time);
+                    return self.grant(sender, request.operation(), entry.time, members);
                 }
             }
         }
         Ok(())
     }
 
-    fn grant(&mut self, sender: Sender, operation: Operation, now: Time) -> Result<(), String> {
+    fn grant(
+        &mut self,
+        sender: Sender,
+        operation: Operation,
+        now: Time,
+        members: &Members,
+    ) -> Result<(), String> {
         let has_passed = |since: Time, seconds| now >= since + Duration::from_secs(seconds);
         match (sender, operation) {
             (Sender::Node(member), Operation::RequestRekey { .. }) => {
@@ -87,10 +103,20 @@ impl Epochs {
                     && own_last.is_none_or(|last| has_passed(last, self.rules.epoch));
                 demand(is_allowed, "a rekeying close came too soon")
             }
-            (_, Operation::SetStake { stake, .. }) => {
+            (Sender::Operator(member), Operation::Leave) => {
+                self.exempt.retain(|&of, wish| of != member || *wish == Stake(0));
+                Ok(())
+            }
+            (Sender::Operator(member), Operation::SetStake { stake, .. }) => {
+                self.exempt.retain(|&of, wish| of != member || *wish == stake);
                 demand(stake.0 >= self.rules.min_stake, "a stake below the minimum was granted")
             }
-            (_, Operation::Approve(Motion::SetRules(change))) => self.change_rules(change),
+            (_, Operation::Approve(Motion::SetRules(change))) => {
+                if change.unbonding_seconds.is_some_and(|seconds| seconds > self.next.unbonding) {
+                    self.exempt = members.cuts();
+                }
+                self.change_rules(change)
+            }
             _ => Ok(()),
         }
     }

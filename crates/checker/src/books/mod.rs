@@ -100,7 +100,7 @@ impl Books {
     pub fn apply(&mut self, entry: &Entry) -> Result<(), String> {
         self.changed.clear();
         let is_timely = self.timetable.follow(entry, self.holds.first_due());
-        let is_in_turn = self.epochs.follow(entry);
+        let is_in_turn = self.epochs.follow(entry, &self.members);
         let is_right = match &entry.content {
             Content::Request { request, outcome: logged } => {
                 let is_late = request.deadline().is_some_and(|deadline| entry.time >= deadline);
@@ -193,6 +193,9 @@ impl Books {
                 }
             }
             (Sender::Operator(member), Operation::Withdraw { account }) if logged.is_done() => {
+                if self.members.is_accused(member) {
+                    return Err(Refusal::BondFrozen);
+                }
                 let Outcome::Moved(amount) = *logged else { return Err(Refusal::NothingToWithdraw) };
                 payments.move_stake(member, account, amount.into())?;
                 self.staked = self.staked.checked_sub(amount.into()).ok_or(Refusal::NothingToWithdraw)?;

@@ -138,11 +138,14 @@ fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
     cluster.as_operator(3, &format!("validator rotate-node-key {key}"));
     cluster.as_operator(3, &format!("validator set-address {address}"));
     cluster.close_epoch();
+    cluster.await_role(3, Role::Voting);
     cluster.kill(3);
     let (home, config) = (cluster.path().join("node-3"), cluster.path().join("node-3/config.toml"));
     fs::rename(cluster.path().join("next.key"), home.join("node.key")).unwrap();
     fs::write(&config, fs::read_to_string(&config).unwrap().replace(&cluster.address(3), &address)).unwrap();
     cluster.start(3);
+    cluster.await_role(3, Role::Observing);
+    cluster.close_epoch();
     cluster.await_role(3, Role::Voting);
     cluster.kill(0);
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");

@@ -38,6 +38,7 @@ fn every_command_that_the_documents_show_works() {
     banks.recover_a_stolen_operator_key();
     banks.lose_the_quorum();
     banks.be_removed_and_return();
+    banks.cancel_a_join_and_judge_nobody();
     banks.raise_a_quota_and_allow_a_version();
     banks.change_the_rules();
     banks.govern_the_history();
@@ -161,9 +162,8 @@ impl Banks {
         self.votes_after_a_close();
 
         self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen_for("next", "node:1")), AS_E]);
-        self.close();
-        self.restart_after("voting", |this| _ = this.run("mv next.key node-1/node.key"));
-        self.close();
+        self.restart_after("observing", |this| _ = this.run("mv next.key node-1/node.key"));
+        self.votes_after_a_close();
 
         self.step("member rotate-operator-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
         self.run("mv next.key operator-e.key");
@@ -228,6 +228,18 @@ impl Banks {
         self.run("! epochal validator stake 1000 --from 10 --as 1 --key operator-e.key");
         self.governors("governor set-ceiling", &[("MEMBER", "1"), ("STAKE", "1000")]);
         self.take_a_seat();
+    }
+
+    fn cancel_a_join_and_judge_nobody(&self) {
+        let rise = "epochal validator stake 1001 --from 10 --as 1 --key operator-e.key";
+        self.governors("governor set-ceiling", &[("MEMBER", "1"), ("STAKE", "2000")]);
+        self.governors("governor cancel-join", &[("MEMBER", "1")]);
+        assert!(self.run(&format!("! {rise}")).contains("ceiling"));
+        // No command makes evidence; the ledger's tests and the simulator see these through.
+        for decision in ["governor acquit", "governor evict"] {
+            let motion = self.manual.take(decision, &[("MEMBER", "1"), ("…", "--as 0 --key g0.key")]);
+            assert!(self.run(&format!("! {motion}")).contains("no evidence against the member"));
+        }
     }
 
     fn raise_a_quota_and_allow_a_version(&self) {

@@ -62,8 +62,7 @@ pub fn close(
 fn unseat(member: &mut Member, stake: Stake, departure: Departure) {
     (member.seat, member.left, member.holds) = (None, Some(departure), Position(0));
     if member.removal.is_some() {
-        member.set_ceiling(Stake(0));
-        member.asked = None;
+        member.remove();
     } else if !member.evicted {
         member.asked.get_or_insert(MembershipRequest::new(stake));
     }

@@ -2,6 +2,9 @@
 //!
 //! The signatures in evidence are verified before it enters a block. What remains is to find the member that
 //! sat with the key in that epoch, for which the state keeps one record of every seat of every committee.
+//!
+//! Only a key that still sits convicts. Anyone may have a retired key, from an old disk or a backup, and can make
+//! evidence with it at will. So that evidence moves no voting power: it freezes the deposit, and the governors decide.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::state_tree::Record;
@@ -38,9 +41,34 @@ pub fn remember_committee(header: &mut Header, seats: &[Seat]) -> Vec<(u64, Reco
     records
 }
 
-/// The member that the evidence convicts: it sat with this very key in the epoch of the offence, that
-/// epoch's stake is still bonded, and it has not been evicted already.
-pub fn culprit(
+/// What evidence does to a member.
+#[derive(Clone, Copy)]
+pub enum Charge {
+    /// The key still sits, so the member is evicted.
+    Conviction(MemberId),
+    /// The key has retired, so the member's deposit is frozen.
+    Accusation(MemberId),
+}
+
+/// What the evidence would do, if anything. A late accusation counts once, and not after an acquittal that covers it.
+pub fn charge(
+    registry: &Registry,
+    records: &mut impl Records,
+    evidence: &Evidence,
+    now: Time,
+) -> Result<Option<Charge>, Damage> {
+    let Some(id) = signer(registry, records, evidence, now)? else { return Ok(None) };
+    let member = &registry[id];
+    Ok(if member.seat.is_some_and(|seat| seat.key == evidence.key) {
+        Some(Charge::Conviction(id))
+    } else {
+        (!member.accused && evidence.epoch() >= member.acquitted_in).then_some(Charge::Accusation(id))
+    })
+}
+
+/// The member that sat with this very key in the epoch of the offence, if that epoch's stake is still bonded and the
+/// member has not been evicted already.
+fn signer(
     registry: &Registry,
     records: &mut impl Records,
     evidence: &Evidence,
@@ -65,14 +93,29 @@ pub fn culprit(
     Ok(None)
 }
 
+/// Does what the evidence calls for.
+pub fn press(registry: &mut Registry, charge: Charge) -> Verdict {
+    match charge {
+        Charge::Conviction(id) => convict(registry, id),
+        Charge::Accusation(id) => registry[id].accused = true,
+    }
+    Ok(Outcome::Done)
+}
+
+/// Frees the member's deposit. Whoever has its retired keys cannot freeze it again with them.
+pub fn acquit(registry: &mut Registry, id: MemberId) {
+    let epoch = registry.header.epoch;
+    let member = &mut registry[id];
+    (member.accused, member.acquitted_in) = (false, epoch);
+}
+
 /// Takes all that the member has deposited. Its seat, if it has one, ends at the next close.
-pub fn convict(registry: &mut Registry, id: MemberId) -> Verdict {
+pub fn convict(registry: &mut Registry, id: MemberId) {
     registry.header.forfeited += u128::from(registry[id].deposit());
     let member = &mut registry[id];
-    (member.evicted, member.bond, member.asked) = (true, 0, None);
+    (member.evicted, member.accused, member.bond, member.asked) = (true, false, 0, None);
     member.unbonding.clear();
     member.call.iter_mut().for_each(|call| call.frozen = None);
-    Ok(Outcome::Done)
 }
 
 /// A digest of both halves of a voting key. If it covered only one, a Byzantine member could copy that half

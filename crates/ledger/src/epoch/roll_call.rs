@@ -17,7 +17,7 @@ use crate::RollCall;
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::seating::{self, Candidate, Decision};
 use crate::epoch::{evidence, history};
-use crate::member::{Call, Departure, Member, Offer, Removal, Tenure};
+use crate::member::{Call, Departure, Member, Offer, Removal, Sanction, Tenure};
 use crate::registry::{Phase, Registry};
 use crate::state::Damage;
 
@@ -150,10 +150,11 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let next_version = next_version(registry);
     for id in called {
         let member = &mut registry[id];
-        // A member chooses when a rekeying happens. It could otherwise answer only those and never be removed, or
-        // swap another's node key at a moment for which that operator is not ready.
+        // A member chooses when a rekeying happens. It could otherwise answer only those and never be removed.
         if !rekeys_only {
             count_attendance(member);
+        }
+        if moves_node(member, rekeys_only) {
             member.move_node();
         }
         member.call = None;
@@ -193,6 +194,18 @@ pub fn open_next_epoch(
     Ok(Content::Close { next, next_version })
 }
 
+/// Whether a called member's waiting node key and address take effect at this close.
+///
+/// A seat needs one node that has both its keys. So it moves to a new node key only with that key's answer, which
+/// brings the voting key, and otherwise keeps both old keys and the address of the node that has them.
+fn moves_node(member: &Member, rekeys_only: bool) -> bool {
+    match (member.seat, member.next_node_key) {
+        (None, _) => true,
+        (Some(_), Some(_)) => member.offer().is_some(),
+        (Some(_), None) => !rekeys_only,
+    }
+}
+
 fn candidate(member: &Member) -> Candidate {
     let (frozen, answered) = (member.frozen(), member.offer().is_some());
     Candidate {
@@ -200,7 +213,6 @@ fn candidate(member: &Member) -> Candidate {
         wants: frozen.map_or(member.stake(), |request| request.stake),
         answered,
         expelled: member.evicted || (member.removal == Some(Removal::Due) && !answered),
-        waited_for_newcomers: frozen.is_some_and(|request| request.waited_for_newcomers),
         waited_for_members: frozen.map_or(0, |request| request.waited_for_members),
     }
 }
@@ -223,8 +235,10 @@ fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
     // The governors' decision holds even if the member's own leave took the seat first, and against anything
     // that it has asked for since the roll call opened.
     if seat.is_none() && member.removal.is_some() && member.offer().is_none() {
-        member.set_ceiling(Stake(0));
-        member.asked = None;
+        member.remove();
+    }
+    if member.sanction == Some(Sanction::Capped) {
+        member.cap();
     }
     if seat.is_none() {
         (member.absences, member.removal) = (0, None);

@@ -19,7 +19,6 @@ pub struct Candidate {
     pub answered: bool,
     /// Evicted on evidence, or removed by the governors and still absent.
     pub expelled: bool,
-    pub waited_for_newcomers: bool,
     /// At how many closes its leave or cut has waited for absent members.
     pub waited_for_members: u32,
 }
@@ -67,7 +66,7 @@ pub fn seat(candidates: &[Candidate], patience: u32) -> Vec<Decision> {
         };
         decision.waits_for = if cut == total {
             Some(Wait::Successor)
-        } else if new_stake_missing && !candidate.waited_for_newcomers {
+        } else if new_stake_missing {
             Some(Wait::AbsentNewcomers)
         } else if candidate.answered && too_many_absent {
             Some(Wait::AbsentMembers)
@@ -99,14 +98,14 @@ fn before_cuts(candidate: &Candidate) -> Decision {
     Decision { stake, waits_for }
 }
 
-/// Whether the joins and rises that went unanswered are over a twentieth of the committee that was asked for.
-/// They may have been meant to replace a leaver, whose leave would otherwise raise the Byzantine share.
+/// Whether any join or rise went unanswered. It may have been meant to replace a leaver, whose leave would then raise
+/// the Byzantine share.
+///
+/// No amount is too small, no wait too long and no absent leaver exempt. Byzantine members may hold just under a third,
+/// and whoever delays messages decides who is absent, so any allowance would take them past it. The governors end the
+/// wait by cancelling the request.
 fn is_new_stake_missing(candidates: &[Candidate]) -> bool {
-    let staying = || candidates.iter().filter(|candidate| !candidate.expelled);
-    let added = |candidate: &Candidate| Stake(candidate.wants.0.saturating_sub(candidate.stake.0));
-    let missing = sum(staying().filter(|candidate| !candidate.answered).map(added));
-    let intended = sum(staying().map(|candidate| candidate.wants));
-    20 * missing > intended
+    candidates.iter().any(|c| !c.expelled && !c.answered && c.wants > c.stake)
 }
 
 fn sum(stakes: impl Iterator<Item = Stake>) -> u128 {
@@ -127,7 +126,6 @@ mod tests {
             wants: Stake(wants),
             answered,
             expelled: false,
-            waited_for_newcomers: false,
             waited_for_members: 0,
         }
     }
@@ -145,21 +143,21 @@ mod tests {
     }
 
     #[test]
-    fn a_leave_waits_once_for_newcomers_of_over_a_twentieth() {
-        let [leaver, absent] = [candidate(50, 0, true), candidate(0, 5, false)];
-        assert_eq!(wait(&[leaver, absent, candidate(95, 95, true)]), None);
-        assert_eq!(wait(&[leaver, absent, candidate(94, 94, true)]), Some(Wait::AbsentNewcomers));
-        assert_eq!(
-            wait(&[Candidate { waited_for_newcomers: true, ..leaver }, absent, candidate(94, 94, true)]),
-            None
-        );
+    fn a_leave_waits_for_any_absent_newcomer_however_long_it_has_waited() {
+        let others = [candidate(0, 1, false), candidate(1000, 1000, true)];
+        let overdue = Candidate { waited_for_members: PATIENCE, ..candidate(50, 0, true) };
+        for leaver in [candidate(50, 0, true), candidate(50, 49, true), candidate(50, 0, false), overdue] {
+            assert_eq!(wait(&[leaver, others[0], others[1]]), Some(Wait::AbsentNewcomers));
+            assert_eq!(wait(&[leaver, candidate(0, 1, true), others[1]]), None);
+        }
     }
 
     #[test]
-    fn an_unanswered_rise_counts_as_a_newcomer_with_the_stake_that_it_adds() {
-        let [leaver, absent] = [candidate(50, 0, true), candidate(3, 8, false)];
-        assert_eq!(wait(&[leaver, absent, candidate(92, 92, true)]), None);
-        assert_eq!(wait(&[leaver, absent, candidate(91, 91, true)]), Some(Wait::AbsentNewcomers));
+    fn an_unanswered_rise_counts_as_a_newcomer_unless_its_member_is_expelled() {
+        let [leaver, absent, rest] =
+            [candidate(50, 0, true), candidate(3, 4, false), candidate(92, 92, true)];
+        assert_eq!(wait(&[leaver, absent, rest]), Some(Wait::AbsentNewcomers));
+        assert_eq!(wait(&[leaver, Candidate { expelled: true, ..absent }, rest]), None);
     }
 
     #[test]
@@ -192,24 +190,42 @@ mod tests {
             prop::option::of(stake()),
             prop::bool::weighted(0.8),
             prop::bool::weighted(0.1),
-            any::<bool>(),
             0..=PATIENCE,
         );
-        let one =
-            one.prop_map(|(stake, wants, answered, expelled, waited_for_newcomers, waited_for_members)| {
-                Candidate {
-                    waited_for_members,
-                    expelled,
-                    waited_for_newcomers,
-                    ..candidate(stake, wants.unwrap_or(stake), answered)
-                }
-            });
+        let one = one.prop_map(|(stake, wants, answered, expelled, waited_for_members)| Candidate {
+            waited_for_members,
+            expelled,
+            ..candidate(stake, wants.unwrap_or(stake), answered)
+        });
         prop::collection::vec(one, 1..12)
             .prop_filter("one sits", |all| all.iter().any(|c| c.stake > Stake(0)))
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        /// The Byzantine members ask for nothing, and choose who is absent from each of several roll calls.
+        #[test]
+        fn absences_take_the_byzantine_share_no_higher_than_it_was_or_than_was_asked_for(
+            byzantine in 1..100u64,
+            honest in prop::collection::vec((prop_oneof![Just(0), 1..100u64], prop_oneof![Just(0), 1..100u64]), 1..8),
+            absences in prop::collection::vec(any::<u8>(), 1..12),
+        ) {
+            let first = std::iter::once((byzantine, byzantine)).chain(honest);
+            let mut members: Vec<_> = first.map(|(stake, wants)| candidate(stake, wants, true)).collect();
+            let least = sum(members.iter().map(|c| c.stake)).min(sum(members.iter().map(|c| c.wants)));
+            for absent in absences {
+                for (index, member) in members.iter_mut().enumerate() {
+                    member.answered = absent >> index & 1 == 0;
+                }
+                let decisions = seat(&members, PATIENCE);
+                for (member, decision) in members.iter_mut().zip(decisions) {
+                    member.stake = decision.stake;
+                    member.waited_for_members += u32::from(decision.waits_for == Some(Wait::AbsentMembers));
+                }
+                prop_assert!(sum(members.iter().map(|c| c.stake)) >= least);
+            }
+        }
 
         #[test]
         fn seating_keeps_its_promises(candidates in candidates()) {

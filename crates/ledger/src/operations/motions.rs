@@ -8,10 +8,10 @@ use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Time};
 
 use crate::context::{ExecutionContext, Verdict, require};
-use crate::epoch::{history, roll_call};
+use crate::epoch::{evidence, history, roll_call};
 use crate::limits::{APPROVAL_LIFETIME, MAX_MEMBERS, MAX_OPEN_APPROVALS};
 use crate::member::{Member, Removal};
-use crate::operations::keys;
+use crate::operations::{keys, stake};
 use crate::registry::{Approval, Governor, MotionText, Phase, Registry};
 use crate::{OpenMotion, Rules};
 
@@ -31,7 +31,7 @@ pub fn approve(
 
     let approvals = 1 + registry.governors.iter().filter(|governor| approves(governor)).count() as u32;
     if approvals >= approvals_needed(registry, &motion) {
-        return Ok(enact(context.edit(), digest, motion));
+        return Ok(enact(context, digest, motion));
     }
     let open = registry.governors[by].approvals.iter().filter(|approval| is_live(approval)).count();
     require(open < MAX_OPEN_APPROVALS, Refusal::TooMany)?;
@@ -105,7 +105,12 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
             let replaced = registry.governors.get(governor.0 as usize).map(|governor| governor.key);
             return Domain::MOTION.digest(&(motion, replaced));
         }
-        Motion::SetCeiling { member, .. } => registry.member(*member).map(|member| member.ceiling_revision),
+        Motion::SetCeiling { member, .. } | Motion::CancelJoin { member } => {
+            registry.member(*member).map(|member| member.ceiling_revision)
+        }
+        Motion::Evict { member } | Motion::Acquit { member } => {
+            registry.member(*member).map(|member| member.acquitted_in.0)
+        }
         Motion::SetQuota { member, .. } => registry.member(*member).map(|member| member.quota_revision),
         Motion::AllowVersion { .. } => Some(registry.header.version_revision),
         Motion::SetCurrency { currency, .. } => {
@@ -184,6 +189,15 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             require(registry.header.history.archive(location).is_some(), Refusal::AlreadyApproved)
         }
         Motion::WaiveHistory { first, last } => history::may_waive(registry, *first, *last),
+        Motion::CancelJoin { member } => {
+            let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
+            // It needs no open request, or a member could withdraw its own before each approval, and ask again.
+            require(!member.evicted, Refusal::Evicted)?;
+            require(member.sanction.is_none(), Refusal::AlreadyApproved)
+        }
+        Motion::Evict { member } | Motion::Acquit { member } => {
+            require(registry.member(*member).ok_or(Refusal::UnknownMember)?.accused, Refusal::NotAccused)
+        }
     }
 }
 
@@ -206,7 +220,9 @@ fn drop_approvals(registry: &mut Registry, digest: Hash) {
     }
 }
 
-fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
+fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcome {
+    let unbonded_at = context.unbonded_at();
+    let registry = context.edit();
     registry.add_enacted(digest);
     drop_approvals(registry, digest);
     match motion {
@@ -224,7 +240,10 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
             void_replacements(registry, governor);
             registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
         }
-        Motion::SetCeiling { member, ceiling } => registry[member].set_ceiling(ceiling),
+        Motion::SetCeiling { member, ceiling } => {
+            registry[member].set_ceiling(ceiling);
+            registry[member].sanction = None;
+        }
         Motion::SetQuota { member, quota } => {
             registry[member].quota = quota;
             registry[member].quota_revision += 1;
@@ -242,6 +261,9 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
         Motion::FreezeMember { member, freeze } => registry.freeze_member(member, freeze),
         Motion::SetRules(change) => {
             let rules = latest_rules(registry).changed(change).expect("it has just been checked");
+            if rules.unbonding_seconds > latest_rules(registry).unbonding_seconds {
+                registry.exempt_leavers();
+            }
             registry.header.next_rules = Some(rules);
             registry.header.rules_revision += 1;
         }
@@ -249,6 +271,9 @@ fn enact(registry: &mut Registry, digest: Hash, motion: Motion) -> Outcome {
         Motion::AddArchive { location } => history::add_archive(registry, &location),
         Motion::DropArchive { location } => history::drop_archive(registry, &location),
         Motion::WaiveHistory { first, last } => history::waive(registry, first, last),
+        Motion::CancelJoin { member } => stake::cancel_join(&mut registry[member], unbonded_at),
+        Motion::Evict { member } => evidence::convict(registry, member),
+        Motion::Acquit { member } => evidence::acquit(registry, member),
     }
     Outcome::Done
 }

@@ -16,8 +16,13 @@ pub fn set_address(context: &mut ExecutionContext, id: MemberId, address: String
 pub fn rotate_key(context: &mut ExecutionContext, id: MemberId, key: PublicKey) -> Verdict {
     let member = &context.registry[id];
     let is_own = member.node_key == key || member.next_node_key == Some(key);
+    let changes_answerer = key != member.answering_key();
     require(is_own || !context.registry.uses_node_key(key), Refusal::KeyInUse)?;
     let member = &mut context.edit()[id];
+    if let Some(call) = member.call.as_mut().filter(|_| changes_answerer) {
+        // The voting key that was offered is on a node to which the seat will not go.
+        call.offer = None;
+    }
     member.next_node_key = Some(key).filter(|key| *key != member.node_key);
     move_unless_named(member)
 }
@@ -36,11 +41,7 @@ pub fn remove_observer(context: &mut ExecutionContext, id: MemberId, key: Public
 }
 
 /// Applies a pending key or address at once, unless the member is seated or has been called in a roll call.
-/// In those cases it waits for the close.
-///
-/// A committee fixes its node keys for the whole epoch. And if a called newcomer's key changed, an answer
-/// that it had signed with the old key could never be logged, so validators that hold the answer would wait
-/// for it for ever and never ask to close the epoch.
+/// In those cases it waits for a close, since a committee fixes its node keys for the whole epoch.
 fn move_unless_named(member: &mut Member) -> Verdict {
     if member.seat.is_none() && member.call.is_none() {
         member.move_node();

@@ -3,11 +3,11 @@
 //! These are an operator's requests and not payments, so no freeze stops them.
 
 use epochal_protocol::limits::MAX_SEATS;
-use epochal_protocol::{Account, AccountId, MemberId, Outcome, Refusal, Stake};
+use epochal_protocol::{Account, AccountId, MemberId, Outcome, Refusal, Stake, Time};
 
 use crate::Unbonding;
 use crate::context::{ExecutionContext, Failure, Verdict, require};
-use crate::member::{Member, MembershipRequest};
+use crate::member::{Member, MembershipRequest, Sanction};
 use crate::operations::accounts;
 
 /// Asks to sit with `stake` from the next epoch, and takes whatever the bond lacks from the account `from`.
@@ -40,8 +40,17 @@ pub fn leave(context: &mut ExecutionContext, id: MemberId) -> Verdict {
     Ok(Outcome::Done)
 }
 
+/// Cancels the member's join or rise, for the governors. What it had bonded for that unbonds until `until`.
+pub fn cancel_join(member: &mut Member, until: Time) {
+    member.sanction = Some(Sanction::Capped);
+    member.set_ceiling(member.stake());
+    member.cap();
+    member.settle_bond(until);
+}
+
 /// Pays out the stake whose unbonding period has ended.
 pub fn withdraw(context: &mut ExecutionContext, id: MemberId, to: AccountId) -> Verdict {
+    require(!context.registry[id].accused, Refusal::BondFrozen)?;
     let now = context.time;
     let is_free = |parcel: &Unbonding| parcel.until <= now;
     let amount =

@@ -52,8 +52,9 @@ fn a_leaver_answers_for_its_epoch_exactly_until_it_can_withdraw() {
     (2..4).for_each(|id| net.does(operator(id), Operation::Leave));
     net.hand_over_without(&[]);
     let until = net.member(3).unbonding[0].until;
-    net.now = Time(until.0 - 2);
+    net.now = Time(until.0 - 4);
     net.does(node(0), accuse(2, 1));
+    net.enact(Motion::Evict { member: MemberId(2) });
     let too_late = signed(&key(node(0)), node(0), 0, &accuse(3, 1));
     let withdrawal =
         signed(&key(operator(3)), operator(3), 1, &Operation::Withdraw { account: AccountId(3) });
@@ -70,4 +71,47 @@ fn a_committee_evicted_whole_sits_on_until_there_is_a_successor() {
     net.newcomer(5);
     net.hand_over_without(&[]);
     assert_eq!(net.seats(), [(2, 5)]);
+}
+
+#[test]
+fn evidence_against_a_retired_key_freezes_the_deposit_and_moves_no_voting_power() {
+    let mut net = Net::new(&[10; 4]);
+    net.does(operator(3), set_stake(6, 3));
+    net.hand_over_without(&[]);
+    net.does(node(0), accuse(3, 1));
+    assert_eq!(net.try_send(node(1), accuse(3, 1)), Err(Skip::Moot));
+    net.does(operator(3), set_stake(8, 3));
+    net.hand_over_without(&[]);
+    assert_eq!((net.seats()[3], net.ledger.forfeited(), net.member(3).accused), ((3, 8), 0, true));
+
+    net.wait(RULES_SECONDS[2]);
+    net.refuses(operator(3), Operation::Withdraw { account: AccountId(3) }, Refusal::BondFrozen);
+    net.enact(Motion::Acquit { member: MemberId(3) });
+    net.does(operator(3), Operation::Withdraw { account: AccountId(3) });
+}
+
+#[test]
+fn an_acquittal_covers_every_key_that_has_retired_and_no_other() {
+    let mut net = Net::new(&[10; 4]);
+    let [evict, acquit] = [Motion::Evict { member: MemberId(3) }, Motion::Acquit { member: MemberId(3) }];
+    net.refuses(governor(0), Operation::Approve(evict.clone()), Refusal::NotAccused);
+    (0..2).for_each(|_| net.hand_over_without(&[]));
+    net.does(node(0), accuse(3, 1));
+    assert_eq!(net.send(governor(0), Operation::Approve(evict.clone())), Outcome::Approvals(1));
+    assert_eq!(net.enact(acquit), Outcome::Done);
+    (1..=2).for_each(|epoch| assert_eq!(net.try_send(node(0), accuse(3, epoch)), Err(Skip::Moot)));
+
+    net.hand_over_without(&[]);
+    net.does(node(0), accuse(3, 3));
+    assert_eq!(net.enact(evict), Outcome::Done, "the approval from before the acquittal does not count");
+    net.hand_over_without(&[]);
+    assert_eq!((net.seats().len(), net.ledger.forfeited()), (3, 10));
+}
+
+#[test]
+fn a_key_that_an_absent_member_still_sits_with_has_not_retired() {
+    let mut net = Net::new(&[10; 4]);
+    net.hand_over_without(&[3]);
+    net.does(node(0), accuse(3, 1));
+    assert!(net.member(3).evicted);
 }

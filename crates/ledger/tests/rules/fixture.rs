@@ -265,12 +265,18 @@ impl Net {
         self.does(node(member), offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1));
     }
 
+    /// Answers with the node key of this name.
+    pub fn answer_with(&mut self, name: impl ToString, member: u32) -> Result<Outcome, Skip> {
+        let answer = offer(self.epoch, voting_secret(member, self.epoch.0).public(), 1);
+        self.send_with(&key(name), node(member), answer)
+    }
+
     /// Ends the open roll call, with answers from all who were called but the absent.
     pub fn close_without(&mut self, absent: &[u32]) {
         let RollCall { epoch, called, answered, .. } = self.ledger.committed().roll_call().unwrap();
         called.difference(&answered).filter(|id| !absent.contains(&id.0)).for_each(|id| self.answer(id.0));
         for (member, _) in self.seats() {
-            if self.epoch == epoch {
+            if self.epoch == epoch && self.member(member).node_key == key(node(member)).public() {
                 self.does(node(member), Operation::Close { epoch });
             }
         }

@@ -115,18 +115,57 @@ fn joins_leaves_and_restakes_apply_together_if_asked_before_the_roll_call() {
 }
 
 #[test]
-fn leaves_wait_once_for_absent_newcomers_who_wait_until_they_answer() {
+fn leaves_wait_for_absent_newcomers_who_wait_until_they_answer() {
+    let mut net = Net::new(&[10; 4]);
+    let newcomer = net.newcomer(2);
+    net.does(operator(0), Leave);
+    for absent in [&[newcomer][..], &[newcomer, 0]].repeat(5) {
+        net.hand_over_without(absent);
+        assert_eq!(waiting(&net, 0), Some((Change::Leave, Wait::AbsentNewcomers)));
+        assert_eq!(waiting(&net, newcomer), Some((Change::Join(Stake(2)), Wait::OwnAnswer)));
+    }
+    net.hand_over_without(&[]);
+    assert_eq!((net.seats(), waiting(&net, newcomer)), (vec![(1, 10), (2, 10), (3, 10), (4, 2)], None));
+}
+
+fn cancel_join(member: u32) -> Motion {
+    Motion::CancelJoin { member: MemberId(member) }
+}
+
+#[test]
+fn the_governors_free_a_leaver_by_cancelling_an_absent_newcomer_even_in_an_open_roll_call() {
     let mut net = Net::new(&[10; 4]);
     let newcomer = net.newcomer(10);
     net.does(operator(0), Leave);
-    net.hand_over_without(&[newcomer]);
-    assert_eq!(waiting(&net, 0), Some((Change::Leave, Wait::AbsentNewcomers)));
-    net.does(operator(0), Leave);
-    net.hand_over_without(&[newcomer]);
-    assert_eq!(waiting(&net, newcomer), Some((Change::Join(Stake(10)), Wait::OwnAnswer)));
+    net.open_roll_call();
+    assert_eq!(net.enact(cancel_join(newcomer)), Outcome::Done);
+    net.refuses(governor(2), Approve(cancel_join(newcomer)), Refusal::AlreadyApproved);
+    net.refuses(operator(newcomer), set_stake(10, 0), Refusal::StakeAboveCeiling);
+    let cancelled = net.member(newcomer);
+    assert_eq!((cancelled.asked, cancelled.bond, cancelled.unbonding[0].amount), (None, 0, 10));
+    net.close_without(&[newcomer]);
     assert_eq!(net.seats(), [(1, 10), (2, 10), (3, 10)]);
+}
+
+/// It would otherwise cut its stake by one at one close, and ask for it back and stay away at the next.
+#[test]
+fn a_member_whose_rise_was_cancelled_can_hold_up_no_leave_again() {
+    let mut net = Net::new(&[10, 10, 100, 100]);
+    net.enact(cancel_join(1));
+    net.does(operator(1), set_stake(9, 1));
+    net.open_roll_call();
+    net.does(operator(1), set_stake(10, 1));
+    net.close_without(&[]);
+    assert_eq!((net.member(1).ceiling, waiting(&net, 1)), (Stake(9), None));
+    net.refuses(operator(1), set_stake(10, 1), Refusal::StakeAboveCeiling);
+    net.does(operator(0), Leave);
+    net.hand_over_without(&[1]);
+    assert_eq!(net.seats(), [(1, 9), (2, 100), (3, 100)]);
+
+    net.enact(Motion::SetCeiling { member: MemberId(1), ceiling: Stake(20) });
     net.hand_over_without(&[]);
-    assert_eq!((net.seats().len(), waiting(&net, newcomer)), (4, None));
+    net.does(operator(1), set_stake(20, 1));
+    assert_eq!(net.enact(cancel_join(1)), Outcome::Done);
 }
 
 #[test]

@@ -22,17 +22,29 @@ fn a_rekeying_close_renews_the_voting_keys_and_changes_nothing_else() {
     let mut net = Net::new(&[10; 4]);
     let newcomer = net.newcomer(10);
     net.does(operator(0), Leave);
-    net.does(operator(1), Operation::rotate_node_key(MemberId(1), &key("next")));
+    net.does(operator(1), SetAddress { address: "elsewhere:1".into() });
     rekey(&mut net, 0, &[3]);
 
     let keys: Vec<_> = net.checkpoint().unwrap().next.iter().map(|seat| seat.voting_key).collect();
     assert_eq!(keys, [(0, 1), (1, 1), (2, 1), (3, 0)].map(|(id, epoch)| voting_secret(id, epoch).public()));
     assert_eq!((net.member(0).asked, net.member(0).unbonding), (Some(Change::Leave), vec![]));
     assert_eq!(net.member(newcomer).stake, None);
-    assert_eq!((net.member(1).node_key, net.member(3).absences), (key(node(1)).public(), 0));
+    assert_eq!((&*net.member(1).address, net.member(3).absences), ("bank1:7000", 0));
 
     net.hand_over_without(&[]);
     assert_eq!(net.seats(), [(1, 10), (2, 10), (3, 10), (4, 10)]);
+}
+
+#[test]
+fn a_waiting_node_key_alone_asks_for_a_rekeying_and_takes_the_seat_by_its_answer() {
+    let mut net = Net::new(&[10; 4]);
+    (0..2).for_each(|id| net.does(operator(id), Operation::rotate_node_key(MemberId(id), &key(id))));
+    net.wait(REKEY_SECONDS);
+    assert_eq!(ask(&mut net, 0), Err(Skip::WrongKey));
+    assert_eq!(net.send_with(&key(0), node(0), RequestRekey { epoch: net.epoch }), Ok(Outcome::Done));
+    assert_eq!(net.answer_with(0, 0), Ok(Outcome::Done));
+    net.close_without(&[1]);
+    assert_eq!([0, 1].map(|id| net.member(id).node_key), [key(0).public(), key(node(1)).public()]);
 }
 
 #[test]

@@ -115,6 +115,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ),
         ("collect", Message::Collect),
         ("backlog", Message::Backlog { epoch, view }),
+        ("roll_call", Message::RollCall { epoch, position: Position(9) }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),
         ("checkpoint-share", Message::CheckpointShare { digest: hash(52), share, commit_proof: qc.clone() }),

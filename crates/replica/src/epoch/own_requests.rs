@@ -21,6 +21,8 @@ const RESEND_PERIOD: Duration = Duration::from_millis(1000);
 pub(crate) struct OwnRequests {
     /// The member whose validator this node is. An observer has none, and says nothing.
     member: Option<MemberId>,
+    /// The member for which it answers roll calls. While a new node key waits, only the node with that key has one.
+    answers_for: Option<MemberId>,
     uncommitted: Vec<Request>,
     sent_to: Option<Leader>,
     next_resend: Time,
@@ -42,6 +44,15 @@ fn is_answer(request: &Request) -> bool {
 impl OwnRequests {
     pub fn member(&self) -> Option<MemberId> {
         self.member
+    }
+
+    pub fn answers_for(&self) -> Option<MemberId> {
+        self.answers_for
+    }
+
+    /// Whether this node has anything to say on the log.
+    pub fn has_member(&self) -> bool {
+        self.member.or(self.answers_for).is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,6 +79,7 @@ impl OwnRequests {
         let ours =
             ledger.contacts().into_iter().find(|contact| contact.node_key == cx.me && !contact.observer);
         (self.member, self.is_stale) = (ours.map(|contact| contact.member), true);
+        self.answers_for = ledger.answered_for_by(cx.me);
     }
 
     /// If the ledger or what is `vouchable` has changed, drops the requests that are of no more use or no longer true,
@@ -123,11 +135,12 @@ impl OwnRequests {
         (checked >= closed_at).then_some(Operation::VouchArchives { epoch, revision })
     }
 
-    /// For a node that has no voting key. If it has a seat, it asks for a rekeying close as soon as the ledger allows one.
+    /// For a node that has no voting key. If it has a seat, or the node key that waits for one, it asks for a rekeying
+    /// close as soon as the ledger allows one.
     pub fn ask_for_rekeying(&mut self, cx: &Context, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
         if !self.has_asked_for_rekeying
-            && self.member.is_some_and(|member| ledger.allows_rekey(member, epoch))
+            && self.answers_for.is_some_and(|member| ledger.allows_rekey(member, epoch))
         {
             self.has_asked_for_rekeying = true;
             self.sign(cx, &Operation::RequestRekey { epoch }, out);
@@ -136,7 +149,7 @@ impl OwnRequests {
 
     /// Adds a request in this node's name.
     pub fn sign(&mut self, cx: &Context, operation: &Operation, out: &mut Outbox) {
-        let Some(member) = self.member else { return };
+        let Some(member) = self.member.or(self.answers_for) else { return };
         let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
         let request = Request::sign(cx.committee.network(), &cx.node_key, id, operation);
         self.add(request.expect("a node may say this"), cx.now, out);

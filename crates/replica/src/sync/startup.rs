@@ -80,6 +80,11 @@ impl Startup {
         }
     }
 
+    /// Whether it has caught up with a quorum since it started, even if it has fallen behind again.
+    pub fn is_awake(&self) -> bool {
+        matches!(self.stage, Stage::Awake)
+    }
+
     /// We have answered a roll call, with a fresh key unless we had answered it before a restart.
     pub fn on_answered(&mut self, fresh_key: Option<VotingKey>) {
         self.fresh_key = fresh_key.or(self.fresh_key);

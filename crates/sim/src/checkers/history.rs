@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, CommitProof, Content, Entry, Epoch, Hash, LedgerHead, MemberId,
-    Operation, Position, QuorumSignature, RequestId, Seat, Sender, Stake,
+    CertifiedCheckpoint, Checkpoint, CommitProof, Content, Entry, Epoch, Hash, LedgerHead, MemberId, Motion,
+    Operation, Outcome, Position, QuorumSignature, RequestId, Seat, Sender, Stake,
 };
 
 use epochal_replica::{Committed, Task};
@@ -26,6 +26,8 @@ pub struct History {
     pub(crate) money: Money,
     seating: Seating,
     accused: BTreeSet<MemberId>,
+    /// Those of the accused whose key still sat, or whom the governors then evicted.
+    evicted: BTreeSet<MemberId>,
     /// For each epoch from 0, where it closed and whom it seated.
     closes: Vec<(Position, Vec<Seat>)>,
     /// For each epoch from 0.
@@ -44,6 +46,7 @@ impl History {
             money,
             seating: Seating::default(),
             accused: BTreeSet::new(),
+            evicted: BTreeSet::new(),
             recoveries: Vec::new(),
             closes: vec![(genesis.ledger_head.position, genesis.next.clone())],
             checkpoints: vec![Arc::new(CertifiedCheckpoint {
@@ -109,6 +112,11 @@ impl History {
         member.is_some_and(|member| self.accused.contains(&member))
     }
 
+    /// Whether this member has been evicted, by evidence against a key that sat or by the governors.
+    pub fn was_evicted(&self, member: Option<MemberId>) -> bool {
+        member.is_some_and(|member| self.evicted.contains(&member))
+    }
+
     /// Checks a storage task. All that a replica takes to be final passes through one on its way to the disk.
     pub(crate) fn observe(&mut self, task: &Task) -> Verdict {
         match task {
@@ -142,7 +150,7 @@ impl History {
         ensure!(in_order, OneLog, "time runs backwards at {at}");
 
         let sitting = &self.closes.last().expect("genesis is one").1;
-        self.seating.follow(entry, sitting, &self.accused)?;
+        self.seating.follow(entry, sitting, &self.evicted)?;
         match &entry.content {
             Content::Request { request, outcome } => {
                 let id = request.id();
@@ -152,6 +160,18 @@ impl History {
                     let seats = self.closes.iter().flat_map(|(_, seats)| seats);
                     self.accused
                         .extend(seats.filter(|seat| seat.voting_key == evidence.key).map(|seat| seat.member));
+                    let convicted = sitting.iter().filter(|seat| seat.voting_key == evidence.key);
+                    self.evicted.extend(convicted.map(|seat| seat.member));
+                }
+                if let (Operation::Approve(Motion::Evict { member }), Outcome::Done) =
+                    (request.operation(), outcome)
+                {
+                    ensure!(
+                        self.accused.contains(&member),
+                        Committees,
+                        "member {member} is evicted on no evidence"
+                    );
+                    self.evicted.insert(member);
                 }
                 if let (Sender::Client(payer), Operation::Transfers { all_or_nothing, transfers }) =
                     (id.sender, request.operation())

@@ -57,8 +57,9 @@ impl FaultPhase {
     pub fn heal_everyone(&mut self, world: &mut World) -> Verdict {
         world.clear_faults();
         let originals = world.originals().into_iter();
-        let everyone: BTreeSet<_> =
-            originals.filter(|&id| !world.history.was_accused(world.owner(id))).collect();
+        let everyone: BTreeSet<_> = originals
+            .filter(|&id| !world.history.was_evicted(world.owner(id)) && !world.is_replaced(id))
+            .collect();
         for id in world.machines() {
             world.machines[id].liar = None;
             world.attack(id, &[]);
@@ -68,8 +69,8 @@ impl FaultPhase {
         let payment = world.pay(None);
         keep_up(world, &everyone, "a last transfer is saved", |world| world.saved(payment).is_some())?;
         for &id in &everyone {
-            // Old evidence may yet come to light, and then the accused is shown the door.
-            let gone = |world: &World| world.history.was_accused(world.owner(id));
+            // Evidence may yet come to light, and then the culprit is shown the door.
+            let gone = |world: &World| world.history.was_evicted(world.owner(id));
             if world.owner(id).is_some() {
                 let op = world.look_up(payment, Some(id));
                 keep_up(world, &everyone, &format!("m{id} serves it"), |world| {

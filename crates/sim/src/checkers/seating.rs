@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_ledger::Rules;
-use epochal_protocol::{Content, Entry, MemberId, Operation, Outcome, Seat, Sender, VotingKey};
+use epochal_protocol::{
+    Content, Entry, MemberId, Motion, Operation, Outcome, PublicKey, Seat, Sender, VotingKey,
+};
 
 use crate::Verdict;
 
@@ -14,6 +16,10 @@ pub struct Seating {
     asked: BTreeMap<MemberId, u64>,
     /// For each change that the last close put off: the stake, and how many closes in a row have put it off.
     put_off: BTreeMap<MemberId, (u64, u32)>,
+    /// The node key that each member last asked for, which alone may answer for it.
+    node_keys: BTreeMap<MemberId, PublicKey>,
+    /// Those whose join or rise the governors have cancelled, and that may ask for no more than they have.
+    capped: BTreeSet<MemberId>,
     open: Option<RollCall>,
     /// Whether a validator asked for this epoch's close, which then changes no stake and makes no leave older.
     rekeys_only: bool,
@@ -25,17 +31,20 @@ struct RollCall {
     frozen: BTreeMap<MemberId, u64>,
     /// How many closes have put off each frozen change.
     waited: BTreeMap<MemberId, u32>,
-    answers: BTreeMap<MemberId, VotingKey>,
+    /// The voting key that each offered, and the node that has it.
+    answers: BTreeMap<MemberId, (VotingKey, PublicKey)>,
+    /// Those that answered, and then asked for another node key.
+    voided: BTreeSet<MemberId>,
     said_close: BTreeSet<MemberId>,
 }
 
 impl Seating {
     /// Takes the next entry of the log, and checks it if it closes an epoch.
-    pub fn follow(&mut self, entry: &Entry, sitting: &[Seat], accused: &BTreeSet<MemberId>) -> Verdict {
+    pub fn follow(&mut self, entry: &Entry, sitting: &[Seat], evicted: &BTreeSet<MemberId>) -> Verdict {
         let epoch = entry.epoch;
         match &entry.content {
             Content::Request { request, outcome: Outcome::Done | Outcome::Moved(_) } => {
-                self.note(request.id().sender, request.operation())
+                self.note(request.id().sender, request.key(), request.operation(), sitting)?
             }
             Content::Request { .. } | Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::RollCall => {
@@ -44,8 +53,13 @@ impl Seating {
                 let unchanged =
                     self.put_off.iter().filter(|(member, (stake, _))| frozen.get(member) == Some(stake));
                 let waited = unchanged.map(|(&member, &(_, closes))| (member, closes)).collect();
-                self.open =
-                    Some(RollCall { frozen, waited, answers: BTreeMap::new(), said_close: BTreeSet::new() });
+                self.open = Some(RollCall {
+                    frozen,
+                    waited,
+                    answers: BTreeMap::new(),
+                    voided: BTreeSet::new(),
+                    said_close: BTreeSet::new(),
+                });
             }
             Content::DisasterRecovery => {
                 (self.open, self.rekeys_only, self.is_recovering) = (None, false, true)
@@ -65,7 +79,7 @@ impl Seating {
             Content::Close { next, .. } => {
                 let call =
                     self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
-                if let Some(flaw) = call.flaw(sitting, next, accused) {
+                if let Some(flaw) = call.flaw(sitting, next, evicted) {
                     return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
                 }
                 if std::mem::take(&mut self.rekeys_only) {
@@ -74,13 +88,16 @@ impl Seating {
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
                 self.put_off =
                     unmet.map(|(&member, &stake)| (member, (stake, call.waited(member) + 1))).collect();
+                self.asked.retain(|member, stake| {
+                    !self.capped.contains(member) || *stake < stake_of(next, *member)
+                });
                 self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
             }
         }
         Ok(())
     }
 
-    fn note(&mut self, sender: Sender, operation: Operation) {
+    fn note(&mut self, sender: Sender, signer: PublicKey, operation: Operation, sitting: &[Seat]) -> Verdict {
         match (sender, operation, &mut self.open) {
             (Sender::Operator(member), Operation::SetStake { stake, .. }, _) => {
                 self.asked.insert(member, stake.0);
@@ -90,13 +107,34 @@ impl Seating {
             }
             (_, Operation::RequestRekey { .. }, _) => self.rekeys_only = true,
             (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
-                call.answers.insert(member, key);
+                let may_answer = self.node_keys.get(&member).is_none_or(|&named| named == signer);
+                ensure!(may_answer, Committees, "a replaced node key answered for member {member}");
+                call.answers.insert(member, (key, signer));
+            }
+            (Sender::Operator(member), Operation::RotateNodeKey { key, .. }, open) => {
+                self.node_keys.insert(member, key);
+                if let Some(call) = open
+                    && call.answers.get(&member).is_some_and(|&(_, node)| node != key)
+                {
+                    call.answers.remove(&member);
+                    call.voided.insert(member);
+                }
+            }
+            (_, Operation::Approve(Motion::CancelJoin { member }), open) => {
+                self.capped.insert(member);
+                for wishes in open.iter_mut().map(|call| &mut call.frozen).chain([&mut self.asked]) {
+                    wishes.retain(|&of, stake| of != member || *stake <= stake_of(sitting, member));
+                }
+            }
+            (_, Operation::Approve(Motion::SetCeiling { member, .. }), _) => {
+                self.capped.remove(&member);
             }
             (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
                 call.said_close.insert(member);
             }
             _ => {}
         }
+        Ok(())
     }
 }
 
@@ -105,7 +143,7 @@ impl RollCall {
         self.waited.get(&member).copied().unwrap_or(0)
     }
 
-    fn flaw(&self, sitting: &[Seat], next: &[Seat], accused: &BTreeSet<MemberId>) -> Option<String> {
+    fn flaw(&self, sitting: &[Seat], next: &[Seat], evicted: &BTreeSet<MemberId>) -> Option<String> {
         let answered = |member| self.answers.contains_key(&member);
         let weigh = |seats: &[Seat], counts: &dyn Fn(MemberId) -> bool| -> u64 {
             seats.iter().filter(|seat| counts(seat.member)).map(|seat| seat.stake.0).sum()
@@ -115,17 +153,21 @@ impl RollCall {
             .iter()
             .map(|seat| seat.member)
             .chain(joiners)
-            .all(|member| answered(member) || accused.contains(&member));
+            .all(|member| answered(member) || self.voided.contains(&member) || evicted.contains(&member));
         let impatient = weigh(sitting, &|member| self.said_close.contains(&member));
         if !all_answered && 3 * impatient <= 2 * weigh(sitting, &|_| true) {
             return Some("came before all had answered or a quorum had said so".into());
         }
+        let is_stake_missing = self.frozen.iter().any(|(&member, &stake)| {
+            stake > stake_of(sitting, member) && !answered(member) && !evicted.contains(&member)
+        });
         let mut shrinkers = Vec::new();
         for member in sitting.iter().chain(next).map(|seat| seat.member) {
             let (before, after) = (stake_of(sitting, member), stake_of(next, member));
-            let key =
-                |seats: &[Seat]| seats.iter().find(|seat| seat.member == member).map(|seat| seat.voting_key);
-            if accused.contains(&member) {
+            let key = |seats: &[Seat]| {
+                seats.iter().find(|seat| seat.member == member).map(|seat| (seat.voting_key, seat.node_key))
+            };
+            if evicted.contains(&member) {
                 match after {
                     0 => continue,
                     _ => return Some(format!("seats member {member}, which signed twice")),
@@ -141,7 +183,11 @@ impl RollCall {
             } else if after > before && !answered(member) {
                 return Some(format!("raises the stake of member {member}, which did not answer"));
             } else if after > 0 && key(next) != self.answers.get(&member).copied().or(key(sitting)) {
-                return Some(format!("seats member {member} with the wrong key"));
+                return Some(format!("seats member {member} with the wrong keys"));
+            } else if after < before && is_stake_missing {
+                return Some(format!(
+                    "lets member {member} give up stake while a join or a rise is unanswered"
+                ));
             }
         }
         let (absent, total) = (weigh(next, &|member| !answered(member)), weigh(next, &|_| true));

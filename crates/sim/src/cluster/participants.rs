@@ -27,6 +27,8 @@ pub struct Bank {
     pub member: Option<MemberId>,
     /// If it stands for an observer, and so will never be a member: the member that runs it.
     pub observer_of: Option<MemberId>,
+    /// Whether it has asked for another node key, which another machine has.
+    pub is_moving: bool,
     pub client: Option<ClientId>,
     /// The account that its stake comes from.
     pub treasury: Option<AccountId>,
@@ -44,6 +46,7 @@ impl Bank {
             address: format!("bank{number}:7000"),
             member: None,
             observer_of: None,
+            is_moving: false,
             client: None,
             treasury: None,
             ceiling: stake.max(FIRST_CEILING),

@@ -1,7 +1,10 @@
 //! Byzantine validators that each pursue one named attack. The lab runs the same attacks on real nodes.
 
 use epochal_byzantine::{ByzantineNode, Crowder, Lie as Attack, observer_keys};
-use epochal_protocol::{LightClient, Operation, SecretKey, Sender, Time, VotingSecret};
+use epochal_protocol::{
+    Certifiable, Epoch, Equivocation, Evidence, Hash, LightClient, MemberId, Operation, Payload, Request,
+    RequestId, SecretKey, Sender, Sequence, Time, VotingSecret,
+};
 use epochal_replica::{Action, Call, Event, Message, Replica, Response};
 use epochal_storage::{FaultyDisk, Store};
 
@@ -63,6 +66,38 @@ impl World {
     pub fn founders_keys(&self) -> Vec<(SecretKey, VotingSecret)> {
         let participants = Participants::new(&self.plan);
         participants.banks.into_iter().map(|bank| bank.node).zip(participants.founding_keys).collect()
+    }
+
+    /// Sends a request in the name of a founder's node to every machine, of which one leads.
+    pub fn say_as(&mut self, founder: MachineId, operation: &Operation) {
+        let network = self.history.latest_checkpoint().checkpoint.network;
+        let id = RequestId { sender: Sender::Node(MemberId(founder as u32)), sequence: Sequence(0) };
+        let request = Request::sign(network, &self.participants.banks[founder].node, id, operation);
+        let requests = Payload::new([&request.expect("a node may say this")]);
+        for to in self.machines() {
+            self.slip(founder, to, Message::Forward { requests: requests.clone(), light: 0 });
+        }
+    }
+
+    /// Has one founder sign two checkpoints for epoch 1 with another's first voting key, and report that. It returns
+    /// false, and does nothing, if that key has not retired.
+    pub fn accuse_with_retired_key(&mut self, thief: MachineId, victim: MachineId) -> bool {
+        let old = self.founders_keys().swap_remove(victim).1;
+        if self.history.latest_checkpoint().checkpoint.next.iter().any(|seat| seat.voting_key == old.public())
+        {
+            return false;
+        }
+        let retired = self.history.checkpoints()[0].checkpoint.next_committee().expect("it sat");
+        let signed = [Hash([1; 32]), Hash([2; 32])].map(|log_root| {
+            let mut rival = self.history.checkpoints()[1].checkpoint.clone();
+            rival.ledger_head.log_root = log_root;
+            (rival.digest(), old.share(&rival.message(&retired)))
+        });
+        let equivocation = Equivocation::TwoCheckpoints(Epoch(1), Box::new(signed));
+        let evidence = Box::new(Evidence { key: old.public(), equivocation });
+        self.note(victim, "accused with a retired key");
+        self.say_as(thief, &Operation::Accuse(evidence));
+        true
     }
 
     /// Stops checking signatures against the safety rules, for a script that signs blocks itself. The promises are

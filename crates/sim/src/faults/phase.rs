@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_byzantine::Lie as Attack;
+use epochal_protocol::Motion;
 use epochal_replica::Message;
 
 use crate::coverage::MILESTONES;
@@ -65,6 +66,8 @@ pub struct FaultPhase {
     faults: Vec<Fault>,
     /// For the runs that also slow links and withhold blocks: a stream of its own, from which those are drawn.
     starving: Option<Rng>,
+    /// Draws what befalls members' node keys and retired voting keys, and in what percentage of the rounds.
+    keys: (Rng, u32),
     /// The mean time between two rounds of faults.
     mean_gap: Duration,
     max_machines: usize,
@@ -89,7 +92,17 @@ impl FaultPhase {
         let max_machines = MAX_MACHINES.max(world.machines().len() * 11 / 10);
         let mut starving = Rng::new(world.plan.seed, "starving");
         let starving = starving.percent(25).then_some(starving);
-        Self { mean_gap: ms(rng.one_of([40, 120, 300])), max_machines, starving, rng, faults, sound }
+        let mut keys = Rng::new(world.plan.seed, "keys");
+        let rate = keys.one_of([0, 0, 10, 40]);
+        Self {
+            mean_gap: ms(rng.one_of([40, 120, 300])),
+            max_machines,
+            rng,
+            starving,
+            keys: (keys, rate),
+            faults,
+            sound,
+        }
     }
 
     /// Injects faults for up to six seconds, and then demands progress from a bare quorum and from everyone.
@@ -127,7 +140,34 @@ impl FaultPhase {
         if let Some(rng) = &mut self.starving {
             starve(world, rng);
         }
+        self.meddle_with_keys(world);
         Ok(())
+    }
+
+    /// Perhaps has a member ask for a node key on a new machine, a thief accuse anyone with a retired key, or the
+    /// governor decide on such an accusation.
+    fn meddle_with_keys(&mut self, world: &mut World) {
+        let (rng, rate) = &mut self.keys;
+        if !rng.percent(*rate) {
+            return;
+        }
+        let founders = 0..world.plan.stakes.len();
+        let [thief, victim] = [(); 2].map(|()| rng.pick(founders.clone()).expect("there are founders"));
+        // The new machine is not among the correct ones, so the member must not be either.
+        let may_move = |id: &MachineId| !self.sound.contains(id) && !world.is_replaced(*id);
+        let mover = rng.pick(founders.clone().filter(may_move));
+        let accused = rng.pick(founders.filter(|&id| world.history.was_accused(world.member(id))));
+        match (rng.within(0..=5), mover, accused) {
+            (0 | 1, Some(id), _) if world.machines().len() < self.max_machines => {
+                _ = world.rotate_node_key(id)
+            }
+            (2, _, Some(id)) => {
+                let member = world.member(id).expect("a founder");
+                let may_evict = !self.sound.contains(&id);
+                world.approve(if may_evict { Motion::Evict { member } } else { Motion::Acquit { member } });
+            }
+            _ => _ = world.accuse_with_retired_key(thief, victim),
+        }
     }
 
     fn inject(&mut self, world: &mut World, fault: Fault) -> Verdict {
@@ -240,7 +280,7 @@ impl FaultPhase {
             world.pending_stake(id).is_none() && stake != world.stake(id) && world.originals().contains(&id);
         if free
             && world.member(id).is_some()
-            && !world.history.was_accused(world.member(id))
+            && !world.history.was_evicted(world.member(id))
             && world.is_lasting_quorum(&self.sound, Some((id, stake)))
         {
             world.restake(id, stake);

@@ -55,6 +55,8 @@ class Refusal(enum.StrEnum):
     WEAK_KEY = enum.auto()
     KEY_NOT_PROVED = enum.auto()
     OUT_OF_BOUNDS = enum.auto()
+    NOT_ACCUSED = enum.auto()
+    BOND_FROZEN = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -305,6 +305,27 @@ class WaiveHistory:
 
 
 @dataclass(frozen=True)
+class CancelJoin:
+    """Cancels a member's request to join or to raise its stake."""
+
+    member: U32
+
+
+@dataclass(frozen=True)
+class Evict:
+    """Evicts a member that is accused on evidence against a retired key."""
+
+    member: U32
+
+
+@dataclass(frozen=True)
+class Acquit:
+    """Frees the deposit of a member that is accused on evidence against a retired key."""
+
+    member: U32
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -321,6 +342,9 @@ class Approve:
         | AddArchive
         | DropArchive
         | WaiveHistory
+        | CancelJoin
+        | Evict
+        | Acquit
     )
 
 

@@ -97,6 +97,18 @@ public sealed interface Motion {
     @Variant(13)
     record WaiveHistory(long first, long last) implements Motion {}
 
+    /** Cancels a member's request to join or to raise its stake. */
+    @Variant(14)
+    record CancelJoin(int member) implements Motion {}
+
+    /** Evicts a member that is accused on evidence against a retired key. */
+    @Variant(15)
+    record Evict(int member) implements Motion {}
+
+    /** Frees the deposit of a member that is accused on evidence against a retired key. */
+    @Variant(16)
+    record Acquit(int member) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */

@@ -44,5 +44,7 @@ public enum Refusal {
     INVALID_RULES,
     WEAK_KEY,
     KEY_NOT_PROVED,
-    OUT_OF_BOUNDS
+    OUT_OF_BOUNDS,
+    NOT_ACCUSED,
+    BOND_FROZEN
 }
