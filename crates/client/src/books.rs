@@ -9,7 +9,7 @@ use epochal_protocol::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::transport::attempt::AttemptError;
-use crate::{Client, Error};
+use crate::{Client, Error, VerifiedBalance};
 
 /// How many balances are read at once to prove a list.
 const READS_AT_ONCE: usize = 64;
@@ -23,8 +23,8 @@ pub enum StatementError {
     /// It is proved that there is no such account.
     #[error("there is no account {0}")]
     UnknownAccount(AccountId),
-    /// A node left lines out or gave false balances, or else the mark is not this account's.
-    #[error("the statement cannot be proved, since {0}; check the mark, or ask another node")]
+    /// Every node left lines out or gave false balances, or else the mark is not this account's.
+    #[error("the statement cannot be proved, since {0}; check the mark, or add an endpoint")]
     Unproved(#[from] Invalid),
 }
 
@@ -111,6 +111,25 @@ impl Client {
         deadline: Duration,
     ) -> Result<AccountStatement, StatementError> {
         let (reading, _) = self.read(id, since.position, deadline).await?;
+        let usual = self.prove_statement(id, &reading, since, deadline).await;
+        if let Err(StatementError::Unproved(_)) = usual {
+            // No page shows who left a line out, and the pages may have come from several nodes.
+            for (_, alone) in self.at_each_endpoint() {
+                if let Ok(proved) = alone.prove_statement(id, &reading, since, deadline).await {
+                    return Ok(proved);
+                }
+            }
+        }
+        usual
+    }
+
+    async fn prove_statement(
+        &self,
+        id: AccountId,
+        reading: &VerifiedBalance,
+        since: Mark,
+        deadline: Duration,
+    ) -> Result<AccountStatement, StatementError> {
         let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
         let (mut lines, mut next) = (Vec::new(), Some(since.position.next()));
         while let Some(from) = next.filter(|from| *from <= reading.position) {

@@ -25,7 +25,7 @@ use crate::transport::unary;
 use crate::trust::cross_check;
 use crate::trust::verifier::{Seen, Verifier};
 use crate::verified::Run;
-use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt};
+use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt, limits};
 
 /// One service's access to the network.
 ///
@@ -289,7 +289,7 @@ impl Client {
     }
 
     /// A hint, with no proof: the median of what up to three validators say. A false one can waste a request or leave
-    /// a gap. It cannot make a request count twice, nor make a [`Signer`](crate::Signer) take an old receipt for its own.
+    /// a gap. One that is far ahead of the others is taken only with a receipt for the sequence before it. None can make a request count twice, nor make a [`Signer`](crate::Signer) take an old receipt for its own.
     pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
         let seen = self.seen();
         let attempt = |connection: Arc<Connection>| async move {
@@ -298,7 +298,25 @@ impl Client {
         let ((first, source), _) = self.ask(deadline, attempt).await?;
         let mut others = self.0.pool.endpoints();
         others.retain(|endpoint| !Arc::ptr_eq(endpoint, &source));
-        Ok(sequences::corroborate(first, others, self.0.pool.access(), sender, seen).await)
+        let hints = sequences::gather(first, others, self.0.pool.access(), sender, seen).await;
+        let Some(sequence) = sequences::in_need_of_proof(&hints) else {
+            return Ok(sequences::median(&hints));
+        };
+        let patience = if hints.len() > 1 { deadline.min(limits::BACKGROUND_TIMEOUT) } else { deadline };
+        match self.receipt(RequestId { sender, sequence }, patience).await {
+            Ok(Some(_)) => Ok(sequences::median(&hints)),
+            // Too low a hint only wastes a request.
+            _ if hints.len() > 1 => Ok(sequences::lowest(&hints)),
+            Ok(None) => Err(Error::Unknown {
+                code: None,
+                stage: Stage::NotSent,
+                reason: format!(
+                    "{} says that {sender} has used #{sequence}, and no receipt shows it",
+                    source.url
+                ),
+            }),
+            Err(error) => Err(error),
+        }
     }
 
     /// What one validator says of itself, with no proof.
@@ -320,6 +338,22 @@ impl Client {
                 reason: "no validator gave its checkpoints".into(),
             }),
         }
+    }
+
+    /// For each endpoint, this client with its unary calls going there alone.
+    pub(crate) fn at_each_endpoint(&self) -> Vec<(Arc<Endpoint>, Self)> {
+        let Shared { verifier, pool, submissions, reads } = &*self.0;
+        let at = |endpoint: Arc<Endpoint>| {
+            let pool = Arc::new(pool.only(&endpoint));
+            let shared = Shared {
+                verifier: verifier.clone(),
+                pool,
+                submissions: submissions.clone(),
+                reads: reads.clone(),
+            };
+            (endpoint, Self(Arc::new(shared)))
+        };
+        pool.endpoints().into_iter().map(at).collect()
     }
 
     /// Verifies a receipt that came by this connection.

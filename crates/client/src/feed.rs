@@ -1,13 +1,16 @@
 //! Follows what happens to one client's accounts, without reading the whole log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetFeedRequest;
 use epochal_protocol::{AccountId, ClientId, Entry, Hold, Movement, Notice, Position, Time, codec};
+use futures_util::future::join_all;
 
 use crate::transport::attempt::AttemptError;
-use crate::{Client, Error};
+use crate::transport::endpoint::Endpoint;
+use crate::{Client, Error, limits};
 
 /// How long [`Feed::next`] waits before it asks again.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -33,19 +36,30 @@ pub struct FeedItem {
 
 /// The payments and holds of one client's accounts, in the order of the log.
 ///
-/// That nothing is left out is one node's word, so reconcile each day with [`Client::proved_statement`].
+/// Every endpoint is asked, so nothing is left out while one that keeps statements is honest and answers within three
+/// seconds. That is no proof, so reconcile each day with [`Client::proved_statement`].
 pub struct Feed {
     client: Client,
     owner: ClientId,
     next: Position,
     /// The accounts that are proved to be the owner's. An account never changes hands.
     own: BTreeSet<AccountId>,
+    /// Keeps a connection to each endpoint open from one poll to the next.
+    witnesses: Vec<(Arc<Endpoint>, Client)>,
+}
+
+/// One node's answer. Its notices are verified.
+struct Page {
+    notices: Vec<Notice>,
+    /// How far the node says that it has read the log.
+    through: Position,
+    source: Arc<Endpoint>,
 }
 
 impl Client {
     /// The feed of a client's accounts from a position on. Some endpoint must keep statements.
     pub fn feed(&self, owner: ClientId, from: Position) -> Feed {
-        Feed { client: self.clone(), owner, next: from, own: BTreeSet::new() }
+        Feed { client: self.clone(), owner, next: from, own: BTreeSet::new(), witnesses: Vec::new() }
     }
 }
 
@@ -68,18 +82,42 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
-        let notices = self.fetch(deadline).await?;
-        let named = notices.iter().flat_map(|notice| &notice.accounts);
+        let first = self.fetch(&self.client, deadline).await?;
+        self.witnesses = self.client.at_each_endpoint();
+        let others = self.witnesses.iter().filter(|(endpoint, _)| !Arc::ptr_eq(endpoint, &first.source));
+        let patience = deadline.min(limits::BACKGROUND_TIMEOUT);
+        let others = join_all(others.map(|(_, alone)| self.fetch(alone, patience))).await;
+        let pages: Vec<_> = others.into_iter().flatten().chain([first]).collect();
+
+        let named = pages.iter().flat_map(|page| &page.notices).flat_map(|notice| &notice.accounts);
         let unproved: BTreeSet<_> = named.filter(|id| !self.own.contains(id)).copied().collect();
         let proved = self.client.owned_by(self.owner, unproved.into_iter().collect(), deadline).await?;
         self.own.extend(proved.into_iter().map(|(id, _)| id));
+        let entries = self.merge(pages);
         // Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
-        self.next = notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
-        Ok(notices.iter().flat_map(|notice| self.items(&notice.receipt.entry)).collect())
+        self.next = entries.last().map_or(self.next, |last| last.position.next());
+        Ok(entries.iter().flat_map(|entry| self.items(entry)).collect())
     }
 
-    async fn fetch(&self, deadline: Duration) -> Result<Vec<Notice>, Error> {
-        let (client, from, seen) = (&self.client, self.next, self.client.seen());
+    /// The entries of all the pages, as far as every one of them reaches. Beyond that, the honest one may have more.
+    fn merge(&self, pages: Vec<Page>) -> Vec<Entry> {
+        let (mut entries, mut end) = (BTreeMap::new(), Position(u64::MAX));
+        for Page { mut notices, through, .. } in pages {
+            if notices.is_empty() {
+                end = end.min(through);
+            }
+            // Others' entries would let a node hold the feed back to one entry of the log at a time.
+            notices.retain(|notice| notice.accounts.iter().any(|id| self.own.contains(id)));
+            end = notices.last().map_or(end, |last| end.min(last.receipt.entry.position));
+            entries.extend(
+                notices.into_iter().map(|notice| (notice.receipt.entry.position, notice.receipt.entry)),
+            );
+        }
+        entries.into_values().take_while(|entry| entry.position <= end).collect()
+    }
+
+    async fn fetch(&self, client: &Client, deadline: Duration) -> Result<Page, Error> {
+        let (from, seen) = (self.next, client.seen());
         let call = GetFeedRequest { client: self.owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let fetched = client.ask(deadline, |connection| async move {
             let answer = connection.api()?.get_feed(call).await?.into_inner();
@@ -100,7 +138,7 @@ impl Feed {
                 return Err(AttemptError::Invalid("the feed is older than was asked".into()));
             }
             notices.last().inspect(|last| client.has_verified(last.receipt.entry.position));
-            Ok(notices)
+            Ok(Page { notices, through: Position(answer.position), source: connection.endpoint.clone() })
         });
         Ok(fetched.await?.0)
     }

@@ -32,28 +32,48 @@ pub async fn ask(connection: &Connection, sender: Sender, seen: Position) -> Res
     if is_behind {
         return Err(AttemptError::not_yet());
     }
-    Ok(Sequences { floor: Sequence(answer.floor), next: Sequence(answer.next) })
+    Ok(Sequences { floor: Sequence(answer.floor), next: Sequence(answer.next.max(answer.floor)) })
 }
 
-/// The median of the first hint and of those that a few of the other validators give promptly. Of two it is the
-/// higher, since an honest validator can be behind but never ahead.
-pub async fn corroborate(
+/// The first hint, and those that a few of the other validators give promptly.
+pub async fn gather(
     first: Sequences,
     mut others: Vec<Arc<Endpoint>>,
     access: &Access,
     sender: Sender,
     seen: Position,
-) -> Sequences {
+) -> Vec<Sequences> {
     others.sort_by_key(|endpoint| endpoint.health().fault().is_some());
     let opinions = others.into_iter().take(limits::SECOND_OPINIONS).map(|endpoint| async move {
         let connection = Connection::new(endpoint, access);
         timeout(limits::SECOND_OPINION_TIMEOUT, ask(&connection, sender, seen)).await.ok()?.ok()
     });
-    let hints: Vec<_> = join_all(opinions).await.into_iter().flatten().chain([first]).collect();
+    join_all(opinions).await.into_iter().flatten().chain([first]).collect()
+}
+
+/// Of two it is the higher, since an honest validator can be behind but never ahead.
+pub fn median(hints: &[Sequences]) -> Sequences {
     let median = |field: fn(&Sequences) -> Sequence| {
         let mut values: Vec<_> = hints.iter().map(field).collect();
         values.sort_unstable();
         values[values.len() / 2]
     };
     Sequences { floor: median(|hint| hint.floor), next: median(|hint| hint.next) }
+}
+
+/// The sequence that must be proved to be used before the [`median`] is taken, if one validator alone could have put
+/// that beyond the sender's window. A request that is signed there can be neither executed nor voided.
+pub fn in_need_of_proof(hints: &[Sequences]) -> Option<Sequence> {
+    let (median, backed) = match hints {
+        [only] => (*only, Sequence(0)),
+        [_, _] => (median(hints), lowest(hints).next),
+        _ => return None,
+    };
+    let is_far = median.next.0.saturating_sub(backed.0) > limits::UNPROVED_SEQUENCES;
+    is_far.then(|| Sequence(median.next.0 - 1))
+}
+
+/// There must be one.
+pub fn lowest(hints: &[Sequences]) -> Sequences {
+    *hints.iter().min_by_key(|hint| hint.next).expect("some validator has answered")
 }

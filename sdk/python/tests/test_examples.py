@@ -119,7 +119,8 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
     stale = str(localnet.signer(client).next_sequence)
 
     def lie(method: str, fields: Json) -> Json:
-        return localnet.forward(method, fields) | ({"next": stale} if method == "get_sequence" else {})
+        hint = {"floor": stale, "next": stale} if method == "get_sequence" else {}
+        return localnet.forward(method, fields) | hint
 
     def pay_again(*endpoints: str) -> subprocess.CompletedProcess[str]:
         profile, payroll = tmp_path / "epochal.toml", tmp_path / "payroll.csv"

@@ -170,6 +170,24 @@ def test_a_period_that_the_mark_cuts_into_is_refused(localnet: Localnet, client:
     assert later.between(tuesday + 1, tuesday + 2).opening == 75
 
 
+def test_a_far_sequence_from_one_node_is_not_signed(localnet: Localnet, client: Client, serve: Serve) -> None:
+    def lie(method: str, fields: Json) -> Json:
+        far = dict.fromkeys(["floor", "next"], str(1 << 40)) if method == "get_sequence" else {}
+        return localnet.forward(method, fields) | far
+
+    liar, sender = serve(lie), Sender.client(0)
+    with Client(
+        dataclasses.replace(localnet.profile, endpoints=[localnet.profile.endpoints[1], liar])
+    ) as both:
+        both.seen = client.seen
+        assert both.sequences(sender) == client.sequences(sender)
+    with (
+        Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive,
+        pytest.raises(epochal.OutcomeUnknown, match="no receipt shows it"),
+    ):
+        captive.sequences(sender)
+
+
 def test_a_mistyped_mark_stops_no_later_read(client: Client) -> None:
     with pytest.raises(epochal.OutcomeUnknown):
         client.proved_statement(1, epochal.Mark(10**9), deadline=1)
@@ -205,4 +223,11 @@ def test_a_node_cannot_hide_lines_or_pass_off_anothers_payment(
         assert len(captive.statement(account).lines) == 1
         with pytest.raises(epochal.Invalid, match="not as many"):
             captive.proved_statement(account)
-        assert captive.feed(payee.sender.number) == epochal.FeedPage([], others + 1)
+        assert captive.feed(payee.sender.number) == epochal.FeedPage([], 1)
+
+    # With an honest node behind it, it denies nothing.
+    endpoints = [serve(lie), localnet.profile.endpoints[0]]
+    with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
+        both.seen = client.seen
+        assert len(both.proved_statement(account).lines) == 3
+        assert [item.change for item in both.feed(payee.sender.number).items] == [5, -5, 3]

@@ -35,6 +35,19 @@ impl Pool {
         Self { access: Access::new(options), order: RandomState::new(), state: Mutex::default() }
     }
 
+    /// A pool of one of these endpoints, which shares its connection.
+    pub fn only(&self, endpoint: &Arc<Endpoint>) -> Self {
+        let connection = self.connection(endpoint);
+        self.keep(connection.clone());
+        let state = State {
+            endpoints: vec![endpoint.clone()],
+            open: vec![Arc::downgrade(&connection)],
+            home: Some(connection),
+            spare: VecDeque::new(),
+        };
+        Self { access: self.access.clone(), order: self.order.clone(), state: state.into() }
+    }
+
     pub fn access(&self) -> &Access {
         &self.access
     }

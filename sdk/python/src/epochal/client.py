@@ -18,7 +18,16 @@ from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
 from .flow import Flow
-from .limits import DEADLINE, MAX_LISTED_ACCOUNTS, MAX_RACES, MIN_TIMEOUT, READS_AT_ONCE, SECOND_OPINIONS
+from .limits import (
+    DEADLINE,
+    MAX_LISTED_ACCOUNTS,
+    MAX_RACES,
+    MIN_TIMEOUT,
+    POLL_TIMEOUT,
+    READS_AT_ONCE,
+    SECOND_OPINIONS,
+    UNPROVED_SEQUENCES,
+)
 from .movement import movements
 from .operations import Operation, Void
 from .outbox import Outbox
@@ -63,6 +72,27 @@ class Sequences:
     """The lowest unused."""
     next: int
     """One above the highest used."""
+
+
+@dataclass(frozen=True)
+class _Page:
+    """One node's answer for a feed. Its notices are verified."""
+
+    notices: tuple[Notice, ...]
+    through: int
+    source: Endpoint
+
+
+def _merge(pages: list[_Page], own: set[int]) -> list[Entry]:
+    """The entries of all the pages, as far as each of them reaches. Beyond, the honest one may have more."""
+    entries: dict[int, Entry] = {}
+    ends = [page.through for page in pages if not page.notices]
+    for page in pages:
+        # Others' entries would let a node hold the feed back to one entry of the log at a time.
+        ours = [notice.receipt.entry for notice in page.notices if own.intersection(notice.accounts)]
+        ends += [entry.position for entry in ours[-1:]]
+        entries |= {entry.position: entry for entry in ours}
+    return [entries[position] for position in sorted(entries) if position <= min(ends)]
 
 
 class AsyncClient:
@@ -257,6 +287,17 @@ class AsyncClient:
         A page has the lines of at most `limit` entries, unless that is 0. Some endpoint must keep statements.
         """
         require(reference is None or len(reference) == 16, "a reference is 16 bytes")
+        return await self._statement(account, start, limit, reference, deadline, self._endpoints)
+
+    async def _statement(
+        self,
+        account: int,
+        start: int,
+        limit: int,
+        reference: bytes | None,
+        deadline: float,
+        among: Sequence[Endpoint],
+    ) -> Lines:
         seen = self.seen
 
         async def attempt(endpoint: Endpoint) -> Lines:
@@ -274,7 +315,7 @@ class AsyncClient:
             self._verified = max(self._verified, lines[-1].position if lines else 0)
             return Lines(lines, through, following or None)
 
-        return await self._ask(attempt, deadline)
+        return await self._ask(attempt, deadline, among=among)
 
     async def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
@@ -282,16 +323,28 @@ class AsyncClient:
         """All of an account's lines after a mark, with proof that none is missing, and of every balance.
 
         Cut a business day out of it with `before`, and keep that day's `mark` for the next call. Without a
-        mark it reads the account's whole history. It raises `Invalid` if a node leaves a line out.
+        mark it reads the account's whole history. It raises `Invalid` if every node leaves a line out.
         """
         since = since or Mark()
         reading = await self._balance(account, since.position, deadline)
+        try:
+            return await self._prove_statement(account, reading, since, deadline, self._endpoints)
+        except Invalid:
+            # No page shows who left a line out, and the pages may have come from several nodes.
+            for endpoint in self._endpoints:
+                with contextlib.suppress(Invalid, Declined, OutcomeUnknown):
+                    return await self._prove_statement(account, reading, since, deadline, [endpoint])
+            raise
+
+    async def _prove_statement(
+        self, account: int, reading: VerifiedBalance, since: Mark, deadline: float, among: Sequence[Endpoint]
+    ) -> AccountStatement:
         if reading.account is None:
             raise LookupError(f"there is no account {account}")
         lines: list[Line] = []
         start: int | None = since.position + 1
         while start is not None and start <= reading.position:
-            page = await self.statement(account, start, deadline=deadline)
+            page = await self._statement(account, start, 0, None, deadline, among)
             lines += (line for line in page.lines if line.position <= reading.position)
             start = page.next
         return AccountStatement.prove(reading.account, reading.position, reading.time, since, lines)
@@ -318,11 +371,30 @@ class AsyncClient:
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.
 
-        All the items of one entry come together. Some endpoint must keep statements.
+        All the items of one entry come together. Some endpoint must keep statements. All are asked, so
+        nothing is left out while one that keeps them is honest and answers within three seconds.
         """
+        first = await self._notices(owner, start, deadline, self._endpoints)
+        pages, patience = [first], min(deadline, POLL_TIMEOUT)
+
+        async def second_opinion(endpoint: Endpoint) -> None:
+            with contextlib.suppress(Declined, OutcomeUnknown):
+                pages.append(await self._notices(owner, start, patience, [endpoint]))
+
+        await asyncio.gather(*(second_opinion(each) for each in self._endpoints if each is not first.source))
+        named = {account for page in pages for notice in page.notices for account in notice.accounts}
+        unproved = await self._read_all(sorted(named - self._owners.keys()), deadline)
+        self._owners |= {each: account.owner for each, account in unproved.items()}
+        own = {each for each in named if self._owners.get(each) == owner}
+        entries = _merge(pages, own)
+        # Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
+        following = entries[-1].position + 1 if entries else start
+        return FeedPage([item for entry in entries for item in feed_items(entry, own)], following)
+
+    async def _notices(self, owner: int, start: int, deadline: float, among: Sequence[Endpoint]) -> _Page:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> tuple[Notice, ...]:
+        async def attempt(endpoint: Endpoint) -> _Page:
             answer = await endpoint.call(
                 "get_feed", {"client": owner, "from": str(start), "min_position": str(seen)}
             )
@@ -337,17 +409,10 @@ class AsyncClient:
                 lowest = entry.position + 1
             if number(answer, "position") < seen:
                 raise Invalid("the feed is older than was asked")
-            return page
+            self._verified = max(self._verified, lowest - 1 if page else 0)
+            return _Page(page, number(answer, "position"), endpoint)
 
-        page = await self._ask(attempt, deadline)
-        # Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
-        last = page[-1].receipt.entry.position if page else start - 1
-        self._verified = max(self._verified, last if page else 0)
-        named = {account for notice in page for account in notice.accounts}
-        unproved = await self._read_all(sorted(named - self._owners.keys()), deadline)
-        self._owners |= {each: account.owner for each, account in unproved.items()}
-        own = {each for each in named if self._owners.get(each) == owner}
-        return FeedPage([item for notice in page for item in feed_items(notice.receipt.entry, own)], last + 1)
+        return await self._ask(attempt, deadline, among=among)
 
     async def _read_all(self, numbers: list[int], deadline: float) -> dict[int, Account]:
         found: dict[int, Account] = {}
@@ -361,7 +426,8 @@ class AsyncClient:
         """A hint, with no proof: the median of what up to three validators say, or the higher of two.
 
         A false one can waste a request or leave a gap. It cannot make a request count twice, nor make a
-        `Signer` take an old receipt for its own.
+        `Signer` take an old receipt for its own. One that is far ahead of the others is taken only with a
+        receipt for the sequence before it.
         """
         seen, hints = self.seen, dict[Endpoint, Sequences]()
 
@@ -369,7 +435,8 @@ class AsyncClient:
             answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
             if number(answer, "position") < seen:
                 raise Problem("NOT_YET", "it has not reached a position that this client has seen")
-            hints[endpoint] = Sequences(number(answer, "floor"), number(answer, "next"))
+            floor = number(answer, "floor")
+            hints[endpoint] = Sequences(floor, max(floor, number(answer, "next")))
 
         async def second_opinion(endpoint: Endpoint) -> None:
             with contextlib.suppress(*ATTEMPT_ERRORS):
@@ -378,10 +445,24 @@ class AsyncClient:
         await self._ask(attempt, deadline)
         others = sorted((each for each in self._endpoints if each not in hints), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
-        return Sequences(
+        median = Sequences(
             median_high(hint.floor for hint in hints.values()),
             median_high(hint.next for hint in hints.values()),
         )
+        # A request that is signed beyond the sender's window can be neither executed nor voided.
+        lowest = min(hints.values(), key=lambda hint: hint.next) if len(hints) > 1 else None
+        if len(hints) > 2 or median.next - (lowest.next if lowest else 0) <= UNPROVED_SEQUENCES:
+            return median
+        with contextlib.suppress(OutcomeUnknown, Declined):
+            if await self.receipt(
+                sender, median.next - 1, min(deadline, POLL_TIMEOUT) if lowest else deadline
+            ):
+                return median
+        if lowest is None:
+            raise OutcomeUnknown(
+                f"one validator says that #{median.next - 1} is used, and no receipt shows it"
+            )
+        return lowest
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""
@@ -398,12 +479,16 @@ class AsyncClient:
         await self.close()
 
     async def _ask(
-        self, attempt: Callable[[Endpoint], Awaitable[T]], deadline: float, flow: Flow | None = None
+        self,
+        attempt: Callable[[Endpoint], Awaitable[T]],
+        deadline: float,
+        flow: Flow | None = None,
+        among: Sequence[Endpoint] = (),
     ) -> T:
         # Nothing is sent once trust has failed, since no answer could be verified.
         self.light_client.check()
         self._cross_check.poll_if_due()
-        return await RetryLoop(self._endpoints, self.seen, attempt, flow).run(deadline)
+        return await RetryLoop(among or self._endpoints, self.seen, attempt, flow).run(deadline)
 
     async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
         head = await self._cross_check.verify_commit(commit_proof, by)

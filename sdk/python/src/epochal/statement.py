@@ -179,7 +179,7 @@ class FeedItem:
 
 @dataclass(frozen=True)
 class FeedPage:
-    """That nothing is left out is one node's word, so reconcile each day with `proved_statement`."""
+    """Nothing proves that no item is left out, so reconcile each day with `proved_statement`."""
 
     items: list[FeedItem]
     next: int

@@ -38,6 +38,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,6 +74,8 @@ import java.util.stream.Stream;
  */
 public final class Client implements AutoCloseable {
     private static final int ACCOUNTS_PER_PAGE = 100;
+    /** How far one validator's word may put a sender's next sequence ahead. It is well within the ledger's window. */
+    private static final long UNPROVED_SEQUENCES = 1 << 17;
 
     private final List<Endpoint> endpoints;
     private final Bytes network;
@@ -151,6 +156,10 @@ public final class Client implements AutoCloseable {
      * which does not prove that there will be none.
      */
     public Optional<Receipt> receipt(Sender sender, long sequence) {
+        return receipt(reads, sender, sequence);
+    }
+
+    private Optional<Receipt> receipt(Reads from, Sender sender, long sequence) {
         long seen = verifier.begin();
         var call = GetReceiptRequest.newBuilder()
                 .setSender(sender.toString())
@@ -158,7 +167,7 @@ public final class Client implements AutoCloseable {
                 .setMinPosition(seen)
                 .build();
         try {
-            return Optional.of(reads.ask(seen, endpoint -> {
+            return Optional.of(from.ask(seen, endpoint -> {
                 ReceiptResponse response = endpoint.unary().getReceipt(call);
                 Endpoint.checkProblem(response.getProblem(), response.getPosition());
                 var proved = Borsh.decode(
@@ -239,13 +248,26 @@ public final class Client implements AutoCloseable {
      * Returns all of an account's lines after a mark, with proof that none is missing. Some endpoint must keep
      * statements.
      *
-     * @throws VerificationException if the mark is wrong, or the node left a line out
+     * @throws VerificationException if the mark is wrong, or every node left a line out
      */
     public Statement statement(long account, Statement.Mark since) {
         VerifiedBalance reading = balance(account, since.position());
         var call = GetStatementRequest.newBuilder().setAccount(account);
-        List<Entry> entries = postings(call, since.position() + 1, reading.position());
-        return Statement.prove(account, since, entries, reading);
+        Function<Reads, Statement> prove = among -> Statement.prove(
+                account, since, postings(among, call, since.position() + 1, reading.position()), reading);
+        try {
+            return prove.apply(reads);
+        } catch (VerificationException unproved) {
+            // No page shows who left a line out, and the pages may have come from several nodes.
+            for (Endpoint endpoint : endpoints) {
+                try {
+                    return prove.apply(reads.only(endpoint));
+                } catch (EpochalException e) {
+                    verifier.check();
+                }
+            }
+            throw unproved;
+        }
     }
 
     /**
@@ -256,7 +278,7 @@ public final class Client implements AutoCloseable {
         var call = GetStatementRequest.newBuilder()
                 .setAccount(account)
                 .setReference(reference.toString().replace("-", ""));
-        return postings(call, 1, balance(account).position()).stream()
+        return postings(reads, call, 1, balance(account).position()).stream()
                 .filter(entry -> entry.movements().stream()
                         .anyMatch(movement -> movement.accounts().contains(account)
                                 && movement.reference().equals(Optional.of(reference))))
@@ -297,34 +319,42 @@ public final class Client implements AutoCloseable {
 
     /**
      * Returns the next payments and holds of a client's accounts from that position on, which may be none yet. Some
-     * endpoint must keep statements.
+     * endpoint must keep statements. All are asked, so nothing is left out while one that keeps them is honest and
+     * answers within three seconds.
      */
     public Feed feed(int client, long from) {
-        long seen = verifier.begin();
-        var call = GetFeedRequest.newBuilder()
-                .setClient(client)
-                .setFrom(from)
-                .setMinPosition(seen)
-                .build();
-        List<Responses.Notice> page = reads.ask(seen, endpoint -> {
-            FeedResponse response = endpoint.unary().getFeed(call);
-            Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            verifyThat(response.getPosition() >= seen, "the feed is older than was asked");
-            var notices = Borsh.decode(
-                            Responses.Notices.class, response.getNotices().toByteArray())
-                    .page();
-            verifyAscending(notices.stream().map(Responses.Notice::receipt).toList(), from, endpoint);
-            return notices;
-        });
+        FeedPage first = notices(reads, client, from);
+        var pages = new ArrayList<>(reads.atOthers(first.source, alone -> notices(alone, client, from)));
+        pages.add(first);
+        var entries = new TreeMap<Long, Entry>();
+        var own = new HashSet<Long>();
+        // Beyond where some page ends, the honest node may have more.
+        long end = Long.MAX_VALUE;
+        for (FeedPage page : pages) {
+            long reaches = page.notices.isEmpty() ? page.through : Long.MAX_VALUE;
+            for (Responses.Notice notice : page.notices) {
+                Entry entry = notice.receipt().entry();
+                List<Long> ours = entry.movements().stream()
+                        .flatMap(movement -> movement.accounts().stream())
+                        .filter(Set.copyOf(notice.accounts())::contains)
+                        .filter(account -> ownerOf(account) == client)
+                        .toList();
+                // Others' entries would let a node hold the feed back to one entry of the log at a time.
+                if (!ours.isEmpty()) {
+                    own.addAll(ours);
+                    entries.put(entry.position(), entry);
+                    reaches = entry.position();
+                }
+            }
+            end = Math.min(end, reaches);
+        }
         var items = new ArrayList<Feed.Item>();
         // Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
         long next = from;
-        for (Responses.Notice notice : page) {
-            Entry entry = notice.receipt().entry();
-            Set<Long> claimed = Set.copyOf(notice.accounts());
+        for (Entry entry : entries.headMap(end, true).values()) {
             for (Movement movement : entry.movements()) {
                 movement.accounts().stream()
-                        .filter(account -> claimed.contains(account) && ownerOf(account) == client)
+                        .filter(own::contains)
                         .forEach(account -> items.add(new Feed.Item(entry, account, movement)));
             }
             next = entry.position() + 1;
@@ -332,9 +362,32 @@ public final class Client implements AutoCloseable {
         return new Feed(List.copyOf(items), next);
     }
 
+    /** One node's answer for a feed. Its notices are verified. */
+    private record FeedPage(List<Responses.Notice> notices, long through, Endpoint source) {}
+
+    private FeedPage notices(Reads among, int client, long from) {
+        long seen = verifier.begin();
+        var call = GetFeedRequest.newBuilder()
+                .setClient(client)
+                .setFrom(from)
+                .setMinPosition(seen)
+                .build();
+        return among.ask(seen, endpoint -> {
+            FeedResponse response = endpoint.unary().getFeed(call);
+            Endpoint.checkProblem(response.getProblem(), response.getPosition());
+            verifyThat(response.getPosition() >= seen, "the feed is older than was asked");
+            var notices = Borsh.decode(
+                            Responses.Notices.class, response.getNotices().toByteArray())
+                    .page();
+            verifyAscending(notices.stream().map(Responses.Notice::receipt).toList(), from, endpoint);
+            return new FeedPage(notices, response.getPosition(), endpoint);
+        });
+    }
+
     /**
      * Returns which sequences a sender has used: the median of what up to three validators say, or the higher of two. A
      * false hint can waste a request or leave a gap, but cannot make a {@link Signer} take an old receipt for its own.
+     * One that is far ahead of the others is taken only with a receipt for the sequence before it.
      */
     public Sequences sequences(Sender sender) {
         long seen = verifier.begin();
@@ -346,9 +399,29 @@ public final class Client implements AutoCloseable {
             SequenceResponse response = endpoint.unary().getSequence(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             verifyThat(response.getPosition() >= seen, "the answer is older than was asked");
+            verifyThat(
+                    Long.compareUnsigned(response.getFloor(), response.getNext()) <= 0, "the floor is above the next");
             return response;
         });
-        return new Sequences(median(hints, SequenceResponse::getFloor), median(hints, SequenceResponse::getNext));
+        var median = new Sequences(median(hints, SequenceResponse::getFloor), median(hints, SequenceResponse::getNext));
+        var lowest = Collections.min(hints, Comparator.comparing(SequenceResponse::getNext, Long::compareUnsigned));
+        // A request that is signed beyond the sender's window can be neither executed nor voided.
+        long ahead = median.next() - (hints.size() > 1 ? lowest.getNext() : 0);
+        if (hints.size() > 2 || Long.compareUnsigned(ahead, UNPROVED_SEQUENCES) <= 0) {
+            return median;
+        }
+        try {
+            if (receipt(hints.size() > 1 ? reads.briefly() : reads, sender, median.next() - 1)
+                    .isPresent()) {
+                return median;
+            }
+        } catch (OutcomeUnknownException | DeclinedException e) {
+            // It is not proved, then.
+        }
+        if (hints.size() == 1) {
+            throw new OutcomeUnknownException("one validator gave a far sequence, and no receipt shows it");
+        }
+        return new Sequences(lowest.getFloor(), lowest.getNext());
     }
 
     /** Closes the connections. Submissions that have no receipt yet fail with {@link OutcomeUnknownException}. */
@@ -376,11 +449,11 @@ public final class Client implements AutoCloseable {
     }
 
     /** Reads page after page. Only a verified entry moves it on, so no node can keep it going for ever. */
-    private List<Entry> postings(GetStatementRequest.Builder call, long from, long through) {
+    private List<Entry> postings(Reads among, GetStatementRequest.Builder call, long from, long through) {
         var entries = new ArrayList<Entry>();
         while (from <= through) {
             List<Entry> page =
-                    postings(call.setFrom(from).setMinPosition(through).build());
+                    postings(among, call.setFrom(from).setMinPosition(through).build());
             if (page.isEmpty()) {
                 break;
             }
@@ -390,10 +463,10 @@ public final class Client implements AutoCloseable {
         return entries;
     }
 
-    private List<Entry> postings(GetStatementRequest call) {
+    private List<Entry> postings(Reads among, GetStatementRequest call) {
         long account = call.getAccount();
         long from = call.getFrom();
-        return reads.ask(verifier.begin(), endpoint -> {
+        return among.ask(verifier.begin(), endpoint -> {
             StatementResponse response = endpoint.unary().getStatement(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var postings = Borsh.decode(

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A page of the payments and holds of one client's accounts. Each item is proved, and so is whose account it is. That
- * none is left out is one node's word, so reconcile each day with {@link Client#statement}.
+ * A page of the payments and holds of one client's accounts. Each item is proved, and so is whose account it is. Nothing
+ * proves that none is left out, so reconcile each day with {@link Client#statement}.
  *
  * @param next the position to resume from; store it together with what you did about the items
  */

@@ -120,7 +120,7 @@ public final class Outbox {
             reserved.headSet(used.floor()).clear();
             long sequence = used.floor();
             while (!reserved.add(sequence)) {
-                sequence = Math.max(sequence + 1, used.next());
+                sequence = Long.compareUnsigned(sequence, used.next()) < 0 ? used.next() : sequence + 1;
             }
             Request request = new Signer(client.network(), key, sender, sequence).sign(operation, deadline);
             // In the other order, a crash between the two would leave a gap that nothing fills.

@@ -17,6 +17,7 @@ import epochal.ledger.Transfer;
 import epochal.trust.Responses;
 import epochal.v1.Epochal.BalanceResponse;
 import epochal.v1.Epochal.CheckpointsResponse;
+import epochal.v1.Epochal.FeedResponse;
 import epochal.v1.Epochal.GetCheckpointsRequest;
 import epochal.v1.Epochal.LogResponse;
 import epochal.v1.Epochal.Problem;
@@ -127,6 +128,27 @@ class ByzantineTest {
                 Client captive = net.through(byzantine.url).connect()) {
             captive.hasSeen(honest.seen());
             assertThrows(VerificationException.class, () -> captive.statement(6, Statement.Mark.START));
+            try (Client both = net.through(byzantine.url, net.endpoints[0]).connect()) {
+                both.hasSeen(honest.seen());
+                assertEquals(2, both.statement(6, Statement.Mark.START).lines().size());
+            }
+        }
+    }
+
+    @Test
+    void aFeedSkipsNoPaymentWhileAnHonestEndpointHasIt() throws Exception {
+        long first = honest.submit(signer.transfer(Transfer.of(0, 1, 5))).position();
+        honest.submit(signer.transfer(Transfer.of(0, 1, 6)));
+        UnaryOperator<FeedResponse> hide = response -> {
+            var page = decode(Responses.Notices.class, response.getNotices()).page();
+            return response.toBuilder()
+                    .setNotices(encode(new Responses.Notices(page.subList(1, page.size()))))
+                    .build();
+        };
+        try (var byzantine = lyingProxy(FeedResponse.class, hide);
+                Client both = net.through(byzantine.url, net.endpoints[0]).connect()) {
+            both.hasSeen(honest.seen());
+            assertEquals(honest.feed(0, first), both.feed(0, first));
         }
     }
 

@@ -39,6 +39,30 @@ public final class Reads {
         this.timeout = timeout;
     }
 
+    /** Returns the same reads, put to that validator alone. */
+    public Reads only(Endpoint endpoint) {
+        return new Reads(List.of(endpoint), timeout, guard);
+    }
+
+    /** Returns the same reads, with the short timeout of a second opinion. */
+    public Reads briefly() {
+        return new Reads(endpoints, Duration.ofMillis(Math.min(timeout.toMillis(), Limits.POLL_TIMEOUT)), guard);
+    }
+
+    /** Returns what the call gives at each of the other validators, asked at once, unless it fails or is slow. */
+    public <T> List<T> atOthers(Endpoint except, Function<Reads, T> call) {
+        List<CompletableFuture<T>> answers = endpoints.stream()
+                .filter(endpoint -> endpoint != except)
+                .map(endpoint -> CompletableFuture.supplyAsync(
+                                () -> call.apply(only(endpoint).briefly()), Scheduling.WORKERS)
+                        .exceptionally(error -> null))
+                .toList();
+        return answers.stream()
+                .map(CompletableFuture::join)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** Returns the first result of an attempt, which must throw unless it has verified what it returns. */
     public <T> T ask(long seen, Function<Endpoint, T> attempt) {
         long deadline = Scheduling.now() + timeout.toMillis();
