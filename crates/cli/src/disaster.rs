@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::now;
-use epochal_disaster::{Approval, Loss, Plan, Recovery, SignedReport, Survivor, Tally, stand_down};
+use epochal_disaster::{
+    Approval, Loss, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
+};
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
-use epochal_protocol::{Checkpoint, Hash, codec};
+use epochal_protocol::{Checkpoint, Hash, Position, codec};
 use serde_json::json;
 
 use crate::output::{Output, date};
@@ -28,6 +30,13 @@ pub enum Command {
         /// Confirm that the keys are to be erased. The node votes no more until a checkpoint gives it a new one
         #[arg(long, required = true)]
         erase_voting_keys: bool,
+        /// Report although a recovery has just seated this node, because that recovery has proved unworkable
+        #[arg(long)]
+        recover_again: bool,
+        /// If this node's state is damaged, report its log from here on, for a survivor whose state lags [default: the last
+        /// 100,000 entries]
+        #[arg(long, value_name = "POSITION")]
+        entries_from: Option<Position>,
         /// Where to write the report. It holds no secrets
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -90,7 +99,9 @@ pub struct SurvivorArgs {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Report { home, out, .. } => report(&Home::at(home), &out, output),
+            Self::Report { home, out, recover_again, entries_from, .. } => {
+                report(&Home::at(home), ReportOptions { entries_from, recover_again }, &out, output)
+            }
             Self::Plan { reports, survivor, out } => {
                 let reports = reports.iter().map(|path| read(path, REPORT_MAGIC, "report"));
                 let reports: Vec<SignedReport> = reports.collect::<Result<_>>()?;
@@ -139,13 +150,26 @@ impl SurvivorArgs {
     }
 }
 
-fn report(home: &Home, out: &Path, output: Output) -> Result<()> {
+fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Result<()> {
     files::check_replaceable(out, REPORT_MAGIC)?;
     let StoppedNode { store, recovered, lock: _lock } = home.open_stopped()?;
-    let signed =
-        stand_down(&store, recovered, &home.trusted()?, &home.node_key()?, now(), &mut keygen::rng())?;
+    let signed = stand_down(
+        &store,
+        recovered,
+        &home.trusted()?,
+        &home.node_key()?,
+        options,
+        now(),
+        &mut keygen::rng(),
+    )?;
     write(out, REPORT_MAGIC, &signed)?;
     let report = &signed.report;
+    if let Some((first, last)) = report.entries.first().zip(report.entries.last()) {
+        output.remark(format_args!(
+            "This node has no whole state, so it reports the entries from {} to {}.",
+            first.position, last.position
+        ));
+    }
     let (node, epoch, position) =
         (report.node_key, report.checkpoint.checkpoint.epoch().next(), report.position);
     output.show(
@@ -163,7 +187,7 @@ fn report(home: &Home, out: &Path, output: Output) -> Result<()> {
 fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs) -> Result<()> {
     let home = Home::at(&args.home);
     args.work(|survivor, loss| {
-        if survivor.has_adopted(&plan) && home.trusted()?.checkpoint == plan.checkpoint {
+        if survivor.has_adopted(&plan)? && home.trusted()?.checkpoint == plan.checkpoint {
             return Ok(());
         }
         let store = survivor.store;

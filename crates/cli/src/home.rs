@@ -1,11 +1,13 @@
 //! A node's home: making one, and running it.
 
+use std::fs;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use epochal_node::{ApiTls, Config, Home};
 use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
@@ -15,6 +17,10 @@ use crate::{credentials, files};
 
 /// The file in a home with the token of its own profile.
 pub const OWN_TOKEN: &str = "own.token";
+/// Is in a home until its keys and its config are all there.
+const UNFINISHED: &str = "home.unfinished";
+/// What making a home may write.
+const OWN_FILES: [&str; 5] = ["node.key", "config.toml", "api.key", "api.pem", OWN_TOKEN];
 
 /// What goes into a new home's `config.toml`.
 #[derive(clap::Args)]
@@ -51,11 +57,21 @@ impl ConfigArgs {
         let mut config = Config::new(self.peer_listen, self.api_listen);
         (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
         config.api_url = self.api_url.clone().or_else(|| self.usual_url(host));
+        begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.
         home.create(&config, node_key)?;
-        if self.localnet {
-            return Ok(());
+        if !self.localnet {
+            self.secure(home, config)?;
         }
+        let finish = || {
+            fs::remove_file(home.path().join(UNFINISHED))
+                .and_then(|()| fs::File::open(home.path())?.sync_all())
+        };
+        finish().with_context(|| format!("cannot write to {}", home.path().display()))
+    }
+
+    /// Gives the API a certificate and a credential.
+    fn secure(&self, home: &Home, mut config: Config) -> Result<()> {
         config.api_tls = Some(match (&self.tls_certificate, &self.tls_key) {
             (Some(certificate), Some(key)) => {
                 ApiTls { certificate: path::absolute(certificate)?, key: path::absolute(key)? }
@@ -76,6 +92,30 @@ impl ConfigArgs {
             None => Some(format!("{scheme}://{listen}")),
         }
     }
+}
+
+/// Whether a command was cut short while it was making this home. Nobody has then been told of its keys.
+pub fn is_unfinished(home: &Home) -> bool {
+    home.path().join(UNFINISHED).exists() && home.trusted().is_err()
+}
+
+/// Marks a new home as unfinished, or clears the remains of one that is.
+fn begin(home: &Home) -> io::Result<()> {
+    let path = |name: &str| home.path().join(name);
+    if is_unfinished(home) {
+        // The marker lists what was not there when it was made, so that nothing of the operator's is removed.
+        let listed = fs::read_to_string(path(UNFINISHED))?;
+        let remains = OWN_FILES.into_iter().filter(|name| listed.lines().any(|line| line == *name));
+        remains.map(path).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
+    }
+    if path("node.key").exists() {
+        return Ok(());
+    }
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(home.path())?;
+    let mut marker = fs::File::create(path(UNFINISHED))?;
+    let absent = Vec::from_iter(OWN_FILES.into_iter().filter(|name| !path(name).exists()));
+    io::Write::write_all(&mut marker, absent.join("\n").as_bytes())?;
+    marker.sync_all()
 }
 
 /// The host of a URL or of `host:port`. An IPv6 address keeps its brackets.

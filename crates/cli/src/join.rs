@@ -65,7 +65,7 @@ impl Args {
         self.check_agreement(&sponsors, &invitations).await?;
         let (checkpoint, light_client) = sponsors.fetch(sponsors.digest, self.network.timeout).await?;
 
-        if !home.config_file().exists() {
+        if !home.config_file().exists() || crate::home::is_unfinished(&home) {
             let node_key =
                 self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?;
             self.config.create(&home, &node_key, None)?;

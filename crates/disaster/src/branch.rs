@@ -138,6 +138,7 @@ pub(crate) mod tests {
             position: Position(0),
             certificates: vec![justify],
             blocks,
+            entries: Vec::new(),
             erased: Vec::new(),
             offer: secret().public(),
             possession: BlsSignature::ZERO,

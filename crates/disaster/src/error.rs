@@ -18,6 +18,18 @@ pub enum Error {
     /// This node has not stood down, or the plan lacks what it said when it did.
     #[error("this node's present report is not among the reports; make one, and have the plan include it")]
     OwnReportMissing,
+    /// A report would erase the key of the seat that a recovery has just given this node.
+    #[error(
+        "a recovery has just seated this node, and a report would erase the key of that seat; start the node instead, or \
+         give --recover-again if the members have agreed that the recovery is unworkable"
+    )]
+    JustSeated,
+    /// The node has adopted a plan, and has since lost the key of its seat there.
+    #[error(
+        "this node has adopted the plan, but no longer has the voting key of its seat; it votes again after the next \
+         close, and if the others are no quorum without it, all must recover again"
+    )]
+    SeatKeyLost,
     /// This node has no ledger at a commit proof.
     #[error("this node has no complete state to build on; use another survivor's home")]
     NoState,
@@ -30,7 +42,8 @@ pub enum Error {
     /// A certified block is in no report.
     #[error(
         "block {1} of epoch {0} is certified and is in no report; use the home of the survivor that is furthest on, or \
-         gather more reports; if no survivor has it, it can be given up with --accept-loss"
+         gather more reports; a survivor without a state can report more of its log, with --entries-from; if no survivor \
+         has it, it can be given up with --accept-loss"
     )]
     MissingBlock(Epoch, Height),
     /// This node has committed a block that the highest QC in the reports does not extend.

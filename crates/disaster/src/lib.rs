@@ -39,5 +39,5 @@ pub use approval::Approval;
 pub use branch::Loss;
 pub use error::Error;
 pub use recovery::{Approved, Plan, Recovery, Survivor};
-pub use report::{Report, SignedReport, stand_down};
+pub use report::{Report, ReportOptions, SignedReport, stand_down};
 pub use tally::Tally;

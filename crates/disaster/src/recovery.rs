@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::Keyring;
-use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus};
+use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
 use epochal_protocol::{
-    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Epoch, PublicKey,
-    QuorumSignature, Time,
+    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Entry, Epoch, Invalid,
+    LedgerHead, PublicKey, QuorumSignature, Time,
 };
 use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task, TaskResult};
 
+use crate::report::holds_key;
 use crate::{Approval, Error, Loss, Report, SignedReport, Tally, branch};
 
 /// How far a plan may be dated ahead of a survivor's clock, or before its report.
@@ -42,10 +43,20 @@ pub struct Survivor<'a> {
 
 impl Survivor<'_> {
     /// Whether its log already ends at the plan's checkpoint or in a later epoch, so that there is nothing left to check or
-    /// to write. The caller must see that this checkpoint is its trust anchor.
-    pub fn has_adopted(&self, plan: &Plan) -> bool {
+    /// to write. The caller must see that this checkpoint is its trust anchor. It fails if the node can no longer fill
+    /// the seat that the plan gave it.
+    pub fn has_adopted(&self, Plan { checkpoint, .. }: &Plan) -> Result<bool, Error> {
         let head = self.recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
-        head.is_some_and(|head| head == plan.checkpoint.ledger_head || head.epoch > plan.checkpoint.epoch())
+        if head != Some(checkpoint.ledger_head) {
+            return Ok(head.is_some_and(|head| head.epoch > checkpoint.epoch()));
+        }
+        let keyring = self.recovered.signing.as_ref().map(|(keyring, _)| keyring);
+        match checkpoint.next.iter().find(|seat| seat.node_key == self.node_key) {
+            Some(seat) if !keyring.is_some_and(|it| holds_key(it, seat.voting_key)) => {
+                Err(Error::SeatKeyLost)
+            }
+            _ => Ok(true),
+        }
     }
 }
 
@@ -219,6 +230,9 @@ impl Rebuilt {
             let committee = self.seating.next_committee()?;
             // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
             if unsigned.is_empty() && self.closing_checkpoint().is_none() {
+                self.catch_up(reports, &committee)?;
+            }
+            if unsigned.is_empty() && self.closing_checkpoint().is_none() {
                 for block in branch::highest(reports, &committee, self.committed, loss)? {
                     let header = block.header();
                     let execution =
@@ -249,6 +263,58 @@ impl Rebuilt {
             Some(report) => Err(Error::Behind(report.node_key)),
             None => Ok(unsigned),
         }
+    }
+
+    /// Executes the entries of this epoch that survivors without a state have reported. They count only as far as they
+    /// lead from this ledger to a head that the committee has certified, so a false report adds nothing.
+    fn catch_up(&mut self, reports: &[&Report], committee: &Committee) -> Result<(), Error> {
+        let closes = reports.iter().map(|report| &report.checkpoint);
+        let close = closes
+            .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
+            .find(|&certified| certified.clone().verify(committee).is_ok())
+            .map(|certified| certified.checkpoint.ledger_head);
+        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
+            if let Some(head) = close
+                && self.replay(&report.entries, head)?
+            {
+                return Ok(());
+            }
+            for qc in report.certificates.iter().filter(|qc| qc.vote_data.epoch == committee.epoch()) {
+                if let Some(commit) = qc.vote_data.commits
+                    && commit.block.height > self.committed.height
+                    && qc.clone().verify(committee).is_ok()
+                    && self.replay(&report.entries, commit.ledger_head)?
+                {
+                    self.committed = commit.block;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the ledger to a certified head, if the entries that it lacks are among these. Says whether it did.
+    fn replay(&mut self, entries: &[Entry], head: LedgerHead) -> Result<bool, Error> {
+        let tip = self.ledger.tip();
+        let first = entries
+            .iter()
+            .position(|entry| entry.position > tip.ledger_head.position)
+            .unwrap_or(entries.len());
+        let count = head.position.0.checked_sub(tip.ledger_head.position.0);
+        let lacking = count.and_then(|count| entries[first..].get(..count as usize));
+        let is_proved = |lacking: &&[Entry]| {
+            lacking.is_empty() || grow_log_tree(tip.frontier.clone(), lacking).after().root() == head.log_root
+        };
+        let Some(lacking) = lacking.filter(is_proved) else { return Ok(false) };
+        // Block times strictly increase, so they show where each block ends.
+        for block in lacking.chunk_by(|one, next| one.time == next.time) {
+            let requests = Vec::from_iter(block.iter().filter_map(|entry| Some(entry.request()?.0.clone())));
+            let execution = self.ledger.replay(block, &requests)?;
+            self.keep(execution)?;
+        }
+        if !self.ledger.adopt(head) {
+            return Err(Invalid::Shape("the certified entries give other roots on this ledger").into());
+        }
+        Ok(true)
     }
 
     /// The ordinary checkpoint that ends the epoch, if the ledger has reached its close.

@@ -3,14 +3,27 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_consensus::Safety;
+use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
-    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Invalid, NetworkId, Position, PublicKey,
-    Qc, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain, Time, VotingKey,
+    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Entry, Invalid, NetworkId, Position,
+    PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain, Time,
+    VotingKey,
 };
-use epochal_storage::{Lane, Recovered, Store, Task};
+use epochal_storage::{Lane, Recovered, Store, Task, TaskResult};
 
 use crate::Error;
+
+/// How many entries a node without a state reports, unless it is told where to begin.
+const USUAL_TAIL: u64 = 100_000;
+
+/// What an operator chooses about a report.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReportOptions {
+    /// The first entry that a node without a state reports. By default it reports its last 100,000.
+    pub entries_from: Option<Position>,
+    /// Erase the keys even if a recovery has just seated them, since that recovery has proved unworkable.
+    pub recover_again: bool,
+}
 
 /// All that one node knows of what may have been committed, and the key with which it would vote again.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,12 +34,14 @@ pub struct Report {
     pub time: Time,
     /// Its latest checkpoint.
     pub checkpoint: CertifiedCheckpoint,
-    /// The length of its committed log.
+    /// The position of its ledger, or 0 if it has no whole state.
     pub position: Position,
     /// The high QC in its signing record, and the certificate of its last commit.
     pub certificates: Vec<Qc>,
     /// The blocks that it holds above that commit.
     pub blocks: Vec<Block>,
+    /// The end of its committed log, if it has no whole state. A survivor that has a state and lags can execute these.
+    pub entries: Vec<Entry>,
     /// The voting keys that it has erased. The report covers all that they signed, and says nothing of any other key.
     pub erased: Vec<VotingKey>,
     /// The voting key that it offers for the recovery checkpoint.
@@ -74,13 +89,14 @@ impl SignedReport {
 
 /// Erases a stopped node's voting keys, durably, and then reports. `trusted` is the node's trust anchor.
 ///
-/// It can be repeated, after a crash or for a lost file, and offers the same key each time. A node with no keys or no
+/// Until a plan is adopted it can be repeated, after a crash or for a lost file, and offers the same key each time. A node with no keys or no
 /// data reports too, in order to keep its seat.
 pub fn stand_down(
     store: &Store,
     Recovered { signing, state, checkpoints, .. }: Recovered,
     trusted: &CertifiedCheckpoint,
     node_key: &SecretKey,
+    options: ReportOptions,
     now: Time,
     rng: &mut SeededRng,
 ) -> Result<SignedReport, Error> {
@@ -90,6 +106,16 @@ pub fn stand_down(
     let checkpoint = known.max_by_key(|known| known.checkpoint.epoch()).unwrap_or(trusted).clone();
     let committee = Arc::new(checkpoint.checkpoint.next_committee()?);
     let network = committee.network();
+
+    let (length, commit_proof, blocks) = store.log_head().unwrap_or_default();
+    let holds = |key: VotingKey| signing.as_ref().is_some_and(|(keyring, _)| holds_key(keyring, key));
+    let is_just_seated = checkpoint.quorum == QuorumSignature::NONE
+        && checkpoint.checkpoint.epoch().0 > 0
+        && length <= checkpoint.checkpoint.ledger_head.position
+        && checkpoint.checkpoint.next.iter().any(|seat| holds(seat.voting_key));
+    if is_just_seated && !options.recover_again {
+        return Err(Error::JustSeated);
+    }
 
     let mut safety = Safety::resume(checkpoint.clone(), committee, node_key.public(), signing);
     let (pledge, standby) = safety.stand_down(rng);
@@ -101,17 +127,58 @@ pub fn stand_down(
         checkpoint,
         position: Position(0),
         certificates: vec![Qc::clone(safety.high_qc())],
-        blocks: Vec::new(),
+        blocks,
+        entries: Vec::new(),
         erased: standby.erased().to_vec(),
         offer: standby.key(),
         possession: standby.prove_offer(network, node_key.public()),
     };
-    if let Some(state) = state {
-        // The data can be a commit or two ahead of the signing record.
-        if let Some(CommitProof::Commit(qc)) = &state.commit_proof {
-            report.certificates.push(Qc::clone(qc));
+    // The data can be a commit or two ahead of the signing record.
+    if let Some(CommitProof::Commit(qc)) = &commit_proof {
+        report.certificates.push(Qc::clone(qc));
+    }
+    match state {
+        Some(state) => report.position = state.ledger.tip().ledger_head.position,
+        None => {
+            let from = options.entries_from.unwrap_or(Position(length.0.saturating_sub(USUAL_TAIL)).next());
+            report.entries = read_tail(store, from.max(Position(1)), length)?;
         }
-        (report.position, report.blocks) = (state.ledger.tip().ledger_head.position, state.blocks);
     }
     Ok(report.sign(node_key))
+}
+
+/// Whether the keyring has this key, to sign with or as its standby.
+pub(crate) fn holds_key(keyring: &Keyring, key: VotingKey) -> bool {
+    keyring.public_keys().chain(keyring.standby().map(|standby| standby.key())).any(|held| held == key)
+}
+
+/// The entries from `from` to the end of the log, or from after the last one that the store lacks.
+fn read_tail(store: &Store, from: Position, length: Position) -> Result<Vec<Entry>, Error> {
+    let read = |from| {
+        let mut page = None;
+        let task =
+            Task::<u64>::ReadEntries { requester: 0, from, under: length, limit: 4096, max_bytes: 4 << 20 };
+        store.run(Lane::Read, vec![task], |result| {
+            if let TaskResult::Entries { proved, .. } = result {
+                page = proved.map(|proved| proved.entries);
+            }
+        })?;
+        Ok::<_, Error>(page)
+    };
+    let (mut tail, mut next) = (Vec::new(), from);
+    while next <= length {
+        if let Some(page) = read(next)? {
+            next.0 += page.len() as u64;
+            tail.extend(page);
+            continue;
+        }
+        // A gap can be long, so its end is found by bisection.
+        let (mut lacking, mut held) = (next.0, length.0 + 1);
+        while held - lacking > 1 {
+            let middle = lacking.midpoint(held);
+            if read(Position(middle))?.is_some() { held = middle } else { lacking = middle }
+        }
+        (tail, next) = (Vec::new(), Position(held));
+    }
+    Ok(tail)
 }

@@ -16,7 +16,7 @@ use epochal_consensus::{Keyring, Pledge, SigningRecord};
 use epochal_ledger::{Genesis, HistoryPolicy, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Account, CertifiedCheckpoint, Checkpoint, CommitProof, Hash, Position, QuorumSignature,
+    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Hash, Position, QuorumSignature,
 };
 use parking_lot::Mutex;
 
@@ -209,6 +209,13 @@ impl Store {
             Lane::Read => self.run_reads(tasks, report),
             Lane::Background => self.run_background(tasks, report),
         }
+    }
+
+    /// The length of the log, its commit proof and the blocks above it, whether or not there is a state. It is `None` if the
+    /// node has never had one.
+    pub fn log_head(&self) -> Option<(Position, Option<CommitProof>, Vec<Block>)> {
+        let log = self.log.lock();
+        log.0.end().map(|(head, blocks)| (head.position(), head.commit_proof.clone(), blocks))
     }
 
     /// Whether an archive is configured, and so whether [`Self::archive`] needs a thread.

@@ -126,3 +126,20 @@ fn adopting_again_after_the_network_has_gone_on_changes_nothing() {
     cluster.start(0);
     cluster.succeeds("transfer --from 0 --to 1 --amount 2");
 }
+
+#[test]
+fn a_report_that_is_repeated_after_the_plan_was_adopted_does_not_erase_the_new_seats_key() {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.kill(0);
+    let report = "disaster report --home node-0 --erase-voting-keys --out report";
+    cluster.succeeds(report);
+    let digest = cluster.json("disaster plan report --home node-0 --out plan")["digest"].take();
+    let digest = digest.as_str().unwrap();
+    cluster.succeeds(&format!("disaster sign plan --digest {digest} --key operator-0.key --out ok"));
+    let adopt = format!("disaster adopt plan ok --digest {digest} --home node-0");
+    cluster.succeeds(&adopt);
+    cluster.fails(report, 1, "--recover-again");
+    cluster.succeeds(&adopt);
+    cluster.succeeds(&format!("{report} --recover-again"));
+    cluster.fails(&adopt, 1, "no longer has the voting key");
+}

@@ -135,3 +135,59 @@ fn root_lends_its_rights_to_nothing_that_the_owner_of_a_home_chooses() {
     cluster.fails("disaster report --home node-0 --erase-voting-keys --out report", 1, "Permission denied");
     assert_eq!(fs::read_to_string(&victim).unwrap(), "precious");
 }
+
+#[test]
+fn a_founding_or_a_join_that_was_cut_short_can_be_run_again() {
+    let mut cluster = Cluster::running(&[1000], "");
+    let (folder, key) = (cluster.path().to_owned(), cluster.keygen("other"));
+    cluster.succeeds(&format!(
+        "genesis founder --home a --name a --address a:1 --stake 1 --operator-key {key} --out a.json"
+    ));
+    cluster.succeeds(&format!("genesis assemble a.json --name x --governor {key} --out x.json"));
+    let digest = cluster.json("genesis digest x.json")["digest"].take();
+    let install = format!("genesis install x.json --home a --digest {}", digest.as_str().unwrap());
+    // A folder in the place of a file stops the command there: after the state, and then after the keys too.
+    for obstacle in ["a/keys/record", "a/trusted.checkpoint.new"] {
+        fs::create_dir_all(folder.join(obstacle)).unwrap();
+        cluster.fails(&install, 1, "");
+        fs::remove_dir(folder.join(obstacle)).unwrap();
+    }
+    cluster.succeeds(&install);
+    cluster.succeeds("verify --home a");
+
+    cluster.as_operator(0, &format!("validator add-observer {}", cluster.keygen_for("node-1", "observer:0")));
+    fs::create_dir_all(folder.join("node-1/config.toml.new")).unwrap();
+    cluster.fails("join --home node-1 --node-key node-1.key", 1, "config.toml");
+    fs::remove_dir(folder.join("node-1/config.toml.new")).unwrap();
+    cluster.join(1, 0);
+    cluster.await_role(1, epochal_replica::Role::Observing);
+}
+
+#[test]
+fn data_and_backups_can_each_be_a_volume_of_their_own() {
+    let cluster = Cluster::found(&[1000], "");
+    let make_volume = |path: &str| fs::create_dir_all(cluster.path().join(path).join("lost+found")).unwrap();
+    ["node-0/data", "backup"].into_iter().for_each(make_volume);
+    cluster.succeeds("backup --home node-0 --to backup");
+    fs::remove_dir_all(cluster.path().join("node-0/data")).unwrap();
+    make_volume("node-0/data");
+    cluster.succeeds("restore --home node-0 --from backup");
+    cluster.succeeds("verify --home node-0");
+}
+
+#[test]
+fn a_backup_that_may_only_be_read_is_restored() {
+    let cluster = Cluster::found(&[1000], "");
+    let (home, backup) = (cluster.path().join("node-0"), cluster.path().join("backup"));
+    cluster.succeeds("backup --home node-0 --to backup");
+    fs::remove_dir_all(home.join("data")).unwrap();
+    // Root may write to anything, but not while it acts as the home's owner.
+    if rustix::process::geteuid().is_root() {
+        fs::set_permissions(cluster.path(), fs::Permissions::from_mode(0o755)).unwrap();
+        [&home, &backup].into_iter().for_each(|folder| give_away(folder));
+    }
+    for file in fs::read_dir(&backup).unwrap() {
+        fs::set_permissions(file.unwrap().path(), fs::Permissions::from_mode(0o400)).unwrap();
+    }
+    cluster.succeeds("restore --home node-0 --from backup");
+}

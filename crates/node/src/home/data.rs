@@ -174,6 +174,7 @@ fn is_within(path: &Path, folder: &Path) -> bool {
     real.is_some_and(|real| real.ancestors().any(is_same))
 }
 
+/// A folder that is only to be read.
 fn existing(path: &Path) -> Result<FsDisk> {
-    path.read_dir().and_then(|_| FsDisk::open(path)).map_err(Error::file("read", path))
+    path.read_dir().and_then(|_| FsDisk::open(path)).map(FsDisk::read_only).map_err(Error::file("read", path))
 }

@@ -164,9 +164,30 @@ impl Home {
             return Err(Error::bad_file(&self.path, "this home has a network already; use a new one"));
         }
         let (data, keys) = self.disks()?;
-        let checkpoint = found_state(data, genesis, import)?;
-        let (keyring, record) = Keyring::founding(checkpoint.clone(), voting_key);
-        Store::init_keys(keys, &keyring, &record)?;
+        let (keyring, marker) = (Store::read_keyring(&*keys)?, self.path.join("founding.unfinished"));
+        let checkpoint = match keyring {
+            // An earlier run was cut short once all but the trust was on disk. Its signing record stays.
+            Some(keyring) if !marker.exists() => {
+                let rows = import
+                    .into_iter()
+                    .flatten()
+                    .map(|row| row.map_err(|why| StoreError::Import(why.to_string())));
+                let checkpoint = genesis.build(rows, |_, _, _| Ok(()))?;
+                if keyring.checkpoint().checkpoint != checkpoint {
+                    return Err(StoreError::NotEmpty.into());
+                }
+                checkpoint
+            }
+            _ => {
+                clear_remains(&marker, &*data, &*keys).map_err(Error::file("clear", &self.data()))?;
+                let checkpoint = found_state(data, genesis, import)?;
+                let (keyring, record) = Keyring::founding(checkpoint.clone(), voting_key);
+                Store::init_keys(keys, &keyring, &record)?;
+                _ = fs::remove_file(&marker);
+                sync_folder_of(&marker).map_err(Error::file("remove", &marker))?;
+                checkpoint
+            }
+        };
         self.trust(&CertifiedCheckpoint { checkpoint: checkpoint.clone(), quorum: QuorumSignature::NONE })?;
         Ok(checkpoint)
     }
@@ -196,6 +217,20 @@ impl Home {
             FsDisk::open(&path).map_err(Error::file("open", &path))
         };
         Ok((open(self.data())?, open(self.keys())?))
+    }
+}
+
+/// Empties the folders if a founding that was cut short has filled them. `marker` exists from when a founding finds them
+/// empty until it has filled them, and no node can run meanwhile, for want of a trust anchor.
+fn clear_remains(marker: &Path, data: &dyn Disk, keys: &dyn Disk) -> std::io::Result<()> {
+    if marker.exists() {
+        Store::erase_keys(keys).map_err(std::io::Error::other)?;
+        data.list()?.iter().try_for_each(|name| data.remove(name))?;
+        data.sync_dir()
+    } else if data.list()?.is_empty() {
+        File::create_new(marker).and_then(|_| sync_folder_of(marker))
+    } else {
+        Ok(())
     }
 }
 

@@ -3,7 +3,9 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use epochal_disaster::{Approval, Error, Loss, Plan, Recovery, Report, SignedReport, Survivor, stand_down};
+use epochal_disaster::{
+    Approval, Error, Loss, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor, stand_down,
+};
 use epochal_protocol::{Certifiable, QuorumSignature};
 use epochal_replica::{Lane, Recovered, Task};
 use epochal_storage::{FaultyDisk, Store};
@@ -25,7 +27,8 @@ impl World {
         let (store, recovered) = self.open_store(id)?;
         let (machine, now) = (&self.machines[id], self.clock(id));
         let node_key = &self.participants.banks[machine.bank].node;
-        stand_down(&store, recovered, &machine.trusted, node_key, now, &mut self.rng.fork())
+        let options = ReportOptions { recover_again: true, ..ReportOptions::default() };
+        stand_down(&store, recovered, &machine.trusted, node_key, options, now, &mut self.rng.fork())
     }
 
     /// Signs any report with a machine's node key, as a Byzantine survivor would.
@@ -63,7 +66,7 @@ impl World {
     ) -> Verdict<Result<(), Error>> {
         let checked = self.open_store(id).and_then(|(store, recovered)| {
             let survivor = Survivor { store: &store, recovered, node_key: self.machines[id].node_key };
-            if survivor.has_adopted(plan) {
+            if survivor.has_adopted(plan)? {
                 return Ok(None);
             }
             let approved =

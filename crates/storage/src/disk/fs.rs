@@ -16,6 +16,7 @@ type SyncObserver = Arc<dyn Fn(Duration) + Send + Sync>;
 pub struct FsDisk {
     path: PathBuf,
     on_sync: SyncObserver,
+    is_writable: bool,
 }
 
 impl FsDisk {
@@ -26,7 +27,12 @@ impl FsDisk {
             DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(at(&path))?;
             File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(at(&path))?;
         }
-        Ok(Self { path, on_sync: Arc::new(drop) })
+        Ok(Self { path, on_sync: Arc::new(drop), is_writable: true })
+    }
+
+    /// Has files opened for reading only, as a backup on read-only storage must be.
+    pub fn read_only(self) -> Self {
+        Self { is_writable: false, ..self }
     }
 
     /// Has each sync of the files that it opens from now on timed.
@@ -57,7 +63,7 @@ impl Disk for FsDisk {
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
         let path = self.path.join(name);
-        match OpenOptions::new().read(true).write(true).open(&path) {
+        match OpenOptions::new().read(true).write(self.is_writable).open(&path) {
             Ok(file) => Ok(Some(Arc::new(FsFile { file, path, on_sync: self.on_sync.clone() }))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(at(&path)(error)),
@@ -67,8 +73,11 @@ impl Disk for FsDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
-            // A name that is not UTF-8 is not one of ours.
-            names.extend(entry.map_err(at(&self.path))?.file_name().into_string());
+            let entry = entry.map_err(at(&self.path))?;
+            // Neither a folder, such as a volume's `lost+found`, nor a name that is not UTF-8 is one of ours.
+            if !entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                names.extend(entry.file_name().into_string());
+            }
         }
         names.sort();
         Ok(names)

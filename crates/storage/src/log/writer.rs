@@ -68,6 +68,11 @@ impl Log {
         log
     }
 
+    /// The head, and the blocks above it.
+    pub fn end(&self) -> Option<(&Head, Vec<Block>)> {
+        Some((self.head.as_ref()?, self.blocks.iter().map(|(.., block)| block.clone()).collect()))
+    }
+
     /// Buffers a block, unless this segment already holds it.
     pub fn append(&mut self, id: BlockId, block: Block) {
         if self.blocks.iter().all(|(held, ..)| *held != id) {
