@@ -98,7 +98,7 @@ impl Drill {
     ) -> Request {
         [0, 1, 3, 4].into_iter().for_each(|node| self.cluster.start(node));
         until("the lost validators vote again", || {
-            LOST.iter().all(|&node| self.cluster.status(node).role == Role::Voting)
+            LOST.iter().all(|&node| self.cluster.status(node).role.votes())
         });
         let request = transfer(signer);
         assert!(self.cluster.runtime.block_on(client.submit(&request, PATIENCE)).is_err());
