@@ -165,7 +165,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (commit_proof, root) =
         (network.certify(&network.vote_data()), Qc::root(&network.committee).into_inner());
     let (vote, close) = (network.vote(network.vote_data()), network.close());
-    let theirs = PeerStatus { epoch, checkpoint: network.checkpoint.digest(), view: View(1), can_lead: true, is_whole: true, delay_ms: 0, clock: Time(0) };
+    let theirs = PeerStatus {
+        epoch,
+        checkpoint: network.checkpoint.digest(),
+        view: View(1),
+        can_lead: true,
+        is_whole: true,
+        delay_ms: 0,
+        clock: Time(0),
+    };
     let (key, possession) = (network.voting_keys[1].public(), BlsSignature::ZERO);
     let answer = sign(
         network.id(),

@@ -102,7 +102,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Redeem { from: account, amount, reference },
             Operation::Hold { transfer, counter, seconds: 1 },
             Operation::Hold { transfer, counter: None, seconds: 2 },
-            Accept { hold: HoldId(0), counter },
+            Accept {
+                hold: HoldId(0),
+                exchange: counter.map(|counter| Exchange { to: account, amount, counter }),
+            },
             Reject { hold: HoldId(1) },
             Return { transfer, original: PaymentId { position: Position(1), index: 0 } },
             CloseAccount { account },
