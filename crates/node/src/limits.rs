@@ -127,6 +127,8 @@ pub const ARCHIVE_SHUTDOWN: Duration = Duration::from_secs(3);
 pub const DEFAULT_THREADS: usize = 8;
 
 // Storage.
+/// Threads that read history for clients. A credential uses one at a time.
+pub const CLIENT_READERS: usize = 8;
 /// How often an idle store runs its maintenance: closing segments, repairing, archiving and pruning.
 pub const UPKEEP: Duration = Duration::from_secs(1);
 /// The pause after the archive fails.

@@ -50,7 +50,8 @@ use crate::{Archive, Disk, Options, StoreError, backup, recovery};
 
 const WRONG_LANE: StoreError = StoreError::Misuse("run a task in another's lane");
 
-/// A node's storage. It is shared among one thread for each [`Lane`], and one for each archive.
+/// A node's storage. It is shared among one thread for each [`Lane`], and one for each archive. Several batches
+/// of reads may run at once.
 pub struct Store {
     dir: Arc<DataDir>,
     log: Mutex<(Log, SigningFolder)>,

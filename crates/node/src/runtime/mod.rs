@@ -20,5 +20,6 @@ pub mod pending;
 pub mod probation;
 pub mod queue;
 pub mod threads;
+pub mod turns;
 pub mod unread;
 pub mod waiters;

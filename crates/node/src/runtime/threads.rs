@@ -1,6 +1,6 @@
 //! The threads that keep slow work off the replica's: the executor and its page readers, workers for computation, one
-//! thread for each lane of the store, one for each archive, and one that scrubs the history. They sleep when they have nothing to do, and if one fails
-//! the node stops.
+//! thread for each lane of the store, a few for clients' reads, one for each archive, and one that scrubs the history. They
+//! sleep when they have nothing to do, and if one fails the node stops.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use epochal_ledger::share_hashing_within_pool;
 use epochal_protocol::BatchVerifier;
 use epochal_replica::{
-    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, Job, JobStep, Lane, Task,
+    Command, Event, Executor, ExecutorInput, ExecutorOutput, Fetch, Job, JobStep, Lane, Requester, Task,
 };
 use epochal_storage::{Store, StoreError};
 use rustix::time::{ClockId, clock_gettime};
@@ -20,6 +20,8 @@ use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::queue::Queue;
+use crate::runtime::turns::Turns;
+use crate::runtime::waiters::credential_of;
 use crate::telemetry::stalls::Stalls;
 use crate::{Error, Result, limits};
 
@@ -35,6 +37,8 @@ pub struct Threads {
     executor: Arc<Queue<ExecutorInput>>,
     fetches: Arc<Queue<Fetch>>,
     lanes: BTreeMap<Lane, Arc<Queue<Task>>>,
+    /// Clients' part of the read lane. Peers have the lane's own thread to themselves.
+    client_reads: Arc<Turns<Task>>,
     /// Nothing is ever queued here. Closing it wakes the archives' threads.
     stop: Arc<Queue<()>>,
     stalls: Arc<Stalls>,
@@ -60,6 +64,7 @@ impl Threads {
             executor: Arc::default(),
             fetches: Arc::default(),
             lanes: BTreeMap::new(),
+            client_reads: Arc::default(),
             stop: Arc::default(),
             stalls,
             lock,
@@ -104,6 +109,11 @@ impl Threads {
             let (name, stalls) = (format!("{lane:?}").to_lowercase(), threads.stalls.clone());
             threads.spawn(name, move |inbox| run_lane(&store, lane, &tasks, &stalls, inbox))?;
         }
+        for _ in 0..limits::CLIENT_READERS {
+            let (store, reads, stalls) =
+                (store.clone(), threads.client_reads.clone(), threads.stalls.clone());
+            threads.spawn("read".into(), move |inbox| run_client_reads(&store, &reads, &stalls, inbox))?;
+        }
         for nth in 0..store.public_archives() {
             let (store, stop) = (store.clone(), threads.stop.clone());
             threads.spawn("public-archive".into(), move |_| run_public_archive(&store, nth, &stop))?;
@@ -131,6 +141,20 @@ impl Threads {
 
     /// Gives each lane its tasks in one batch, so that they share one `fsync`.
     pub fn store(&self, mut tasks: Vec<Task>) {
+        let credential = |task: &Task| match task {
+            Task::FindReceipt { requester: call_id, .. }
+            | Task::ReadEntries { requester: Requester::Client { call_id, .. }, .. }
+            | Task::ReadCheckpoints { requester: Requester::Client { call_id, .. }, .. } => {
+                Some(credential_of(*call_id))
+            }
+            _ => None,
+        };
+        let reads = tasks.extract_if(.., |task| credential(task).is_some());
+        let reads = Vec::from_iter(reads.filter_map(|task| Some((credential(&task)?, task))));
+        if !reads.is_empty() {
+            self.stalls.on_work(Lane::Read);
+            self.client_reads.extend(reads);
+        }
         for (lane, queue) in &self.lanes {
             let batch: Vec<_> = tasks.extract_if(.., |task| task.lane() == *lane).collect();
             if !batch.is_empty() {
@@ -242,6 +266,19 @@ fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
     Ok(())
 }
 
+fn run_client_reads(store: &Store, reads: &Turns<Task>, stalls: &Stalls, inbox: &Inbox) -> Result<()> {
+    let report = |task_result| {
+        stalls.on_progress(Lane::Read);
+        inbox.push(Input::Event(Event::TaskDone(task_result)));
+    };
+    while let Some(is_busy) = reads.take(|batch| store.run(Lane::Read, batch, report)) {
+        if !is_busy.map_err(Error::DiskFailed)? {
+            stalls.on_idle(Lane::Read);
+        }
+    }
+    Ok(())
+}
+
 /// An archive that fails costs only disk space, so the node goes on.
 fn run_archive(store: &Store, stop: &Queue<()>) -> Result<()> {
     while !stop.is_closed() {
@@ -275,6 +312,7 @@ impl Drop for Threads {
         self.executor.close();
         self.fetches.close();
         self.stop.close();
+        self.client_reads.close();
         self.lanes.values().for_each(|tasks| tasks.close());
         let given_up = Instant::now() + limits::ARCHIVE_SHUTDOWN;
         for (thread, uses_archive) in self.running.drain(..) {

@@ -105,6 +105,12 @@ fn fit_to_credit(reply: &mut Reply, charge: &mut CreditCharge) {
     }
 }
 
+/// The low bits of the number of the credential that made a call. They end the call's own number, and so reach the
+/// threads that read for it.
+pub fn credential_of(call_id: CallId) -> u16 {
+    call_id.0 as u16
+}
+
 /// Owns the waiting calls.
 pub struct Waiters {
     inbox: Inbox,
@@ -145,7 +151,7 @@ impl Waiters {
         let mut inputs = Vec::with_capacity(calls.len());
         for (call, waiter) in calls {
             self.calls += 1;
-            let call_id = CallId(self.calls);
+            let call_id = CallId(self.calls << u16::BITS | u64::from(waiter.connection.credential as u16));
             if !matches!(waiter.reply_to, Some(ReplyTo::Stream { has_heartbeat: true, .. })) {
                 self.timeouts.push_back(call_id);
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::Tip;
-use epochal_protocol::{Block, BlockId, CertifiedCheckpoint, CommitProof, LedgerHead, Position};
+use epochal_protocol::{Block, BlockId, CertifiedCheckpoint, CommitProof, Entry, LedgerHead, Position};
 use parking_lot::RwLock;
 
 use crate::StoreError;
@@ -114,6 +114,7 @@ impl Log {
             tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };
             self.index.write().add(self.frames.end(), &execution.entries, &execution.new_nodes);
             let block = self.blocks.iter().find(|(held, ..)| Some(*held) == id);
+            let block = block.filter(|(.., block)| !is_padded(block, &execution.entries));
             steps.extend(Step::new(execution, block.map(|(_, offset, block)| (*offset, block))));
         }
         if let Some(&certified) = commit_proof.as_ref().and_then(CommitProof::ledger_head) {
@@ -203,4 +204,14 @@ impl Log {
     fn is_synced(&self) -> bool {
         self.wanted + self.frames.unsynced() <= self.frames.end()
     }
+}
+
+/// Whether a block is mostly requests that were skipped. Its entries are then written whole, since to prove an entry takes
+/// its 31 neighbours, and a Byzantine leader could otherwise make each of those cost the reading of a full block.
+fn is_padded(block: &Block, entries: &[Entry]) -> bool {
+    const TOLERATED_BYTES: usize = 64 << 10;
+    let all: usize = block.payload.requests().iter().map(|request| request.bytes().len()).sum();
+    let used: usize =
+        entries.iter().filter_map(Entry::request).map(|(request, _)| request.bytes().len()).sum();
+    all > TOLERATED_BYTES + 2 * used
 }
