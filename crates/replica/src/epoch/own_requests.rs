@@ -46,8 +46,10 @@ impl OwnRequests {
         self.member
     }
 
+    /// A node whose key waits answers only once it holds the history. Its answer shuts out the node that it replaces,
+    /// which may have the only copy.
     pub fn answers_for(&self) -> Option<MemberId> {
-        self.answers_for
+        self.answers_for.filter(|_| self.member.is_some() || self.vouchable.history)
     }
 
     /// Whether this node has anything to say on the log.
@@ -140,7 +142,7 @@ impl OwnRequests {
     pub fn ask_for_rekeying(&mut self, cx: &Context, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
         if !self.has_asked_for_rekeying
-            && self.answers_for.is_some_and(|member| ledger.allows_rekey(member, epoch))
+            && self.answers_for().is_some_and(|member| ledger.allows_rekey(member, epoch))
         {
             self.has_asked_for_rekeying = true;
             self.sign(cx, &Operation::RequestRekey { epoch }, out);
