@@ -224,9 +224,9 @@ impl Banks {
             this.close();
             this.governors("governor remove", &[("MEMBER", "1")]);
             this.close();
+            this.run("! epochal validator stake 1000 --from 10 --as 1 --key operator-e.key");
+            this.governors("governor set-ceiling", &[("MEMBER", "1"), ("STAKE", "1000")]);
         });
-        self.run("! epochal validator stake 1000 --from 10 --as 1 --key operator-e.key");
-        self.governors("governor set-ceiling", &[("MEMBER", "1"), ("STAKE", "1000")]);
         self.take_a_seat();
     }
 
