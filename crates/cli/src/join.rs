@@ -159,10 +159,12 @@ impl Sponsors {
     }
 }
 
-/// Adds the latest committee to the config, since those whom the trusted checkpoint seated may all have left.
+/// Adds the latest committee to the config, since those whom the trusted checkpoint seated may all have left. They are
+/// seeds only until the node has their checkpoint, or a key that is later replaced or evicted would be welcome for ever.
 fn add_seeds(home: &Home, light_client: &LightClient) -> Result<()> {
     let mut config = home.config()?;
-    let seed = |seat: &Seat| Seed { key: seat.node_key, address: seat.address.clone() };
+    let until_epoch = Some(light_client.latest().epoch().next());
+    let seed = |seat: &Seat| Seed { key: seat.node_key, address: seat.address.clone(), until_epoch };
     let successors = light_client.latest().next.iter().map(seed);
     let named: Vec<_> = light_client.pinned().next.iter().map(seed).chain(config.seeds.clone()).collect();
     config.seeds.extend(successors.filter(|seed| !named.contains(seed)));

@@ -91,8 +91,10 @@ pub fn run_with<M: Machine>(
     let deliver = deliver_to(inbox.clone());
     let peers = Peers::new(&config, &node_key, Build::own(), network, runtimes, Resolver::system(), deliver);
     let (key, seeds) = (node_key.public(), config.seeds.iter());
-    let seeds =
-        seeds.map(|seed| Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }).collect();
+    let seeds = seeds.map(|seed| {
+        (Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }, seed.until_epoch)
+    });
+    let seeds = seeds.collect();
     let setup = Setup {
         node_key,
         trusted,

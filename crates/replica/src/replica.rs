@@ -45,8 +45,8 @@ pub struct Setup {
     pub node_key: SecretKey,
     /// A checkpoint given out of band. A later one on the disks takes its place.
     pub trusted: CertifiedCheckpoint,
-    /// Peers to keep in touch with, whatever the committee.
-    pub seeds: Vec<Peer>,
+    /// Peers to keep in touch with, whatever the committee: for good, or until this node has entered some epoch.
+    pub seeds: Vec<(Peer, Option<Epoch>)>,
     /// The operator's settings.
     pub tuning: Tuning,
     /// The source of voting keys, nonces and every random choice.

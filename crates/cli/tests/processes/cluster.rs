@@ -111,7 +111,7 @@ impl Cluster {
         format!("http://{}", self.api_address(node))
     }
 
-    fn listen(&self, node: usize) -> String {
+    pub fn listen(&self, node: usize) -> String {
         format!("--localnet --peer-listen {} --api-listen {}", self.address(node), self.api_address(node))
     }
 

@@ -1,6 +1,8 @@
 //! Changing the committee, with the commands that banks and governors use.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use epochal_protocol::Epoch;
 use epochal_replica::Role;
@@ -149,6 +151,38 @@ fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
     cluster.await_role(3, Role::Voting);
     cluster.kill(0);
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+}
+
+/// The newcomer is given the digest of genesis, and learns of a later seat only from its sponsor.
+#[test]
+fn a_node_that_has_joined_lets_in_no_key_that_has_since_been_replaced() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    let genesis = cluster.status(0).checkpoint;
+    let stolen = cluster.status(3).node_key;
+    cluster.as_operator(3, &format!("validator set-address {}", cluster.address(3).replace(':', ":0")));
+    cluster.close_epoch();
+    cluster.as_operator(0, &format!("validator add-observer {}", cluster.keygen_for("node-4", "observer:0")));
+    let (peer, listen, admin) = (cluster.endpoint(0), cluster.listen(4), cluster.address(204));
+    let join = format!(
+        "join --peer {peer} --digest {genesis} --node-key node-4.key {listen} --admin-listen {admin}"
+    );
+    cluster.spawn(4, &join);
+    cluster.await_role(4, Role::Observing);
+    let is_linked = || {
+        let (mut stream, mut answer) = (TcpStream::connect(&admin).unwrap(), String::new());
+        stream.write_all(b"GET /status HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        let overview: serde_json::Value =
+            serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+        overview["links"].to_string().contains(&stolen.to_string())
+    };
+    until("it has a link to every seat", is_linked);
+
+    // Its seat ends, so that the new key takes effect. The old node runs on, as a thief's would.
+    cluster.as_operator(3, "validator leave");
+    cluster.close_epoch();
+    cluster.as_operator(3, &format!("validator rotate-node-key {}", cluster.keygen_for("next", "node:3")));
+    until("the old key is shut out", || !is_linked());
 }
 
 #[test]

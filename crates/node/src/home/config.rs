@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use epochal_protocol::{Audience, BatchVerifier, PublicKey, is_address};
+use epochal_protocol::{Audience, BatchVerifier, Epoch, PublicKey, is_address};
 use epochal_replica::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,9 @@ pub struct Seed {
     pub key: PublicKey,
     /// Its `host:port`, which overrides the one in the ledger.
     pub address: String,
+    /// If set, it is a seed only until this node has entered that epoch. From then on the checkpoints and the ledger
+    /// say whether its key is still welcome.
+    pub until_epoch: Option<Epoch>,
 }
 
 /// The `[history]` table.
@@ -281,7 +284,11 @@ mod tests {
     fn a_written_config_reads_back_and_is_not_a_localnet_by_default() {
         let mut config = Config::parse(LEAST).unwrap();
         assert!(!config.localnet);
-        config.seeds.push(Seed { key: PublicKey([1; 32]), address: "bank.example:7100".into() });
+        config.seeds.push(Seed {
+            key: PublicKey([1; 32]),
+            address: "bank.example:7100".into(),
+            until_epoch: Some(Epoch(3)),
+        });
         config.routes.insert("bank.example:7100".into(), "10.0.0.1:7100".into());
         let again = Config::parse(&toml::to_string(&config).unwrap()).unwrap();
         assert_eq!((again.seeds, again.routes), (config.seeds, config.routes));

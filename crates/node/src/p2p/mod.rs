@@ -143,7 +143,7 @@ impl Peers {
         Arc::new(Self {
             handshaker: Handshaker::new(key, build, network),
             resolver,
-            seeds: config.seeds.clone(),
+            seeds: config.seeds.iter().filter(|seed| seed.until_epoch.is_none()).cloned().collect(),
             dial_from: config.dial_from,
             routes: config.routes.clone(),
             runtimes,
@@ -153,7 +153,7 @@ impl Peers {
         })
     }
 
-    /// Replaces the set of nodes that may be connected. Seeds always may.
+    /// Replaces the set of nodes that may be connected. Permanent seeds always may.
     pub fn admit(self: &Arc<Self>, peers: Vec<Peer>) {
         let mut wanted = BTreeMap::new();
         for Peer { key, member, address } in peers {
@@ -161,7 +161,7 @@ impl Peers {
             wanted.insert(key, address.map(|text| Address { text, owner }));
         }
         // A configured address overrides the one in a checkpoint, which may be old.
-        for Seed { key, address } in &self.seeds {
+        for Seed { key, address, .. } in &self.seeds {
             wanted.insert(*key, Some(Address { text: address.clone(), owner: Owner::Seed(*key) }));
         }
         wanted.remove(&self.handshaker.key);

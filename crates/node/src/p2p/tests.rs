@@ -316,7 +316,7 @@ async fn bulk_reaches_a_peer_that_cannot_be_dialled() {
 async fn a_seed_is_dialled_by_its_route_and_from_the_given_address() {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let node = Node::start_on(1, NETWORK, |config| {
-        config.seeds.push(Seed { key: key(2), address: "bank.invalid:7100".into() });
+        config.seeds.push(Seed { key: key(2), address: "bank.invalid:7100".into(), until_epoch: None });
         config.routes.insert("bank.invalid:7100".into(), proxy.local_addr().unwrap().to_string());
         config.dial_from = Some([127, 0, 0, 9].into());
     })

@@ -42,7 +42,8 @@ const RETIRED_GRACE: Duration = Duration::from_secs(10);
 /// Every peer that is wanted or connected.
 #[derive(Debug)]
 pub(crate) struct Peers {
-    seeds: Vec<Peer>,
+    /// Each with the epoch from which it is no seed any more, if there is one.
+    seeds: Vec<(Peer, Option<Epoch>)>,
     /// Those that the shell was last told to let in.
     wanted: Vec<Peer>,
     /// The committee that has just retired, and when its grace ends.
@@ -118,13 +119,14 @@ pub(super) fn pick(peers: &[PublicKey], rng: &mut SeededRng) -> Option<PublicKey
 
 /// What happens to peers.
 impl Peers {
-    pub fn new(seeds: Vec<Peer>) -> Self {
+    pub fn new(seeds: Vec<(Peer, Option<Epoch>)>) -> Self {
         Self { seeds, wanted: Vec::new(), retired: None, known: BTreeMap::new(), weights: Weights::default() }
     }
 
     /// Tells the shell who may be connected: the committee, the ledger's members and observers, and the seeds.
     /// Their weights follow from the same facts.
     pub fn choose(&mut self, cx: &Context, contacts: Vec<Contact>, out: &mut Outbox) {
+        self.seeds.retain(|(_, until)| until.is_none_or(|until| cx.epoch() < until));
         let owners = contacts.iter().map(|contact| (contact.node_key, contact.member));
         self.weights = Weights::new(cx.me, cx.committee.seats(), owners);
 
@@ -138,7 +140,7 @@ impl Peers {
                 contacts.into_iter().map(|contact| (contact.node_key, Some(contact.member), contact.address)),
             )
             .chain(cx.committee.seats().iter().map(of_seat))
-            .chain(self.seeds.iter().map(|seed| (seed.key, None, seed.address.clone())));
+            .chain(self.seeds.iter().map(|(seed, _)| (seed.key, None, seed.address.clone())));
         let mut wanted = BTreeMap::new();
         for (key, member, address) in all.filter(|(key, ..)| *key != cx.me) {
             let peer = wanted.entry(key).or_insert(Peer { key, member, address: None });
@@ -513,7 +515,7 @@ mod tests {
     fn the_committee_observers_and_seeds_are_let_in_and_a_seeds_address_overrides_the_ledgers() {
         let mut fixture = Fixture::new();
         let seed = |seat| Peer { key: node(seat), member: None, address: Some("seed:1".into()) };
-        fixture.peers = Peers::new(vec![seed(1), seed(8)]);
+        fixture.peers = Peers::new(vec![(seed(1), None), (seed(8), None)]);
         let observers =
             vec![Contact { node_key: node(9), member: MemberId(1), address: None, observer: true }];
         let wanted = choose(&mut fixture, observers.clone()).unwrap();
