@@ -183,6 +183,18 @@ impl Message {
         matches!(self, Self::FetchEntries { .. } | Self::Entries { .. } | Self::StateSync(_))
     }
 
+    /// Whether it only keeps a link alive, or asks for checkpoints, entries or the state.
+    pub(crate) fn asks_for_the_past(&self) -> bool {
+        matches!(
+            self,
+            Self::Ping(..)
+                | Self::Pong(..)
+                | Self::FetchCheckpoints { .. }
+                | Self::FetchEntries { .. }
+                | Self::StateSync(StateSyncMessage::Ask { .. })
+        )
+    }
+
     /// The only epoch in which it means anything, if there is one.
     pub fn epoch(&self) -> Option<Epoch> {
         Some(match self {

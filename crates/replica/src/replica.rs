@@ -224,6 +224,10 @@ impl Replica {
     /// Each step looks at the state and does what is due, so the order of events seldom matters. Any order of steps would
     /// be correct, since one that enables an earlier step asks for another turn. This one is the quickest.
     fn take_steps(&mut self) -> Result<(), Fatal> {
+        if self.is_outdated() {
+            self.serve_only();
+            return Ok(());
+        }
         self.verify_qcs();
         // Bring the ledger up to date, since all that follows depends on where it stands.
         self.replay()?;
@@ -267,6 +271,22 @@ impl Replica {
         Ok(())
     }
 
+    /// A node that is too old for its epoch takes no part in it. But it may be the only one with the checkpoint that began
+    /// it, or with some of the history, so it goes on serving what it has.
+    fn serve_only(&mut self) {
+        self.serve_blocks();
+        self.history_server.poll(self.cx.now, &mut self.out);
+        self.serve_new_calls();
+        self.mempool.announce_credit(self.cx.seats(), true, &mut self.out);
+        self.serve_postponed_calls();
+        self.serve_balances();
+        self.probe_peers();
+        self.serve_state();
+        if let Some(executor) = self.mode.executor_mut() {
+            executor.poll(&mut self.out);
+        }
+    }
+
     fn on_fatal(&mut self, fatal: Fatal) {
         match fatal {
             Fatal::Damage(damage) => self.repair(&damage),
@@ -300,6 +320,7 @@ impl Replica {
                     self.out.send(from, Message::Pong(None, self.peer_status()));
                 }
             }
+            _ if self.is_outdated() && !message.asks_for_the_past() => {}
             Some(epoch) if epoch > self.cx.epoch() => {
                 self.epoch.checkpoints.ask(&self.cx, from, self.cx.epoch(), &mut self.peers, &mut self.out);
                 if epoch == self.cx.epoch().next() {
@@ -1412,7 +1433,7 @@ impl Replica {
     fn record_epoch(&mut self) {
         self.out.pledge(self.safety.save());
         if let Err(why) = epoch::check_version(&self.cx) {
-            self.halt(Action::Halt(why));
+            tracing::error!("{why}");
         }
     }
 
@@ -1768,7 +1789,14 @@ impl Replica {
 
     // ---- Questions that span several parts. They change nothing. ----
 
+    fn is_outdated(&self) -> bool {
+        epoch::check_version(&self.cx).is_err()
+    }
+
     fn readiness(&self) -> Readiness {
+        if self.is_outdated() {
+            return Readiness::CatchingUp;
+        }
         self.startup.readiness(self.mode.is_live())
     }
 

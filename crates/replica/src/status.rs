@@ -192,6 +192,8 @@ pub enum Role {
     /// Fetching the state from peers. Operators see this as `copying`.
     #[serde(rename = "copying")]
     StateSync,
+    /// Too old for this epoch's protocol version. It only serves checkpoints, entries and the state that it has.
+    Outdated,
 }
 
 impl Role {

@@ -3,7 +3,7 @@
 use epochal_consensus::Safety;
 
 use crate::context::Context;
-use crate::epoch::EpochState;
+use crate::epoch::{EpochState, check_version};
 use crate::execution::ExecutorHandle;
 use crate::mode::Mode;
 use crate::ordering::Timing;
@@ -57,7 +57,7 @@ impl StatusSources<'_> {
             role: self.role(),
             whole: self.is_whole,
             ready: self.readiness == Readiness::Readable && !self.is_stalled,
-            trouble: self.epoch.checkpoints.trouble().map(String::from),
+            trouble: check_version(cx).err().or(self.epoch.checkpoints.trouble().map(String::from)),
             committee: committee.collect(),
             quorum: cx.committee.quorum(),
             rivals: self.participation.rivals().iter().copied().collect(),
@@ -80,6 +80,7 @@ impl StatusSources<'_> {
 
     fn role(&self) -> Role {
         match self.mode {
+            _ if check_version(self.cx).is_err() => Role::Outdated,
             Mode::StateSync(_) => Role::StateSync,
             Mode::Replaying(_, Some(_)) => Role::Replaying,
             _ if self.readiness < Readiness::Writable => Role::Recovering,

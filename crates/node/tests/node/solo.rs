@@ -110,8 +110,8 @@ impl Solo {
         solo
     }
 
-    /// Returns once it is ready.
-    pub fn start(&mut self) {
+    /// Returns at once.
+    pub fn launch(&mut self) {
         self.halt = Arc::default();
         let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
         let running = std::thread::spawn(move || {
@@ -119,6 +119,13 @@ impl Solo {
                 Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard })
             })
         });
+        self.running = Some(running);
+    }
+
+    /// Returns once it is ready.
+    pub fn start(&mut self) {
+        self.launch();
+        let running = self.running.take().unwrap();
         let (admin, deadline) = (self.config.admin_listen.unwrap(), Instant::now() + Duration::from_secs(60));
         while http(admin, "GET /ready", "").is_none_or(|(status, _)| status != 200) {
             assert!(!running.is_finished(), "{:?}", running.join());
@@ -133,16 +140,6 @@ impl Solo {
         // Any call wakes it.
         http(self.config.admin_listen.unwrap(), "GET /live", "");
         self.running.take()?.join().ok()?.err()
-    }
-
-    /// Why it stopped by itself.
-    pub fn await_stop(&mut self) -> epochal_node::Error {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !self.running.as_ref().unwrap().is_finished() {
-            assert!(Instant::now() < deadline, "it never stopped");
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        self.halt().unwrap()
     }
 
     /// The replica gets this at its next turn, as if from a peer.

@@ -1,20 +1,19 @@
 //! A second founder, who never runs, is made to say at each roll call that it supports the next version.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Network, Options};
 use epochal_ledger::Founder;
-use epochal_node::{Error, run};
 use epochal_protocol::*;
 use epochal_replica::{Event, Message};
 
-use crate::solo::{Solo, key, voting_key};
+use crate::solo::{Solo, http, key, voting_key};
 
 const DEADLINE: Duration = Duration::from_secs(60);
 const PIONEER: MemberId = MemberId(0);
 
 #[tokio::test]
-async fn the_version_moves_only_with_a_quorum_of_stake_and_then_an_old_node_stops_and_says_why() {
+async fn the_version_moves_only_with_a_quorum_of_stake_and_then_an_old_node_only_serves_and_says_why() {
     // The roll call waits for the pioneer, however slow the test is.
     let mut solo = Solo::new(|config| config.tuning.grace_ms = 600_000);
     let (node_key, founding_key) = (key(5), VotingSecret::from_seed(&[5; 64]));
@@ -80,9 +79,22 @@ async fn the_version_moves_only_with_a_quorum_of_stake_and_then_an_old_node_stop
 
     let advice =
         format!("moved to protocol version {}, and this is version {VERSION}; upgrade it", VERSION + 1);
-    let (running, home) = (solo.await_stop(), solo.home.clone());
-    let restarted = std::thread::spawn(move || run(&home)).join().unwrap().unwrap_err();
-    for stopped in [running, restarted] {
-        assert!(matches!(&stopped, Error::Halted(reason) if reason.contains(&advice)), "{stopped}");
+    for is_restarted in [false, true] {
+        if is_restarted {
+            assert!(solo.halt().is_some());
+            solo.launch();
+        }
+        let deadline = Instant::now() + DEADLINE;
+        let status = loop {
+            let (_, status) = http(solo.config.admin_listen.unwrap(), "GET /status", "").unwrap_or_default();
+            if status.contains(r#""outdated""#) {
+                break status;
+            }
+            assert!(Instant::now() < deadline, "{status}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        };
+        assert!(status.contains(&advice), "{status}");
+        assert_eq!(solo.admin("/ready").0, 503);
+        assert_ne!(solo.submit(solo.transfer(0, 1).bytes()).0, 200);
     }
 }
