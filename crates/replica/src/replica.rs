@@ -467,6 +467,9 @@ impl Replica {
                 self.backfill.on_gaps(gaps);
                 self.on_history_changed();
             }
+            TaskResult::CheckpointLost(run) => {
+                self.backfill.on_checkpoint_lost(run, &self.cx.checkpoint, &mut self.out)
+            }
             TaskResult::Archives(archives) => self.backfill.on_archives(archives),
             TaskResult::StateSync(result) => self.on_state_sync_stored(result),
             TaskResult::StateSynced(state) => self.on_state_synced(state.map(|state| *state)),

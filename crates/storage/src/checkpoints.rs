@@ -29,6 +29,8 @@ pub struct Checkpoints {
 struct Held {
     filed: BTreeSet<Epoch>,
     unfiled: BTreeMap<Epoch, Kept>,
+    /// A damaged one has been deleted, and nobody has been told.
+    has_lost_one: bool,
 }
 
 /// The name of the file for an epoch's checkpoint.
@@ -60,7 +62,11 @@ impl Checkpoints {
     /// Finds the filed checkpoints in `names`, a listing of the disk.
     pub fn new(disk: Arc<dyn Disk>, names: &[String]) -> Self {
         let filed = names.iter().filter_map(|name| epoch_of(name)).collect();
-        Self { disk, held: Mutex::new(Held { filed, unfiled: BTreeMap::new() }), filing: Mutex::new(()) }
+        Self {
+            disk,
+            held: Mutex::new(Held { filed, unfiled: BTreeMap::new(), has_lost_one: false }),
+            filing: Mutex::new(()),
+        }
     }
 
     /// Adds a checkpoint as unfiled, and says whether it is new. If it is, the caller must log it.
@@ -115,9 +121,21 @@ impl Checkpoints {
         if checkpoint.is_none() {
             tracing::warn!("{name} is damaged, and will not be served");
             self.disk.remove(&name)?;
-            self.held.lock().filed.remove(&epoch);
+            let mut held = self.held.lock();
+            held.has_lost_one |= held.filed.remove(&epoch);
         }
         Ok(checkpoint)
+    }
+
+    /// Whether a damaged checkpoint has been deleted since the last call.
+    pub fn take_loss(&self) -> bool {
+        std::mem::take(&mut self.held.lock().has_lost_one)
+    }
+
+    /// The first that is filed after this epoch, or else the first of all.
+    pub fn next_filed(&self, after: Epoch) -> Option<Epoch> {
+        let held = self.held.lock();
+        held.filed.range(after.next()..).next().or(held.filed.first()).copied()
     }
 
     /// Reads up to `limit` consecutive checkpoints, stopping at the first that is not held.

@@ -363,7 +363,7 @@ impl Store {
         for task in tasks {
             report(match task {
                 Task::FindReceipt { requester, id, commit_proof } => {
-                    receipts.push((requester, id, commit_proof));
+                    receipts.push(((requester, id, commit_proof.clone()), id, commit_proof));
                     continue;
                 }
                 Task::ReadEntries { requester, from, under, limit, max_bytes } => {
@@ -392,7 +392,17 @@ impl Store {
                 _ => return Err(WRONG_LANE),
             });
         }
-        reader.receipts(receipts, |requester, receipt| report(TaskResult::Receipt { requester, receipt }))
+        let mut unfound = Vec::new();
+        reader.receipts(receipts, |(requester, id, commit_proof), receipt| match receipt {
+            Some(_) => report(TaskResult::Receipt { requester, receipt }),
+            None => unfound.push((requester, id, commit_proof)),
+        })?;
+        for (requester, id, commit_proof) in unfound {
+            let archived = self.public.lock().policy.archived();
+            let receipt = public::find_receipt(&self.dir, &mut reader, archived, id, commit_proof)?;
+            report(TaskResult::Receipt { requester, receipt });
+        }
+        Ok(())
     }
 
     fn run_background<T: Tags>(
@@ -444,6 +454,9 @@ impl Store {
         self.report_history(repaired || taken_back, &mut report);
         self.dir.prepare_spare()?;
         self.dir.checkpoints().file()?;
+        if self.dir.checkpoints().take_loss() {
+            report(TaskResult::CheckpointLost(self.dir.checkpoints().latest_run()?));
+        }
         maintenance::seal(&self.dir)?;
         if self.dir.options().archive.is_none() {
             sender_ranges::summarise(&self.dir)?;

@@ -270,6 +270,8 @@ pub enum TaskResult<T: Tags> {
     /// The gaps in the history, ascending. It follows [`Task::Backfill`], and also comes unasked after a repair or a loss
     /// in the archive. When no gap is left, the whole history has been synced.
     Gaps(Vec<Range<Position>>),
+    /// A checkpoint was found damaged, and has been deleted. What is left is as in [`Recovered::checkpoints`].
+    CheckpointLost(Option<(Arc<CertifiedCheckpoint>, Arc<CertifiedCheckpoint>)>),
     /// What is known of the archives has changed. It comes before any [`Self::Gaps`] that it has closed.
     Archives(ArchiveReport),
     /// Answers any [`StateSyncTask`] but the last.

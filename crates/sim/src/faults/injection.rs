@@ -302,6 +302,11 @@ impl World {
         self.machines[id].corrupted |= self.machines[id].data.corrupt(file, offset);
     }
 
+    /// Flips a bit near the start of a file in a machine's data folder.
+    pub fn corrupt_file(&mut self, id: MachineId, name: &str) {
+        self.corrupt_at(id, name, 50);
+    }
+
     /// Flips a bit in the first copy of this request in each segment of its log, which must hold one.
     pub fn corrupt_logged(&mut self, id: MachineId, request: &Request) {
         // Only the signature is stored just as it was sent.

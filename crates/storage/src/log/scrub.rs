@@ -2,6 +2,8 @@
 //!
 //! It reads as a client would. So damage puts a segment up for repair in the usual way, on the disk or in the archive.
 
+use epochal_protocol::Epoch;
+
 use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::file_names::Kind;
@@ -21,21 +23,25 @@ pub struct Scrub {
     /// The next leaf to read. The first is chosen at random, so that frequent restarts neglect no part of the log.
     next: Option<u64>,
     rest: u32,
+    /// The checkpoint that was read last.
+    epoch: Epoch,
 }
 
 impl Default for Scrub {
     fn default() -> Self {
-        Self { next: None, rest: REST_STEPS }
+        Self { next: None, rest: REST_STEPS, epoch: Epoch(0) }
     }
 }
 
 impl Scrub {
-    /// Reads a little more of one segment. Pruned ones are passed over unless the archive `is_within_reach`.
+    /// Reads one checkpoint, and a little more of one segment. Pruned ones are passed over unless the archive `is_within_reach`.
     pub fn step(&mut self, dir: &DataDir, is_within_reach: bool) -> Result<()> {
         if self.rest > 0 {
             self.rest -= 1;
             return Ok(());
         }
+        self.epoch = dir.checkpoints().next_filed(self.epoch).unwrap_or_default();
+        dir.checkpoints().read(self.epoch)?;
         let catalog = dir.catalog();
         let next = self.next.unwrap_or_else(|| dir.options().salt % catalog.written().0.max(1));
         let Some(segment) = catalog.holding(next).or_else(|| catalog.at_or_after(next)).cloned() else {

@@ -12,6 +12,7 @@ use epochal_ledger::HistoryPolicy;
 use epochal_protocol::Position;
 
 use super::reading::{self, Fault, PART_BYTES, Wanted};
+use super::requests::Indexer;
 use super::volume::Layout;
 use crate::DiskFile;
 use crate::data_dir::DataDir;
@@ -192,7 +193,9 @@ impl Keeper {
             seen.lost = None;
         }
         // A new volume that is not there yet is no loss: its publisher may be a little behind.
-        let has_advanced = self.ensure(dir, &mut reader, layout, public, seen.unchecked)?;
+        let next = seen.unchecked;
+        let has_advanced = self.ensure(dir, &mut reader, layout, public, next)?
+            && self.indexer(dir, layout, public).ensure(next, |run| run.end == next + 1)?;
         seen.unchecked += u64::from(has_advanced);
         self.restore_missing(dir, &mut reader, layout, public, &mut seen.unsearched)?;
 
@@ -246,6 +249,10 @@ impl Keeper {
         }
     }
 
+    fn indexer<'a>(&'a self, dir: &'a DataDir, layout: Layout, public: &'a PublicArchive) -> Indexer<'a> {
+        Indexer { dir, layout, public, nth: self.nth, policy: &self.policy }
+    }
+
     fn is_waived(&self, leaves: Range<u64>) -> bool {
         self.policy.waives(&(Position(leaves.start + 1)..Position(leaves.end + 1)))
     }
@@ -268,6 +275,9 @@ impl Keeper {
             if !is_there && !self.ensure(dir, reader, layout, public, volume)? {
                 return Err(Fault::Lost(volume));
             }
+            let complete = self.policy.archived().0.min(dir.catalog().synced().0) / layout.entries();
+            self.indexer(dir, layout, public)
+                .ensure(volume, |run| run.start == volume && run.end <= complete.max(volume + 1))?;
             volumes.end = volume;
         }
         Ok(())

@@ -16,8 +16,10 @@
 mod keeper;
 mod order;
 mod reading;
+mod requests;
 mod volume;
 
 pub use keeper::{Keeper, Standing, exempt, report};
 pub use order::ArchiveOrder;
 pub use reading::proved_entries;
+pub use requests::find_receipt;

@@ -356,3 +356,36 @@ fn an_archive_that_does_not_answer_delays_neither_the_comparison_of_the_others_n
     ));
     assert_eq!(stuck.calls.load(Relaxed), 1);
 }
+
+fn finds_every_receipt(node: &mut Node) -> bool {
+    let head = CHAIN.ledger_head(BLOCKS);
+    let requests = CHAIN.entries.iter().filter_map(|entry| Some((entry, entry.request()?.0.id())));
+    requests.filter(|(_, id)| !matches!(id.sender, epochal_protocol::Sender::Node(_))).all(|(entry, id)| {
+        let receipt = node.receipt(id, BLOCKS).inspect(|receipt| receipt.verify(&head).unwrap());
+        receipt.inspect(|receipt| assert_eq!(receipt.entry, *entry)).is_some()
+    })
+}
+
+#[test]
+fn a_forgotten_receipt_is_found_by_its_request_though_one_archives_indexes_are_lost_or_false() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, options, end) = forgetful(&archives);
+    let indexes =
+        Vec::from_iter(archives[0].list().unwrap().into_iter().filter(|name| name.ends_with(".requests")));
+    assert!(indexes.iter().any(|name| name.starts_with("volumes-4-1-")), "no run is long enough");
+    let mut node = Node::open_with(&disk, options.clone()).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
+    assert!(finds_every_receipt(&mut node));
+
+    // Each takes the place of the one before, and the last is gone.
+    indexes.windows(2).for_each(|pair| archives[0].rename(&pair[1], &pair[0]).unwrap());
+    assert!(archives[0].corrupt(&indexes[1], 40));
+    assert!(finds_every_receipt(&mut node));
+    indexes.iter().for_each(|name| archives[1].remove(name).unwrap());
+    assert!(!finds_every_receipt(&mut node));
+
+    // Its publisher restores them.
+    let mut publisher = Node::open_with(&disk.copy(0), with_public(&archives, true, options)).unwrap();
+    tend(&mut publisher, end, 5);
+    assert!(finds_every_receipt(&mut node));
+}

@@ -1,0 +1,211 @@
+//! An index by request, kept in each public archive beside its volumes, so that a receipt can be found by its sender and
+//! sequence when no node holds the entry.
+//!
+//! The index of a volume gives each request's leaf. That of a run of 16 volumes, or of 16 such runs, gives only each sender's
+//! lowest and highest sequence. Sequences rise with the log, so a search enters about one run of each tier.
+//!
+//! An index is only a hint. What it leads to is proved like any other entry, and if it leads nowhere the next archive is tried.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochal_ledger::HistoryPolicy;
+use epochal_protocol::{CommitProof, Position, ProvedEntries, Receipt, RequestId, Sender, Sequence};
+
+use super::reading::{self, Fault, PART_BYTES};
+use super::volume::Layout;
+use crate::archive::Remote;
+use crate::data_dir::{DataDir, PublicArchive};
+use crate::disk::sorted_table::{self, SortedTable, TableWriter};
+use crate::error::Result;
+use crate::file_names::UNFINISHED;
+use crate::log::reader::Reader;
+use crate::{Archive, StoreError};
+
+const FAN_OUT: u64 = 16;
+/// A run of the highest tier has 16 million volumes.
+const TOP_TIER: u32 = 6;
+/// No true index is larger, with a row for each of ten million senders.
+const MAX_INDEX_BYTES: u64 = 256 << 20;
+/// The most indexes that one search opens in one archive. That is four whole descents.
+const MAX_OPENED: u32 = 4 * (TOP_TIER + 1) * FAN_OUT as u32;
+
+/// Each sender's lowest and highest sequence and, for a single volume, each request's leaf.
+type Head = (SortedTable<Sender>, SortedTable<RequestId>);
+type Senders = BTreeMap<Sender, (Sequence, Sequence)>;
+
+/// The `nth` run of `FAN_OUT` to the power of `tier` volumes.
+#[derive(Clone, Copy)]
+struct Run {
+    tier: u32,
+    nth: u64,
+}
+
+impl Run {
+    fn volumes(self) -> Range<u64> {
+        self.nth * FAN_OUT.pow(self.tier)..(self.nth + 1) * FAN_OUT.pow(self.tier)
+    }
+
+    fn parts(self) -> impl DoubleEndedIterator<Item = Self> {
+        (self.nth * FAN_OUT..(self.nth + 1) * FAN_OUT).map(move |nth| Self { tier: self.tier - 1, nth })
+    }
+
+    fn name(self, layout: Layout) -> String {
+        format!("volumes-{}-{}-{:012}.requests", layout.level, self.tier, self.nth)
+    }
+
+    /// Reads from this run's index. Gives `None` if that is missing or damaged, and fails only if the archive is out of reach.
+    fn read<T>(
+        self,
+        archive: &Arc<dyn Archive>,
+        layout: Layout,
+        read: impl FnOnce(Head, &Remote) -> Result<T>,
+    ) -> Result<Option<T>, Fault> {
+        let size = archive.size_of(&self.name(layout)).map_err(Fault::Unreachable)?;
+        let Some(size) = size.filter(|&size| size <= MAX_INDEX_BYTES) else { return Ok(None) };
+        let file = Remote::unchecked(archive.clone(), self.name(layout), size);
+        match sorted_table::read_head(&file).and_then(|head| read(head, &file)) {
+            Err(StoreError::Archive(error)) => Err(Fault::Unreachable(error)),
+            found => Ok(found.ok()),
+        }
+    }
+}
+
+/// Checks for the indexes of one archive and, if this node publishes there, uploads those that it lacks.
+pub struct Indexer<'a> {
+    pub dir: &'a DataDir,
+    pub layout: Layout,
+    pub public: &'a PublicArchive,
+    /// The archive's place among the options.
+    pub nth: usize,
+    pub policy: &'a HistoryPolicy,
+}
+
+impl Indexer<'_> {
+    /// Whether the archive has the index of this volume, and of each run round it that `is_due`, given the run's volumes.
+    pub fn ensure(&self, volume: u64, is_due: impl Fn(Range<u64>) -> bool) -> Result<bool, Fault> {
+        let runs = (0..=TOP_TIER).map(|tier| Run { tier, nth: volume / FAN_OUT.pow(tier) });
+        for run in runs.take_while(|run| is_due(run.volumes())) {
+            let size = self.public.archive.size_of(&run.name(self.layout)).map_err(Fault::Unreachable)?;
+            if size.is_none() && !(self.public.is_published_to && self.publish(run)?.is_some()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Builds and uploads an index, and gives its senders. `None` if some of its entries cannot be read.
+    fn publish(&self, run: Run) -> Result<Option<Senders>, Fault> {
+        let (mut senders, mut leaves) = (Senders::new(), BTreeMap::new());
+        let mut note = |sender, (low, high): (Sequence, Sequence)| {
+            let range = senders.entry(sender).or_insert((low, high));
+            *range = (low.min(range.0), high.max(range.1));
+        };
+        if run.tier == 0 {
+            let Some(found) = self.requests_in(run.nth).map_err(Fault::Disk)? else { return Ok(None) };
+            leaves = found;
+            leaves.keys().for_each(|id| note(id.sender, (id.sequence, id.sequence)));
+        } else {
+            for part in run.parts() {
+                let rows =
+                    part.read(&self.public.archive, self.layout, |(senders, _), file| senders.rows(file))?;
+                let rows = match rows {
+                    Some(rows) => rows,
+                    None => match self.publish(part)? {
+                        Some(rebuilt) => Vec::from_iter(rebuilt),
+                        None => return Ok(None),
+                    },
+                };
+                rows.into_iter().for_each(|(sender, range)| note(sender, range));
+            }
+        }
+        let mut writer = TableWriter::new();
+        let head: Head = (writer.table(senders.clone().into_iter()), writer.table(leaves.into_iter()));
+        let scratch = format!("requests-{}{UNFINISHED}", self.nth);
+        let file = writer.finish(&head, self.dir.disk(), &scratch).and_then(|()| self.dir.open(&scratch));
+        let file = file.map_err(Fault::Disk)?;
+        self.public.archive.put(&run.name(self.layout), &*file).map_err(Fault::Unreachable)?;
+        Ok(Some(senders))
+    }
+
+    /// The leaf of each request in a volume. `None` if it cannot be read, unless it is waived.
+    fn requests_in(&self, volume: u64) -> Result<Option<BTreeMap<RequestId, u64>>> {
+        let (Range { start: mut next, end }, mut found) = (self.layout.leaves(volume), BTreeMap::new());
+        let (mut reader, under) = (Reader::new(self.dir), self.dir.catalog().synced());
+        while next < end {
+            let (from, limit) = (Position(next + 1), (end - next) as usize);
+            let Some(page) =
+                reading::proved_entries(self.dir, &mut reader, from, under, limit, PART_BYTES as usize)?
+            else {
+                return Ok(self.policy.waives(&(from..Position(end + 1))).then_some(found));
+            };
+            next += page.entries.len() as u64;
+            let ids =
+                page.entries.iter().filter_map(|entry| Some((entry.request()?.0.id(), entry.position.0 - 1)));
+            found.extend(ids.filter(|(id, _)| !matches!(id.sender, Sender::Node(_))));
+        }
+        Ok(Some(found))
+    }
+}
+
+/// Looks for a request's receipt in the public archives, if this node lacks any entry up to the `archived` position.
+pub fn find_receipt(
+    dir: &DataDir,
+    reader: &mut Reader,
+    archived: Position,
+    id: RequestId,
+    commit_proof: CommitProof,
+) -> Result<Option<Receipt>> {
+    let (layout, archives) = (Layout { level: dir.options().volume_level }, &dir.options().public_archives);
+    let has_hole = dir.catalog().holes().next().is_some_and(|hole| hole.start < archived.0);
+    let Some(under) = commit_proof.ledger_head().filter(|_| has_hole).map(|head| head.position) else {
+        return Ok(None);
+    };
+    for nth in dir.archive_order().ranked(archives.len()) {
+        let (archive, volumes) = (&archives[nth].archive, archived.0 / layout.entries());
+        let mut search = Search { archive, layout, volumes, id, opened: 0 };
+        let Ok(Some(leaf)) = search.within(Run { tier: TOP_TIER, nth: 0 }) else { continue };
+        let proved = reading::proved_entries(dir, reader, Position(leaf.saturating_add(1)), under, 1, 0)?;
+        if let Some(ProvedEntries { mut entries, proof }) = proved
+            && let Some(entry) = entries.pop()
+            && entry.request().is_some_and(|(request, _)| request.id() == id)
+        {
+            return Ok(Some(Receipt { entry, proof, commit_proof }));
+        }
+    }
+    Ok(None)
+}
+
+/// A search of one archive's indexes, newest first.
+struct Search<'a> {
+    archive: &'a Arc<dyn Archive>,
+    layout: Layout,
+    /// How many volumes have been indexed.
+    volumes: u64,
+    id: RequestId,
+    opened: u32,
+}
+
+impl Search<'_> {
+    /// The leaf at which the indexes say that the request is. A run whose index is missing is searched part by part.
+    fn within(&mut self, run: Run) -> Result<Option<u64>, Fault> {
+        let id = self.id;
+        if run.volumes().start >= self.volumes || self.opened == MAX_OPENED {
+            return Ok(None);
+        } else if run.volumes().end <= self.volumes {
+            self.opened += 1;
+            let said = run.read(self.archive, self.layout, |(senders, leaves), file| {
+                let ranges = senders.get_each::<(Sequence, Sequence)>(file, &[id.sender])?;
+                let may_hold = ranges.iter().any(|&(_, (low, high))| (low..=high).contains(&id.sequence));
+                let leaf = if may_hold { leaves.get_each::<u64>(file, &[id])?.pop() } else { None };
+                Ok((may_hold, leaf.map(|(_, leaf)| leaf)))
+            })?;
+            let (may_hold, leaf) = said.unwrap_or((true, None));
+            if run.tier == 0 || !may_hold {
+                return Ok(leaf);
+            }
+        }
+        run.parts().rev().find_map(|part| self.within(part).transpose()).transpose()
+    }
+}
