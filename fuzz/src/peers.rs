@@ -46,7 +46,7 @@ fn start() -> Replica {
     let genesis = &NETWORK.checkpoint;
     let setup = Setup {
         node_key: key_of(Sender::Node(MemberId(0))),
-        trusted: genesis.certified_by(QuorumSignature::NONE),
+        trust: epochal_replica::Trust::new(genesis.certified_by(QuorumSignature::NONE)).unwrap(),
         seeds: Vec::new(),
         tuning: Tuning::default(),
         rng: SeededRng::seed_from_u64(0),

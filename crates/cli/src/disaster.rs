@@ -144,7 +144,7 @@ impl SurvivorArgs {
     /// Does some work on the node's store, with its home locked.
     fn work<T>(&self, work: impl FnOnce(Survivor, Loss) -> Result<T>) -> Result<T> {
         let home = Home::at(&self.home);
-        let StoppedNode { store, recovered, lock: _lock } = home.open_stopped()?;
+        let StoppedNode { store, recovered, lock: _lock, .. } = home.open_stopped()?;
         let survivor = Survivor { store: &store, recovered, node_key: home.node_key()?.public() };
         work(survivor, if self.accept_loss { Loss::Accepted } else { Loss::Refused })
     }
@@ -152,16 +152,9 @@ impl SurvivorArgs {
 
 fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Result<()> {
     files::check_replaceable(out, REPORT_MAGIC)?;
-    let StoppedNode { store, recovered, lock: _lock } = home.open_stopped()?;
-    let signed = stand_down(
-        &store,
-        recovered,
-        &home.trusted()?,
-        &home.node_key()?,
-        options,
-        now(),
-        &mut keygen::rng(),
-    )?;
+    let StoppedNode { store, recovered, trust, lock: _lock } = home.open_stopped()?;
+    let signed =
+        stand_down(&store, recovered, trust.latest(), &home.node_key()?, options, now(), &mut keygen::rng())?;
     write(out, REPORT_MAGIC, &signed)?;
     let report = &signed.report;
     if let Some((first, last)) = report.entries.first().zip(report.entries.last()) {

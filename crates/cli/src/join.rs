@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
-use epochal_node::{Credential, Home, Seed};
-use epochal_protocol::{AccessKey, CertifiedCheckpoint, Hash, LightClient, Seat};
+use epochal_node::{Credential, Home, Renewal, Seed};
+use epochal_protocol::{AccessKey, Hash, LightClient, Seat};
 
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
@@ -52,7 +52,7 @@ struct Sponsors {
 impl Args {
     pub async fn prepare(self, output: Output) -> Result<NodeArgs> {
         let home = Home::at(&self.node.home);
-        if home.trusted().is_ok() {
+        if !matches!(home.trusted(), Err(epochal_node::Error::NoTrust(_))) {
             output.remark(format_args!("{} has its checkpoint already; resuming.", self.node.home.display()));
             return Ok(self.node);
         }
@@ -63,7 +63,8 @@ impl Args {
             None => Sponsors::given(&self.network)?,
         };
         self.check_agreement(&sponsors, &invitations).await?;
-        let (checkpoint, light_client) = sponsors.fetch(sponsors.digest, self.network.timeout).await?;
+        let Renewal { trust, descendants: light_client, .. } =
+            sponsors.fetch(sponsors.digest, self.network.timeout).await?;
 
         if !home.config_file().exists() || crate::home::is_unfinished(&home) {
             let node_key =
@@ -74,13 +75,13 @@ impl Args {
         if !home.path().join(FILE_NAME).exists() {
             sponsors.write_profile(&home, invitations.is_empty())?;
         }
-        home.trust(&checkpoint)?;
+        home.set_trust(&trust)?;
 
         output.remark(format_args!(
             "Trusting the checkpoint of epoch {}, and wrote the profile {}. Validators let this node in once its key is \
              a member's (`epochal governor admit`) or an observer's (`epochal validator add-observer`):\n  {}\nBoth take the \
              line that `epochal keygen --show {} --for USE` prints.",
-            checkpoint.checkpoint.epoch(),
+            trust.given().checkpoint.epoch(),
             home.path().join(FILE_NAME).display(),
             home.node_key()?.public(),
             home.path().join("node.key").display(),
@@ -93,7 +94,7 @@ impl Args {
         let Some(oldest) = invitations.iter().min_by_key(|invitation| invitation.epoch) else {
             return Ok(());
         };
-        let (_, light_client) = sponsors.fetch(oldest.digest, self.network.timeout).await?;
+        let light_client = sponsors.fetch(oldest.digest, self.network.timeout).await?.descendants;
         for (Invitation { epoch, digest, .. }, path) in invitations.iter().zip(&self.invitations) {
             ensure!(
                 light_client.known(*epoch).is_some_and(|known| known.digest() == *digest),
@@ -107,9 +108,9 @@ impl Args {
 }
 
 impl Sponsors {
-    async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<(CertifiedCheckpoint, LightClient)> {
+    async fn fetch(&self, digest: Hash, timeout: Duration) -> Result<Renewal> {
         let urls = self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect();
-        trust::fetch(digest, urls, self.options()?, timeout).await
+        trust::fetch(digest, None, urls, self.options()?, timeout).await
     }
 
     fn invited(home: &Home, invitations: &[Invitation], digest: Hash) -> Result<Self> {

@@ -50,6 +50,9 @@ pub struct Profile {
     pub endpoints: Vec<String>,
     /// Where trust starts, while there is no trust file.
     pub digest: Option<Hash>,
+    /// Whether that digest was given for this command, and so holds against the trust file too.
+    #[serde(skip)]
+    pub is_digest_given: bool,
     pub trust_file: Option<PathBuf>,
     pub token_file: Option<PathBuf>,
     pub ca_file: Option<PathBuf>,
@@ -89,6 +92,7 @@ impl NetworkArgs {
         }
         if self.digest.is_some() {
             (profile.digest, profile.trust_file) = (self.digest, None);
+            profile.is_digest_given = true;
         }
         profile.trust_file = self.trust_file.clone().or(profile.trust_file);
         profile.token_file = self.token_file.clone().or(profile.token_file);

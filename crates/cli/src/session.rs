@@ -40,7 +40,10 @@ impl Session {
     pub async fn open(profile: Profile, timeout: Duration) -> Result<Self> {
         let (endpoints, options) = (profile.endpoints()?, profile.options()?);
         let network = match saved_light_client(&profile)? {
-            Some(light_client) => Network::new(light_client),
+            Some(saved) => match profile.digest.filter(|_| profile.is_digest_given) {
+                Some(digest) => obey(digest, saved, &endpoints, &options, timeout).await?,
+                None => Network::new(saved),
+            },
             None => Network::discover_with(profile.digest.context(NO_TRUST)?, &endpoints, &options).await?,
         };
         let session = Self {
@@ -58,15 +61,14 @@ impl Session {
     }
 
     /// A session that starts from a checkpoint, and keeps nothing.
-    pub async fn from_digest(
-        digest: Hash,
+    pub fn from_trust(
+        light_client: LightClient,
         endpoints: Vec<String>,
         options: Options,
         timeout: Duration,
-    ) -> Result<Self> {
-        let network = Network::discover_with(digest, &endpoints, &options).await?;
-        let client = Client::new(network, endpoints, options);
-        Ok(Self { client, timeout, outbox: None, trust_file: None, saved_trust: Cell::default() })
+    ) -> Self {
+        let client = Client::new(Network::new(light_client), endpoints, options);
+        Self { client, timeout, outbox: None, trust_file: None, saved_trust: Cell::default() }
     }
 
     /// The number of the governor that has this key. It is a node's word, but no two governors have the same key, so
@@ -155,19 +157,46 @@ impl Session {
     fn keep(&self, light_client: &LightClient) -> Result<()> {
         let Some(path) = &self.trust_file else { return Ok(()) };
         // Another command may have learned more meanwhile, or renewed the trust.
-        let progress = |light_client: &LightClient| {
-            (
-                light_client.pinned().epoch(),
-                light_client.check(Time(0)).is_err(),
-                light_client.latest().epoch(),
-            )
-        };
-        if trust_file::load(path).ok().is_none_or(|saved| progress(&saved) < progress(light_client)) {
-            trust_file::save(light_client, path)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
+        trust_file::merge(light_client, path).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(())
     }
+}
+
+/// Holds a digest from the command line against a trust file. What the file knows beyond the digest still counts, unless
+/// the two disagree.
+async fn obey(
+    digest: Hash,
+    mut saved: LightClient,
+    endpoints: &[String],
+    options: &Options,
+    timeout: Duration,
+) -> Result<Network> {
+    let heard = saved.heard().iter().map(|certified| &certified.checkpoint);
+    let known =
+        heard.chain([saved.pinned()]).find(|known| known.digest() == digest).map(|known| known.epoch());
+    if let Some(epoch) = known {
+        saved.pin(epoch);
+        return Ok(Network::new(saved));
+    }
+    let given = Network::find_checkpoint(digest, endpoints, options).await?;
+    let epoch = given.pinned().epoch();
+    if epoch > saved.latest().epoch() {
+        given.check(epochal_client::now())?;
+        return Ok(Network::new(given));
+    }
+    let network = Network::new(saved);
+    let client = Client::new(network.clone(), endpoints.to_vec(), options.clone());
+    let is_ancestor = epoch < network.light_client().pinned().epoch()
+        && client
+            .checkpoints(epoch, timeout)
+            .await?
+            .first()
+            .is_some_and(|ours| ours.checkpoint.digest() == digest);
+    anyhow::ensure!(
+        is_ancestor,
+        "the trust file follows a history that this digest rules out; replace it with `epochal trust renew DIGEST`"
+    );
+    Ok(network)
 }
 
 /// A node has runtimes of its own, so none is started until a command needs it.

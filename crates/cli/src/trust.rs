@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Options, trust_file};
-use epochal_node::Home;
-use epochal_protocol::{CertifiedCheckpoint, Hash, LightClient};
+use epochal_client::{Network, Options, now, trust_file};
+use epochal_node::{Home, Renewal};
+use epochal_protocol::{Epoch, Hash, LightClient, Time};
+use epochal_replica::Trust;
 use serde_json::json;
 
 use crate::files;
@@ -27,7 +28,7 @@ pub enum Command {
         /// Get it from a source that you trust, and compare it with another's
         #[arg(value_name = "DIGEST")]
         recent: Hash,
-        /// Renew this node's trust, from its next start, and not the trust file
+        /// Renew the trust of this node, which must be stopped, and not the trust file
         #[arg(long, value_name = "DIR")]
         home: Option<PathBuf>,
         #[command(flatten)]
@@ -49,9 +50,16 @@ impl Command {
                 let home = Home::at(path);
                 home.config()?;
                 let profile = network.profile()?;
-                let (checkpoint, light_client) =
-                    fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;
-                home.trust(&checkpoint)?;
+                let (endpoints, options) = (profile.endpoints()?, profile.options()?);
+                let renewal =
+                    fetch(recent, home.epoch_in_question(), endpoints, options, network.timeout).await?;
+                let light_client = renewal.descendants.clone();
+                if let Some(folder) = home.renew_trust(renewal, now())? {
+                    output.remark(format_args!(
+                        "The node's data was not of that history, and is now in {}. It will sync the state again.",
+                        folder.display()
+                    ));
+                }
                 light_client
             }
             Self::Renew { recent, home: None, network } => {
@@ -62,8 +70,10 @@ impl Command {
                     .context("say where to keep it, with --trust-file or --profile")?;
                 files::check_replaceable(&path, b"epochal trust ")?;
                 let old = saved_light_client(&profile).ok().flatten();
-                let (_, light_client) =
-                    fetch(recent, profile.endpoints()?, profile.options()?, network.timeout).await?;
+                let light_client =
+                    fetch(recent, None, profile.endpoints()?, profile.options()?, network.timeout)
+                        .await?
+                        .descendants;
                 let is_same =
                     old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
@@ -78,22 +88,38 @@ impl Command {
     }
 }
 
-/// The checkpoint with this digest, and the trust that follows from it, up to date.
+/// The checkpoint with this digest, its ancestors `since` that epoch, and the trust that follows from it, up to date.
+///
+/// One that has expired is taken only if no endpoint has a later one, as after a long outage. Its period then runs from now.
 pub async fn fetch(
     digest: Hash,
+    since: Option<Epoch>,
     endpoints: Vec<String>,
     options: Options,
     timeout: Duration,
-) -> Result<(CertifiedCheckpoint, LightClient)> {
-    let session = Session::from_digest(digest, endpoints, options, timeout).await?;
+) -> Result<Renewal> {
+    let found = Network::find_checkpoint(digest, &endpoints, &options).await?;
+    let (epoch, expired) = (found.pinned().epoch(), found.check(now()).err());
+    let renewed_at = if expired.is_some() { now() } else { Time(0) };
+    let start = LightClient::renewed(found.pinned().clone(), renewed_at)?;
+    let session = Session::from_trust(start, endpoints, options, timeout);
     let fetch = async {
         let client = &session.client;
         client.refresh(timeout).await?;
-        let page = client.checkpoints(client.network().light_client().pinned().epoch(), timeout).await?;
-        Ok((
-            page.into_iter().next().context("the checkpoint is no longer served")?,
-            client.network().light_client(),
-        ))
+        let (mut chain, mut next) = (Vec::new(), since.unwrap_or(epoch).min(epoch));
+        while next <= epoch {
+            let page = client.checkpoints(next, timeout).await?;
+            next = page.last().context("the checkpoint is no longer served")?.checkpoint.epoch().next();
+            chain.extend(page.into_iter().filter(|certified| certified.checkpoint.epoch() <= epoch));
+        }
+        let descendants = client.network().light_client();
+        if let Some(expired) = expired.filter(|_| descendants.latest().epoch() > epoch) {
+            return Err(expired.into());
+        }
+        let given = chain.pop().filter(|given| given.checkpoint.digest() == digest);
+        let trust = Trust::renewed(given.context("the checkpoint is no longer served")?, renewed_at)?;
+        let ancestors = chain.into_iter().map(|certified| certified.checkpoint).collect();
+        Ok(Renewal { trust, ancestors, descendants })
     };
     let fetched = fetch.await;
     session.close(fetched)
@@ -102,7 +128,7 @@ pub async fn fetch(
 fn show(light_client: &LightClient, output: Output) -> Result<()> {
     let latest = light_client.latest();
     let (network, epoch, digest) = (latest.network, latest.epoch(), latest.digest());
-    let expires = latest.ledger_head.time + Duration::from_secs(latest.trusting_seconds);
+    let expires = light_client.sound_until();
     output.show(
         json!({ "network": network, "epoch": epoch, "digest": digest, "expires": expires, "committee": latest.next }),
         format!(

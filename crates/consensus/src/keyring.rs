@@ -3,6 +3,9 @@
 //! A key is erased once a certified checkpoint has retired it. An attacker who later breaks into the
 //! validators of an old committee then finds no keys with which to sign a rival history (a long-range
 //! attack).
+//!
+//! A checkpoint that was only heard may itself be such a forgery. So retiring a key, after which it signs nothing, is
+//! one step, and erasing it is another.
 
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
@@ -18,9 +21,6 @@ use crate::SigningRecord;
 #[derive(Clone, Debug)]
 pub struct Keyring {
     checkpoint: CertifiedCheckpoint,
-    /// The last epoch whose close this validator executed itself. It trusts later checkpoints on signatures
-    /// alone.
-    pub(crate) witnessed_close: Epoch,
     keys: Vec<HeldKey>,
     standby: Option<Standby>,
 }
@@ -57,18 +57,20 @@ struct HeldKey {
     offered_for: Epoch,
     /// The answer that offered it, to be resent unchanged.
     answer: Option<Request>,
+    /// The epoch of the first checkpoint that could have named it and did not.
+    retired_by: Option<Epoch>,
 }
 
 impl Keyring {
     /// The keyring and the empty signing record with which a founder starts.
     pub fn founding(genesis: Checkpoint, secret: VotingSecret) -> (Self, SigningRecord) {
-        let keys = vec![HeldKey { secret, offered_for: Epoch(1), answer: None }];
+        let keys = vec![HeldKey { secret, offered_for: Epoch(1), answer: None, retired_by: None }];
         let checkpoint = CertifiedCheckpoint { checkpoint: genesis, quorum: QuorumSignature::NONE };
         (Self { keys, ..Self::empty(checkpoint) }, SigningRecord::before_any_epoch())
     }
 
     pub(crate) fn empty(checkpoint: CertifiedCheckpoint) -> Self {
-        Self { checkpoint, witnessed_close: Epoch(0), keys: Vec::new(), standby: None }
+        Self { checkpoint, keys: Vec::new(), standby: None }
     }
 
     /// The latest certified checkpoint that this validator has known.
@@ -81,6 +83,28 @@ impl Keyring {
         self.keys.iter().map(|key| key.secret.public())
     }
 
+    /// Those of them that are retired, and have yet to be erased.
+    pub fn retired_keys(&self) -> impl Iterator<Item = VotingKey> {
+        self.keys.iter().filter(|key| key.retired_by.is_some()).map(|key| key.secret.public())
+    }
+
+    /// Erases the keys that are retired, and returns whether there were any.
+    pub(crate) fn erase_retired(&mut self) -> bool {
+        self.keys.extract_if(.., |key| key.retired_by.is_some()).count() > 0
+    }
+
+    /// Goes over to a checkpoint that rules out the keyring's own. It keeps the keys which that names, unless they
+    /// `may_have_signed` in the epoch that it begins.
+    pub(crate) fn overrule(&mut self, certified: CertifiedCheckpoint, may_have_signed: bool) {
+        let (epoch, next) = (certified.checkpoint.epoch(), &certified.checkpoint.next);
+        self.keys.retain(|key| {
+            next.iter().any(|seat| seat.voting_key == key.secret.public())
+                && key.retired_by.map_or(!may_have_signed, |retired_by| retired_by <= epoch)
+        });
+        self.keys.iter_mut().for_each(|key| (key.retired_by, key.answer) = (None, None));
+        self.checkpoint = certified;
+    }
+
     /// What is kept for a recovery checkpoint, if this validator has stood down.
     pub fn standby(&self) -> Option<&Standby> {
         self.standby.as_ref()
@@ -88,6 +112,7 @@ impl Keyring {
 
     /// Erases every key that could sign, those offered for the next epoch included. A second call keeps the standby key.
     pub(crate) fn stand_down(&mut self, rng: &mut SeededRng) -> &Standby {
+        self.erase_retired();
         let fresh = || Standby { secret: VotingSecret::generate(rng), erased: Vec::new() };
         let standby = self.standby.get_or_insert_with(fresh);
         standby.erased.extend(self.keys.iter().map(|key| key.secret.public()));
@@ -96,7 +121,8 @@ impl Keyring {
     }
 
     pub(crate) fn secret(&self, public: &VotingKey) -> Option<&VotingSecret> {
-        self.keys.iter().map(|key| &key.secret).find(|secret| secret.public() == *public)
+        let usable = self.keys.iter().filter(|key| key.retired_by.is_none());
+        usable.map(|key| &key.secret).find(|secret| secret.public() == *public)
     }
 
     pub(crate) fn answer_for(&self, epoch: Epoch) -> Option<&Request> {
@@ -104,28 +130,34 @@ impl Keyring {
     }
 
     pub(crate) fn offer(&mut self, secret: VotingSecret, offered_for: Epoch, answer: Request) {
-        self.keys.push(HeldKey { secret, offered_for, answer: Some(answer) });
+        self.keys.push(HeldKey { secret, offered_for, answer: Some(answer), retired_by: None });
     }
 
-    /// Advances to a checkpoint, and erases every key that it could have named and did not. A key that was
+    /// Advances to a checkpoint, and retires every key that it could have named and did not. A key that was
     /// offered for a later epoch is kept. So is the standby key, until the checkpoint seats this validator with it or
     /// with another.
     pub(crate) fn move_to(&mut self, certified: CertifiedCheckpoint) {
         let next = &certified.checkpoint.next;
         let is_named = |key: &HeldKey| next.iter().any(|seat| seat.voting_key == key.secret.public());
         if let Some(standby) = &self.standby {
-            let offered_for = certified.checkpoint.epoch().next();
-            self.keys.push(HeldKey { secret: standby.secret.clone(), offered_for, answer: None });
+            let (secret, offered_for) = (standby.secret.clone(), certified.checkpoint.epoch().next());
+            self.keys.extend(
+                Some(HeldKey { secret, offered_for, answer: None, retired_by: None }).filter(is_named),
+            );
             self.standby.take_if(|_| self.keys.iter().any(is_named));
         }
-        self.keys.retain(|key| is_named(key) || key.offered_for > certified.checkpoint.epoch().next());
+        let epoch = certified.checkpoint.epoch();
+        for key in self.keys.iter_mut().filter(|key| !is_named(key) && key.offered_for <= epoch.next()) {
+            key.retired_by.get_or_insert(epoch);
+        }
         self.checkpoint = certified;
     }
 
     /// Encodes the keyring, secrets included, into a buffer that is wiped when dropped.
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
-        let public: Vec<_> = self.keys.iter().map(|key| (key.offered_for, &key.answer)).collect();
-        let public = codec::encode(&(&self.checkpoint, self.witnessed_close, public));
+        let public: Vec<_> =
+            self.keys.iter().map(|key| (key.offered_for, &key.answer, key.retired_by)).collect();
+        let public = codec::encode(&(&self.checkpoint, public));
         let erased = self.standby.as_ref().map(|standby| codec::encode(&standby.erased)).unwrap_or_default();
         // Sized once, since a vector that grows leaves copies of the secrets behind.
         let capacity = public.len() + 64 * (self.keys.len() + 1) + erased.len();
@@ -139,8 +171,7 @@ impl Keyring {
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let (checkpoint, witnessed_close, public): (_, _, Vec<_>) =
-            borsh::BorshDeserialize::deserialize(&mut bytes)?;
+        let (checkpoint, public): (_, Vec<_>) = borsh::BorshDeserialize::deserialize(&mut bytes)?;
         let mismatch = || Malformed("the keyring's secrets do not match its keys".into());
         let (seeds, rest) = bytes.split_at_checked(64 * public.len()).ok_or_else(mismatch)?;
         let standby = match rest.split_first_chunk() {
@@ -150,11 +181,10 @@ impl Keyring {
             None if rest.is_empty() => None,
             None => return Err(mismatch()),
         };
-        let keys = public.into_iter().zip(seeds.as_chunks().0).map(|((offered_for, answer), seed)| HeldKey {
-            secret: VotingSecret::from_seed(seed),
-            offered_for,
-            answer,
-        });
-        Ok(Self { checkpoint, witnessed_close, keys: keys.collect(), standby })
+        let keys =
+            public.into_iter().zip(seeds.as_chunks().0).map(|((offered_for, answer, retired_by), seed)| {
+                HeldKey { secret: VotingSecret::from_seed(seed), offered_for, answer, retired_by }
+            });
+        Ok(Self { checkpoint, keys: keys.collect(), standby })
     }
 }

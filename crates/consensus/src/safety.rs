@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Header, Height,
-    MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng,
-    Sender, Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Hash, Header, Height, MemberId,
+    Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender,
+    Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use crate::signing_record::LastSigned;
@@ -100,17 +100,42 @@ impl Safety {
         safety
     }
 
-    /// Moves on to a later epoch. The next pledge records the checkpoint and erases the keys that it retires.
+    /// Moves on to a later epoch. The next pledge records the checkpoint. The keys that it retires sign nothing more,
+    /// and are kept until [`Self::erase_retired_keys`].
     pub fn begin_epoch(&mut self, checkpoint: CertifiedCheckpoint, committee: Arc<Committee>) {
         assert!(committee.epoch() > self.committee.epoch(), "the record never moves back");
         self.keyring.move_to(checkpoint);
         *self = Self::begin(committee, self.node_key, self.keyring.clone());
     }
 
-    /// Notes that this validator's own ledger reached the close of its epoch, so it has checked that epoch's
-    /// checkpoint by execution and not only by signatures. The next epoch's first pledge persists this.
-    pub fn mark_close_witnessed(&mut self) {
-        self.keyring.witnessed_close = self.committee.epoch();
+    /// Erases the keys that checkpoints have retired, and returns whether there were any. The next pledge persists it.
+    pub fn erase_retired_keys(&mut self) -> bool {
+        let has_erased = self.keyring.erase_retired();
+        self.keyring_changed |= has_erased;
+        has_erased
+    }
+
+    /// Leaves a history that an operator's digest has ruled out, for `checkpoint`, which seated `committee`.
+    ///
+    /// A key that the checkpoint seats is kept. The exception is one that has voted in the same epoch of the other
+    /// history, since whatever it signed next could be an equivocation.
+    pub fn overrule(
+        checkpoint: CertifiedCheckpoint,
+        committee: Arc<Committee>,
+        node_key: PublicKey,
+        (mut keyring, record): (Keyring, SigningRecord),
+    ) -> Pledge {
+        let LastSigned { vote, proposal, timeout, checkpoint: signed, .. } = record.last_signed;
+        let is_same_epoch = record.epoch == committee.epoch();
+        // A timeout in the epoch's first view, with no QC to report, is the same in both histories.
+        let is_at_root = record.certificates.iter().all(|certificate| {
+            matches!(certificate, ViewCertificate::Qc(qc) if qc.vote_data.block.height == Height(0))
+        });
+        let is_unused = is_at_root && vote.is_none() && proposal.is_none() && signed.is_none();
+        keyring.overrule(checkpoint, record.epoch > committee.epoch() || (is_same_epoch && !is_unused));
+        let mut safety = Self::begin(committee, node_key, keyring);
+        safety.last_signed.timeout = timeout.filter(|_| is_same_epoch && is_unused);
+        safety.save()
     }
 
     fn begin(committee: Arc<Committee>, node_key: PublicKey, keyring: Keyring) -> Self {
@@ -357,9 +382,14 @@ impl Safety {
         self.keyring.checkpoint()
     }
 
-    /// The last epoch whose close this validator executed itself. See [`Self::mark_close_witnessed`].
-    pub fn witnessed_close(&self) -> Epoch {
-        self.keyring.witnessed_close
+    /// The digest of the checkpoint that this validator has signed to end this epoch, if it has.
+    pub fn signed_checkpoint(&self) -> Option<Hash> {
+        self.last_signed.checkpoint
+    }
+
+    /// Whether it holds keys that are retired and not yet erased.
+    pub fn has_retired_keys(&self) -> bool {
+        self.keyring.retired_keys().next().is_some()
     }
 
     /// The current view.

@@ -29,7 +29,7 @@ pub fn run(home: &Home) -> Result<()> {
     let hoarded = hoarded.filter_map(Result::<_>::ok);
     Ok(epochal_node::run_with(home, |setup, recovered, now| {
         let mut byzantine_node =
-            ByzantineNode::new(setup.node_key.clone(), &setup.trusted.checkpoint, &setup.tuning);
+            ByzantineNode::new(setup.node_key.clone(), &setup.trust.given().checkpoint, &setup.tuning);
         hoarded.for_each(|keyring| byzantine_node.steal(&keyring));
         Ok(Lying {
             replica: Replica::new(setup, recovered, now)?,

@@ -86,7 +86,25 @@ pub enum Error {
         "the data folder cannot be verified beyond the checkpoint of epoch {0} ({1}); move it aside, or run \
          `epochal trust renew DIGEST --home DIR` with a recent digest from a source that you trust"
     )]
-    UnverifiedData(Epoch, Invalid),
+    UnverifiedData(Epoch, String),
+    /// The disks hold a checkpoint or a ledger that is not of the trusted history.
+    #[error(
+        "the disks follow a history that the trusted checkpoint rules out; run `epochal trust renew DIGEST --home DIR` \
+         with a recent digest from a source that you trust, which sets them aside"
+    )]
+    RuledOut,
+    /// The trust file does not match its checksum.
+    #[error(
+        "{} is damaged; run `epochal trust renew DIGEST --home DIR` with a recent digest from a source that you trust",
+        .0.display()
+    )]
+    DamagedTrust(PathBuf),
+    /// A digest is older than the node's checkpoint of this epoch, and nothing shows whether one leads to the other.
+    #[error(
+        "this node has followed checkpoints up to epoch {0}, and cannot tell whether that digest leads to them; give \
+         one of that epoch or later, or else move data/, keys/ and trusted.checkpoint aside"
+    )]
+    Incomparable(Epoch),
     /// The store could not be opened, copied or verified.
     #[error(transparent)]
     Store(#[from] StoreError),

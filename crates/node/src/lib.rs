@@ -39,6 +39,7 @@ pub use home::credential::{Credential, Grant};
 pub use home::data::StoppedNode;
 pub use home::import::Import;
 pub use home::key_file::{read_key, write_key};
+pub use home::renewal::Renewal;
 pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};
 pub use run::{run, run_with};
 pub use runtime::driver::Machine;

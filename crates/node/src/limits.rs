@@ -35,6 +35,10 @@ pub const CONNECT: Duration = Duration::from_secs(2);
 pub const FIRST_REDIAL: Duration = Duration::from_millis(50);
 /// The cap on that back-off.
 pub const LONGEST_REDIAL: Duration = Duration::from_secs(1);
+/// The links from nodes that are not admitted, while the replica hears those.
+pub const STRANGERS: usize = 8;
+/// How long such a link lasts.
+pub const STRANGER_VISIT: Duration = Duration::from_secs(30);
 /// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
 pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
 

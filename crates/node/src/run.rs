@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochal_protocol::{Invalid, Time};
-use epochal_replica::{Event, Peer, Recovered, Replica, Setup};
+use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust};
 use epochal_storage::Store;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -50,10 +50,9 @@ pub fn run_with<M: Machine>(
     logging::start(config.log_format);
     tracing::info!(software = %SOFTWARE, wire = WIRE_VERSION, "starting");
     let lock = Arc::new(home.lock()?);
-    home.check_for_conflict()?;
     let descriptors = Descriptors::claim(config.max_clients);
-    let (node_key, trusted, auth) =
-        (home.node_key()?, home.trusted()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
+    let (node_key, saved, auth) =
+        (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
     let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
@@ -67,7 +66,12 @@ pub fn run_with<M: Machine>(
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));
     let (store, recovered) = Store::open(data, keys, home.store_options(&config)?)?;
-    chain::verify(&store, &recovered, &trusted.checkpoint)?;
+    let mut clock = Clock::start();
+    let trust = chain::verify(&store, &recovered, saved.clone(), clock.now())?;
+    let trusted = trust.latest().clone();
+    if trusted != *saved.latest() {
+        home.save_trust(&trust)?;
+    }
     let store = Arc::new(store);
     disks.watch(&store);
     let ledger_head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
@@ -97,13 +101,12 @@ pub fn run_with<M: Machine>(
     let seeds = seeds.collect();
     let setup = Setup {
         node_key,
-        trusted,
+        trust,
         seeds,
         tuning: config.tuning.clone(),
         rng: crate::rng(),
         entropy: crate::entropy,
     };
-    let mut clock = Clock::start();
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 
     peer_runtime
@@ -148,9 +151,14 @@ pub fn run_with<M: Machine>(
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
-    let outcome = Driver { clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
+    let save_trust = Box::new({
+        let home = home.clone();
+        move |trust: &Trust| home.save_trust(trust)
+    });
+    let outcome =
+        Driver { save_trust, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
     let outcome = match outcome {
-        Err(Error::Conflict(conflict)) => home.keep_conflict(&conflict),
+        Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,
     };
     match &outcome {
@@ -168,6 +176,9 @@ fn deliver_to(inbox: Inbox) -> Deliver {
         inbox.push(match arrival {
             Arrival::Connected => Input::Event(Event::Connected(from)),
             Arrival::Disconnected => Input::Event(Event::Disconnected(from)),
+            Arrival::Stranger(wire, bytes, credit) => {
+                Input::Stranger { from, message: (WireVersion::numbered(wire).decode)(bytes)?, credit }
+            }
             Arrival::Message(wire, bytes, credit) => {
                 Input::Message { from, message: (WireVersion::numbered(wire).decode)(bytes)?, credit }
             }

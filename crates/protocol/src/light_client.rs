@@ -8,9 +8,13 @@
 //! A client that has been away for long could still be led astray with such keys (a long-range attack). So
 //! trust expires after a *trusting period* that is shorter than the unbonding period, as in Braithwaite et
 //! al., *A Tendermint Light Client* (2020).
+//!
+//! A forger chooses all that a checkpoint states, its time and its period included. So a checkpoint is put beyond
+//! doubt, or *pinned*, only by what its holder knows at first hand: it was given the digest out of band, it signed the
+//! checkpoint in the closing committee, or it has held it for a trusting period by its own clock. A rival to a pinned
+//! checkpoint is overruled. A rival to any other is a conflict.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -82,38 +86,95 @@ pub struct Conflict {
     pub rival: CertifiedCheckpoint,
 }
 
+/// All that a [`LightClient`] knows, in the form in which it is saved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SavedTrust {
+    /// The latest checkpoint that is beyond doubt.
+    pub pinned: Checkpoint,
+    /// When that was [renewed](LightClient::renewed) though it had expired, or else zero.
+    pub renewed_at: Time,
+    /// The checkpoints after it, each with the time when it was taken. After a conflict the rival comes last.
+    pub heard: Vec<(Time, Arc<CertifiedCheckpoint>)>,
+}
+
 /// Follows the chain of committees from a trusted checkpoint, and verifies commit proofs against the latest.
 #[derive(Clone, Debug)]
 pub struct LightClient {
-    /// The latest checkpoint that is beyond doubt: it was given out of band, or this node executed its
-    /// epoch's close.
+    /// The latest checkpoint that is beyond doubt.
     pinned: Arc<Checkpoint>,
+    renewed_at: Time,
     /// The checkpoints after that one, which rest on signatures alone.
     heard: Vec<Arc<CertifiedCheckpoint>>,
+    /// When each of those was taken, by the holder's own clock. The times never fall.
+    heard_at: Vec<Time>,
     committee: Arc<Committee>,
     conflict: Option<Arc<Conflict>>,
+}
+
+/// A checkpoint states any period that its signers like.
+fn seconds_after(time: Time, seconds: u64) -> Time {
+    Time(time.0.saturating_add(seconds.saturating_mul(1_000_000)))
 }
 
 impl LightClient {
     /// Starts from a checkpoint that is beyond doubt.
     pub fn new(pinned: Checkpoint) -> Result<Self, Invalid> {
-        let committee = Arc::new(pinned.next_committee()?);
-        Ok(Self { pinned: Arc::new(pinned), heard: Vec::new(), committee, conflict: None })
+        Self::renewed(pinned, Time(0))
     }
 
-    /// Resumes from a saved chain of checkpoints, and pins the first. It checks the hash links but not the
-    /// signatures, which must have been verified before the chain was saved.
-    pub fn resume(mut chain: Vec<Arc<CertifiedCheckpoint>>) -> Result<Self, Invalid> {
-        let linked =
-            chain.is_sorted_by(|parent, child| child.checkpoint.previous == parent.checkpoint.digest());
-        let latest = chain.last().filter(|_| linked).ok_or(Invalid::Shape("the checkpoints are no chain"))?;
-        let committee = Arc::new(latest.checkpoint.next_committee()?);
-        Ok(Self {
-            pinned: Arc::new(chain.remove(0).checkpoint.clone()),
-            heard: chain,
-            committee,
-            conflict: None,
-        })
+    /// Like [`Self::new`], but the trusting period runs from `now`. It is for an operator who has just been given the
+    /// digest, after an outage in which no later checkpoint was made. A digest that is given at every start must not
+    /// come this way, or it would never expire.
+    pub fn renewed(pinned: Checkpoint, now: Time) -> Result<Self, Invalid> {
+        let committee = Arc::new(pinned.next_committee()?);
+        let (heard, heard_at) = Default::default();
+        Ok(Self { pinned: Arc::new(pinned), renewed_at: now, heard, heard_at, committee, conflict: None })
+    }
+
+    /// Everything that [`Self::load`] needs.
+    pub fn save(&self) -> SavedTrust {
+        let mut heard: Vec<_> = self.heard_at.iter().copied().zip(self.heard.iter().cloned()).collect();
+        heard.extend(self.conflict.iter().map(|conflict| (Time(0), Arc::new(conflict.rival.clone()))));
+        SavedTrust { pinned: Checkpoint::clone(&self.pinned), renewed_at: self.renewed_at, heard }
+    }
+
+    /// Verifies every signature again. Expiry and a conflict show when the light client is used.
+    pub fn load(SavedTrust { pinned, renewed_at, heard }: SavedTrust) -> Result<Self, TrustError> {
+        let mut light_client = Self::renewed(pinned, renewed_at)?;
+        for (at, certified) in heard {
+            match light_client.update_despite_expiry(Arc::unwrap_or_clone(certified), at) {
+                Ok(_) | Err(TrustError::Conflict(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(light_client)
+    }
+
+    /// Like [`Self::load`], for what was saved without a conflict and under a checksum. It checks only the hash links.
+    pub fn resume(SavedTrust { pinned, renewed_at, heard }: SavedTrust) -> Result<Self, Invalid> {
+        let (heard_at, heard): (Vec<_>, Vec<_>) = heard.into_iter().unzip();
+        let mut latest = &pinned;
+        for CertifiedCheckpoint { checkpoint, .. } in heard.iter().map(Arc::as_ref) {
+            if checkpoint.previous != latest.digest() {
+                return Err(Invalid::Shape("the checkpoints are no chain"));
+            }
+            latest = checkpoint;
+        }
+        let committee = Arc::new(latest.next_committee()?);
+        Ok(Self { pinned: Arc::new(pinned), renewed_at, heard, heard_at, committee, conflict: None })
+    }
+
+    /// Takes in what another holder of the same trust has learned, as far as this one does not overrule it. Two
+    /// branches make a conflict, as they would have if one holder had heard both.
+    pub fn merge(&mut self, other: &Self, now: Time) {
+        for (at, certified) in other.save().heard {
+            if self.update_despite_expiry(Arc::unwrap_or_clone(certified), at).is_err() {
+                break;
+            }
+        }
+        if self.check(now).is_ok() {
+            self.pin_by_age(now);
+        }
     }
 
     /// The checkpoint that is trusted without signatures.
@@ -121,7 +182,7 @@ impl LightClient {
         &self.pinned
     }
 
-    /// The checkpoints after the pinned one. Together with it, they are all the state that needs saving.
+    /// The checkpoints after the pinned one.
     pub fn heard(&self) -> &[Arc<CertifiedCheckpoint>] {
         &self.heard
     }
@@ -147,15 +208,56 @@ impl LightClient {
 
     /// The end of the trusting period, or zero after a conflict.
     pub fn sound_until(&self) -> Time {
-        let latest = self.latest();
-        let end = latest.ledger_head.time + Duration::from_secs(latest.trusting_seconds);
-        if self.conflict.is_none() { end } else { Time(0) }
+        let Checkpoint { ledger_head, trusting_seconds, .. } = self.latest();
+        // A checkpoint that is dated ahead must not keep trust alive while nobody is looking.
+        let start = match self.heard_at.last() {
+            Some(&heard_at) => ledger_head.time.min(heard_at),
+            None => ledger_head.time.max(self.renewed_at),
+        };
+        if self.conflict.is_none() { seconds_after(start, *trusting_seconds) } else { Time(0) }
     }
 
     /// Advances to this checkpoint if it is the next one, and returns whether it did. A checkpoint of an
     /// epoch that is already known is compared with the known one, which is how a fork is detected.
     pub fn update(&mut self, certified: CertifiedCheckpoint, now: Time) -> Result<bool, TrustError> {
         self.check(now)?;
+        self.pin_by_age(now);
+        self.update_despite_expiry(certified, now)
+    }
+
+    /// Pins what has been held for a trusting period. Of the periods that are stated the longest counts, so a forger
+    /// cannot shorten it.
+    fn pin_by_age(&mut self, now: Time) {
+        let periods = self.heard.iter().map(|heard| heard.checkpoint.trusting_seconds);
+        let period = periods.fold(self.pinned.trusting_seconds, u64::max);
+        let aged = self.heard_at.partition_point(|&heard_at| now > seconds_after(heard_at, period));
+        self.pin(Epoch(self.pinned.epoch().0 + aged as u64));
+    }
+
+    /// Puts the checkpoint that was heard for this epoch beyond doubt, if there is one. That also settles a conflict at
+    /// or before it.
+    pub fn pin(&mut self, epoch: Epoch) {
+        let Some(certified) = self.heard_of(epoch) else { return };
+        let count = (epoch.0 - self.pinned.epoch().0) as usize;
+        (self.pinned, self.renewed_at) = (Arc::new(certified.checkpoint.clone()), Time(0));
+        self.heard.drain(..count);
+        self.heard_at.drain(..count);
+        self.conflict.take_if(|conflict| conflict.rival.checkpoint.epoch() <= epoch);
+    }
+
+    /// Hands over the conflict, and goes on along the branch that was heard first. It is for a seated validator, which
+    /// must keep voting, and which answers nobody meanwhile.
+    pub fn take_conflict(&mut self) -> Option<Arc<Conflict>> {
+        self.conflict.take()
+    }
+
+    /// Like [`Self::update`], for a checkpoint that the holder knows it reached before its trust expired.
+    pub fn update_despite_expiry(
+        &mut self,
+        certified: CertifiedCheckpoint,
+        now: Time,
+    ) -> Result<bool, TrustError> {
+        self.check(Time(0))?;
         let epoch = certified.checkpoint.epoch();
         if self.known(epoch) == Some(&certified.checkpoint) || epoch < self.pinned.epoch() {
             return Ok(false);
@@ -184,6 +286,8 @@ impl LightClient {
         let certified = certified.verify(&self.committee)?.into_inner();
         self.committee = Arc::new(certified.checkpoint.next_committee()?);
         self.heard.push(Arc::new(certified));
+        // A clock that is wrongly in the past must not make a checkpoint old.
+        self.heard_at.push(now.max(*self.heard_at.last().unwrap_or(&self.pinned.ledger_head.time)));
         Ok(true)
     }
 

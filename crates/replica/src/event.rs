@@ -6,6 +6,7 @@ use epochal_protocol::{Conflict, Epoch, MemberId, Position, PublicKey, View};
 
 use crate::{
     Call, CallId, Command, ConnectionId, Credit, Job, JobResult, Message, Reply, Report, Task, TaskResult,
+    Trust,
 };
 
 /// An input to [`Replica::handle`](crate::Replica::handle).
@@ -14,6 +15,13 @@ pub enum Event {
     /// A peer has sent a message.
     Message {
         /// The sender's node key, which the link has authenticated.
+        from: PublicKey,
+        /// The message, of which nothing has been verified.
+        message: Message,
+    },
+    /// A node that is no peer has sent a message, which [`Action::HearStrangers`] allowed. Its link is never announced.
+    Stranger {
+        /// The key that it proved, to which an answer can be sent.
         from: PublicKey,
         /// The message, of which nothing has been verified.
         message: Message,
@@ -72,8 +80,12 @@ pub enum Action {
     Reached(Milestone),
     /// The node must stop, for this reason.
     Halt(String),
-    /// The node must keep this evidence and stop, until its operator says which history is true.
+    /// The node must stop, until its operator says which history is true. The evidence is in its trust too.
     Conflict(Arc<Conflict>),
+    /// Save this for the next start, before any [`Action::Store`] that follows it is run.
+    Trust(Box<Trust>),
+    /// Whether to accept connections from a few nodes that are not among the [peers](Action::Peers).
+    HearStrangers(bool),
 }
 
 /// A node that may be connected.

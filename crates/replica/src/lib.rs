@@ -29,6 +29,7 @@ pub mod limits;
 mod message;
 mod status;
 mod task;
+mod trust;
 mod tuning;
 
 // The router, and what it lends to every part.
@@ -62,4 +63,5 @@ pub use replica::{Replica, Setup};
 pub use status::*;
 pub use sync::state::{StateSyncAnswer, StateSyncMessage, StateSyncProgress, StateSyncTuning, Want};
 pub use task::*;
+pub use trust::{Trust, is_off_chain, is_past_close};
 pub use tuning::{Confirm, Tuning};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, CommitProof, Entropy, Epoch, Equivocation, Invalid, LightClient,
+    Block, BlockRef, CertifiedCheckpoint, Checkpoint, CommitProof, Entropy, Epoch, Equivocation, Invalid,
     LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
     SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
 };
@@ -26,7 +26,7 @@ use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
-use crate::peers::{MAX_ROUND_TRIP, Participation, Peers, Prober, Suspicion};
+use crate::peers::{MAX_ROUND_TRIP, Participation, Peers, Prober, Strangers, Suspicion};
 use crate::queries::{Balances, OpenCall, Reads, Routed};
 use crate::status_sources::StatusSources;
 use crate::sync::{
@@ -36,15 +36,18 @@ use crate::sync::{
 use crate::{
     Action, CallError, CallId, Command, Committed, ConnectionId, Event, JobResult, Message, Milestone, Peer,
     PeerStatus, Recovered, RecoveredState, Report, Requester, Response, StateSyncAnswer, StateSyncMessage,
-    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Tuning, limits,
+    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, limits,
 };
+
+/// How long a node that cannot catch up keeps the keys that a checkpoint, which it only heard, has retired.
+const RETIRED_KEY_GRACE: Duration = Duration::from_secs(60);
 
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
     /// The key by which peers know this node.
     pub node_key: SecretKey,
-    /// A checkpoint given out of band. A later one on the disks takes its place.
-    pub trusted: CertifiedCheckpoint,
+    /// As of the last [`Action::Trust`], or else from a checkpoint that was given out of band.
+    pub trust: Trust,
     /// Peers to keep in touch with, whatever the committee: for good, or until this node has entered some epoch.
     pub seeds: Vec<(Peer, Option<Epoch>)>,
     /// The operator's settings.
@@ -62,7 +65,9 @@ pub struct Replica {
     out: Outbox,
     mode: Mode,
     safety: Safety,
-    light_client: LightClient,
+    trust: Trust,
+    /// When keys that a checkpoint has retired are erased at the latest, if no rival to it shows up.
+    erase_keys_at: Time,
     epoch: EpochState,
     startup: Startup,
 
@@ -78,6 +83,7 @@ pub struct Replica {
     balances: Balances,
 
     peers: Peers,
+    strangers: Strangers,
     prober: Prober,
     participation: Participation,
 
@@ -96,14 +102,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Resumes from what the disks hold. Fails if they and the trusted checkpoint are of different networks.
+    /// Resumes from what the disks hold. Fails if the trusted checkpoint rules that out.
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
         SmallShardEngine::prepare();
-        let Setup { node_key, trusted, seeds, tuning, mut rng, entropy } = setup;
-        let latest = Arc::new(epoch::latest_checkpoint(&trusted, &recovered)?.clone());
+        let Setup { node_key, trust, seeds, tuning, mut rng, entropy } = setup;
+        let trust = epoch::starting_trust(trust, &recovered)?;
+        let latest = trust.latest().clone();
         let Recovered { signing, state, checkpoints, gaps } = recovered;
-        let light_client = LightClient::new(latest.checkpoint.clone())?;
-        let (me, committee) = (node_key.public(), light_client.committee().clone());
+        let (me, committee) = (node_key.public(), trust.light_client().committee().clone());
         let safety = Safety::resume(CertifiedCheckpoint::clone(&latest), committee.clone(), me, signing);
         let cx = Context {
             now,
@@ -143,6 +149,7 @@ impl Replica {
             reads: Reads::default(),
             balances: Balances::default(),
             peers: Peers::new(seeds),
+            strangers: Strangers::default(),
             prober: Prober::default(),
             participation: Participation::default(),
             backfill: Backfill::new(gaps, checkpoints, latest.clone()),
@@ -157,10 +164,11 @@ impl Replica {
             cx,
             mode,
             safety,
-            light_client,
+            trust,
+            erase_keys_at: now,
         };
         replica.out.store(Task::Keep(latest));
-        epoch::recall(&replica.cx, &trusted.checkpoint, &replica.safety, &mut replica.out);
+        replica.stop_if_in_doubt();
         replica.record_epoch();
         replica.on_governance();
         if replica.mode.executor().is_none() {
@@ -183,6 +191,7 @@ impl Replica {
         self.out.begin_event(now);
         match event {
             Event::Message { from, message } => self.receive(from, message),
+            Event::Stranger { from, message } => self.on_stranger(from, message),
             Event::Connected(peer) => self.on_connected(peer),
             Event::Disconnected(peer) => self.on_disconnected(peer),
             Event::Call { call_id, connection, call } => {
@@ -239,6 +248,7 @@ impl Replica {
             self.mode.position(),
         );
         self.close_epoch();
+        self.erase_retired_keys();
         self.execute();
         self.start_up();
         // Consensus, which others are waiting for.
@@ -1340,26 +1350,48 @@ impl Replica {
             if let Ok(pledge) = self.safety.sign_checkpoint(&checkpoint) {
                 self.out.pledge(pledge);
             }
+            if self.safety.seat().is_none() && self.trust.on_close(checkpoint.digest(), self.cx.now) {
+                self.save_trust();
+            }
             self.epoch.handover.on_close(checkpoint, commit_qc, self.cx.now);
             // From here on the queue gathers requests for the next epoch.
             self.end_term();
         }
         let EpochState { handover, forgers, .. } = &mut self.epoch;
-        if let Some(certified) = handover.poll(&self.cx, &self.peers, forgers, &mut self.out) {
-            self.on_own_checkpoint(certified);
+        if let Some(certified) = handover.poll(&self.cx, &self.peers, forgers, &mut self.out)
+            && let Err(error) = self.take_checkpoint(certified)
+        {
+            self.epoch.checkpoints.on_rejected(&error);
         }
     }
 
-    /// Our own ledger reached this checkpoint. For a validator that puts it beyond doubt. An observer could have been
-    /// led there by retired keys, so it goes on cross-checking.
-    fn on_own_checkpoint(&mut self, certified: CertifiedCheckpoint) {
-        if self.safety.seat().is_some() {
-            self.safety.mark_close_witnessed();
-            self.light_client = self.epoch.handover.take_successor();
-        } else if let Err(error) = self.light_client.update(certified.clone(), self.cx.now) {
-            return self.on_checkpoint_rejected(&error);
+    /// Enters the next epoch if this checkpoint begins it. One of an earlier epoch is held against the one that we know.
+    ///
+    /// A checkpoint that we have signed is beyond doubt. One that our ledger merely reached is not, since retired keys
+    /// could have led us there, but that ledger can follow no other.
+    fn take_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), TrustError> {
+        let (epoch, digest) = (certified.checkpoint.epoch(), certified.checkpoint.digest());
+        let signed = self.safety.signed_checkpoint();
+        let own = signed.or_else(|| self.epoch.handover.checkpoint().map(Checkpoint::digest));
+        if epoch == self.cx.epoch() && own.is_some_and(|own| own != digest) {
+            return Err(TrustError::Overruled { pinned: epoch });
         }
-        self.enter_epoch(certified);
+        if signed == Some(digest) {
+            let certified = certified.verify(&self.cx.committee)?.into_inner();
+            let pinned = self.epoch.handover.take_successor(&certified.checkpoint)?;
+            self.trust.pin_signed(&certified, pinned);
+            self.enter_epoch(certified);
+            return Ok(());
+        }
+        let was_in_doubt = self.trust.conflict().is_some();
+        let heard = self.trust.hear(&certified, self.cx.now);
+        if !was_in_doubt && self.trust.conflict().is_some() {
+            self.on_conflict();
+        }
+        if heard? {
+            self.enter_epoch(certified);
+        }
+        Ok(())
     }
 
     fn on_checkpoints(
@@ -1371,13 +1403,14 @@ impl Replica {
             self.on_history_changed();
         }
         for certified in page.iter().map(|certified| CertifiedCheckpoint::clone(certified)) {
-            if self.epoch.handover.checkpoint() == Some(&certified.checkpoint) {
-                self.on_own_checkpoint(certified.verify(&self.cx.committee)?.into_inner());
-                continue;
-            }
-            match self.light_client.update(certified.clone(), self.cx.now) {
-                Ok(true) => self.enter_epoch(certified),
-                Ok(false) => {}
+            match self.take_checkpoint(certified) {
+                Ok(()) => {}
+                // The ban spares us verifying it again and again.
+                Err(TrustError::Conflict(_)) => {
+                    self.participation.add_rival(from);
+                    self.peers.ban(&from, self.cx.now);
+                    return Ok(());
+                }
                 Err(TrustError::Invalid(invalid)) => return Err(invalid),
                 Err(TrustError::Diverges { from: epoch }) => {
                     CheckpointFetcher::ask_now(from, epoch, &mut self.out);
@@ -1387,7 +1420,7 @@ impl Replica {
                     if matches!(error, TrustError::Overruled { .. }) {
                         self.participation.add_rival(from);
                     }
-                    self.on_checkpoint_rejected(&error);
+                    self.epoch.checkpoints.on_rejected(&error);
                     return Ok(());
                 }
             }
@@ -1396,11 +1429,24 @@ impl Replica {
         Ok(())
     }
 
-    fn on_checkpoint_rejected(&mut self, error: &TrustError) {
-        match error {
-            TrustError::Conflict(conflict) => self.halt(Action::Conflict(conflict.clone())),
-            _ => self.epoch.checkpoints.on_rejected(error),
+    fn on_conflict(&mut self) {
+        self.save_trust();
+        self.stop_if_in_doubt();
+    }
+
+    /// An observer that cannot tell which history is true stops. A validator goes on voting and refuses reads, or else
+    /// the keys of a retired committee could stop the sitting one.
+    fn stop_if_in_doubt(&mut self) {
+        let Some(conflict) = self.trust.conflict().cloned() else { return };
+        if self.safety.seat().is_none() {
+            self.halt(Action::Conflict(conflict));
+        } else {
+            tracing::error!("goes on voting, but serves no reads: {}", TrustError::Conflict(conflict));
         }
+    }
+
+    fn save_trust(&mut self) {
+        self.out.push(Action::Trust(Box::new(self.trust.clone())));
     }
 
     /// The light client has moved to this checkpoint. The next epoch starts from its content alone.
@@ -1410,7 +1456,8 @@ impl Replica {
         self.timing.on_views_ended(1, true, self.cx.now);
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
-        self.cx.committee = self.light_client.committee().clone();
+        self.save_trust();
+        self.cx.committee = self.trust.light_client().committee().clone();
         self.cx.checkpoint = Arc::new(certified.clone());
         self.safety.begin_epoch(certified, self.cx.committee.clone());
         let early = self.epoch.begin_next(&self.cx, &self.safety);
@@ -1432,8 +1479,24 @@ impl Replica {
         early.into_messages().for_each(|(from, message)| self.receive(from, message));
     }
 
-    /// Records the latest checkpoint, which erases the keys that it retires.
+    /// A checkpoint that was only heard may be forged, and the true one may seat the very key that it retires. So the key
+    /// is kept until our own ledger has reached the checkpoint, or a rival has had time to show up.
+    fn erase_retired_keys(&mut self) {
+        if self.safety.has_retired_keys()
+            && self.trust.conflict().is_none()
+            && (self.mode.is_live() || self.out.poll(self.erase_keys_at))
+        {
+            self.safety.erase_retired_keys();
+            self.out.pledge(self.safety.save());
+        }
+    }
+
+    /// Records the latest checkpoint. If it is beyond doubt, that erases the keys which it retires.
     fn record_epoch(&mut self) {
+        self.erase_keys_at = self.cx.now + RETIRED_KEY_GRACE;
+        if self.trust.light_client().heard().is_empty() {
+            self.safety.erase_retired_keys();
+        }
         self.out.pledge(self.safety.save());
         if let Err(why) = epoch::check_version(&self.cx) {
             tracing::error!("{why}");
@@ -1561,7 +1624,7 @@ impl Replica {
             self.out.send(from, Message::certificate(qc));
         }
         let client = self.mode.state_sync_mut().expect("just seen");
-        client.answered(self.cx.now, from, id, answer, &self.light_client);
+        client.answered(self.cx.now, from, id, answer, self.trust.light_client());
         Ok(())
     }
 
@@ -1676,7 +1739,6 @@ impl Replica {
                     proved.zip(commit_proof).map(|(proved, commit_proof)| LogPage { proved, commit_proof });
                 self.on_read(call_id, page.map(Response::Log));
             }
-            Requester::Recall(_) => {}
         }
     }
 
@@ -1691,11 +1753,6 @@ impl Replica {
             Requester::Client { call_id, .. } => {
                 self.on_read(call_id, (!page.is_empty()).then_some(Response::Checkpoints(page)));
             }
-            Requester::Recall(recall) => {
-                if let Err(why) = epoch::restore_trust(&mut self.light_client, recall, page, self.cx.now) {
-                    self.halt(Action::Halt(why));
-                }
-            }
         }
     }
 
@@ -1703,7 +1760,8 @@ impl Replica {
 
     fn choose_peers(&mut self) {
         let contacts = self.mode.executor().map(|executor| executor.committed().contacts());
-        self.peers.choose(&self.cx, contacts.unwrap_or_default(), &mut self.out);
+        let contacts = contacts.unwrap_or_else(|| epoch::leavers(&self.cx, &self.trust));
+        self.peers.choose(&self.cx, contacts, &mut self.out);
     }
 
     fn on_connected(&mut self, peer: PublicKey) {
@@ -1750,6 +1808,32 @@ impl Replica {
         self.timing.measure_quorum(&self.cx, &self.peers);
         self.cx.distance = self.peers.quorum_round_trip(&self.cx);
         self.cx.round_trip = self.cx.distance.min(MAX_ROUND_TRIP);
+        self.hear_strangers();
+    }
+
+    /// A node is alone if no quorum is connected, or none has answered its challenge. One in doubt waits for a digest.
+    fn hear_strangers(&mut self) {
+        let committee = &self.cx.committee;
+        let linked = self.peers.connected_seats(&self.cx).into_iter().chain([self.cx.me]);
+        let has_quorum =
+            committee.weigh(linked.filter_map(|key| committee.seat_of(&key))) >= committee.quorum();
+        let is_alone =
+            (!has_quorum || self.readiness() == Readiness::Asking) && self.trust.conflict().is_none();
+        for certified in self.strangers.poll(self.cx.now, is_alone, &mut self.out) {
+            if let Err(error) = self.take_checkpoint(Arc::unwrap_or_clone(certified)) {
+                return self.epoch.checkpoints.on_rejected(&error);
+            }
+        }
+    }
+
+    fn on_stranger(&mut self, from: PublicKey, message: Message) {
+        if self.trust.conflict().is_none()
+            && let Err(conflict) =
+                self.strangers.on_message(&self.cx, &self.trust, (from, message), &mut self.out)
+        {
+            self.trust.doubt(conflict);
+            self.on_conflict();
+        }
     }
 
     fn ping(&mut self, to: Vec<PublicKey>) {
@@ -1782,10 +1866,10 @@ impl Replica {
             }
             return;
         }
-        if epoch::contradicts(&self.light_client, status) {
+        if epoch::contradicts(self.trust.light_client(), status) {
             self.participation.add_rival(peer);
         }
-        if let Some(from) = CheckpointFetcher::wanted_from(&self.cx, &self.light_client, status) {
+        if let Some(from) = CheckpointFetcher::wanted_from(&self.cx, self.trust.light_client(), status) {
             self.epoch.checkpoints.ask(&self.cx, peer, from, &mut self.peers, &mut self.out);
         }
     }
@@ -1800,11 +1884,23 @@ impl Replica {
         if self.is_outdated() {
             return Readiness::CatchingUp;
         }
-        self.startup.readiness(self.mode.is_live())
+        let readiness = self.startup.readiness(self.mode.is_live());
+        if self.doubt().is_some() { readiness.min(Readiness::Writable) } else { readiness }
     }
 
     fn is_ready(&self) -> bool {
         self.readiness() >= Readiness::Writable
+    }
+
+    /// Why the node cannot vouch that it follows the true history, if it cannot. A validator's trust is not asked for its
+    /// age, since it will be renewed by the close that the validator is about to sign.
+    fn doubt(&self) -> Option<TrustError> {
+        match self.trust.conflict() {
+            Some(conflict) => Some(TrustError::Conflict(conflict.clone())),
+            None => {
+                self.trust.light_client().check(self.cx.now).err().filter(|_| self.safety.seat().is_none())
+            }
+        }
     }
 
     fn can_vote(&self) -> bool {
@@ -1935,6 +2031,7 @@ impl Replica {
             readiness: self.readiness(),
             is_whole: self.is_whole(),
             is_stalled: self.is_stalled(),
+            doubt: self.doubt(),
             held_requests: self.mempool.len(),
         };
         sources.status()

@@ -25,6 +25,7 @@ pub(crate) struct StatusSources<'a> {
     pub readiness: Readiness,
     pub is_whole: bool,
     pub is_stalled: bool,
+    pub doubt: Option<epochal_protocol::TrustError>,
     pub held_requests: usize,
 }
 
@@ -57,7 +58,10 @@ impl StatusSources<'_> {
             role: self.role(),
             whole: self.is_whole,
             ready: self.readiness == Readiness::Readable && !self.is_stalled,
-            trouble: check_version(cx).err().or(self.epoch.checkpoints.trouble().map(String::from)),
+            trouble: check_version(cx)
+                .err()
+                .or(self.epoch.checkpoints.trouble().map(String::from))
+                .or(self.doubt.as_ref().map(ToString::to_string)),
             committee: committee.collect(),
             quorum: cx.committee.quorum(),
             rivals: self.participation.rivals().iter().copied().collect(),

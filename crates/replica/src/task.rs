@@ -1,9 +1,7 @@
 //! What a replica asks of its store and hears back: the store's own types, with the replica's tags.
 
-use std::sync::Arc;
-
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::{CertifiedCheckpoint, CommitProof, Hash, PublicKey};
+use epochal_protocol::{CommitProof, PublicKey};
 use epochal_storage::Tags;
 pub use epochal_storage::{Committed, Lane, Recovered, RecoveredState};
 
@@ -41,16 +39,6 @@ pub enum Requester {
     },
     /// A peer that is catching up.
     Peer(PublicKey),
-    /// The replica itself, as it starts.
-    Recall(Recall),
-}
-
-/// The context of the read by which a restarted node restores its light client from the checkpoints on its disk.
-#[derive(Clone, Debug)]
-pub struct Recall {
-    /// The digest that the first must have, if it was given out of band.
-    pub(crate) given: Option<Hash>,
-    pub(crate) started_at: Arc<CertifiedCheckpoint>,
 }
 
 /// Whom a chunk or a run of effects is for, and what goes with it.

@@ -16,6 +16,7 @@ COPY = ROOT / "target" / "planted"
 SUITES = {
     "scenarios": ("sim", "scenarios"),
     "rules": ("consensus", "rules"),
+    "judging": ("protocol", "judging"),
     "ledger": ("ledger", "rules"),
     "storage": ("storage", "store"),
     "node": ("node", "node"),

@@ -12,6 +12,7 @@ mod restart;
 mod roll_call;
 mod seating;
 mod summons;
+mod trust;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -28,6 +29,7 @@ fn main() -> ExitCode {
     check_restart(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
+    check_trust(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -181,6 +183,28 @@ fn check_disaster(cases: &mut Cases) {
     cases.check("disaster", Disaster(None), None);
     for flaw in [ReportBeforeErasing, OfferedKeyIsKept, KeylessWitness, OnlyOldWitnesses, OnlyNewWitnesses] {
         cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
+    }
+}
+
+fn check_trust(cases: &mut Cases) {
+    use trust::{Flaw::*, KEY_LOST, MISLED, STOPPED, Trust};
+    cases.check("trust, a client", Trust { is_validator: false, flaw: None }, None);
+    cases.check("trust, a validator", Trust { is_validator: true, flaw: None }, None);
+    for (flaw, failure) in [
+        (AgeAsStated, MISLED),
+        (ExecutedIsFinal, MISLED),
+        (SignatureIsForgotten, MISLED),
+        (ValidatorStops, STOPPED),
+        (NeverAges, STOPPED),
+        (EraseOnHearsay, KEY_LOST),
+        (DigestErasesKeys, KEY_LOST),
+        (DigestIsIgnored, STALL),
+    ] {
+        cases.check(
+            &format!("trust/{flaw:?}"),
+            Trust { is_validator: true, flaw: Some(flaw) },
+            Some(failure),
+        );
     }
 }
 

@@ -75,9 +75,14 @@ fn a_home_is_never_given_a_checkpoint_with_spoiled_signatures() {
         }),
         _ => message,
     });
-    let renew = format!("trust renew {} --home node-0 --endpoint {liar}", truth.checkpoint.digest());
+    // A renewal needs a node that is stopped.
+    let (running, stopped) =
+        (Home::at(cluster.path().join("node-0")), Home::at(cluster.path().join("stopped")));
+    stopped.create(&running.config().unwrap(), &running.node_key().unwrap()).unwrap();
+    stopped.trust(&running.trusted().unwrap()).unwrap();
+    let renew = format!("trust renew {} --home stopped --endpoint {liar}", truth.checkpoint.digest());
     cluster.succeeds(&format!("{renew} --endpoint {}", cluster.endpoint(0)));
-    assert_eq!(Home::at(cluster.path().join("node-0")).trusted().unwrap(), truth);
+    assert_eq!(stopped.trusted().unwrap(), truth);
     cluster.fails(&format!("{renew} --timeout 1s"), 1, "gave a false answer");
 }
 

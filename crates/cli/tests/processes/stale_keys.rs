@@ -200,6 +200,66 @@ fn an_expired_checkpoint_gets_an_error_that_says_how_to_renew_it() {
     truth.await_role(NEWCOMER, Role::Observing);
 }
 
+/// The rival is an epoch further on, and the validator has signed each of its checkpoints.
+#[test]
+fn a_validator_that_has_voted_in_a_rival_history_obeys_a_digest() {
+    const MISLED: usize = 3;
+    let (mut truth, mut rival) = two_histories(TRUE_EPOCHS + 1);
+    let recent = checkpoint(&truth, TRUE_EPOCHS);
+    (0..FOUNDERS).for_each(|n| rival.kill(n));
+    truth.kill(MISLED);
+    let (ours, theirs) = (home(&truth, MISLED), home(&rival, MISLED));
+    for name in ["data", "keys"] {
+        fs::remove_dir_all(ours.path().join(name)).unwrap();
+        fs::rename(theirs.path().join(name), ours.path().join(name)).unwrap();
+    }
+    truth.fails(&format!("node --home node-{MISLED}"), 1, "rules out");
+
+    fs::rename(theirs.path().join("trusted.checkpoint"), ours.path().join("trusted.checkpoint")).unwrap();
+    truth.succeeds(&format!("trust renew {} --home node-{MISLED}", recent.checkpoint.digest()));
+    truth.start(MISLED);
+    until("it is ready", || truth.status(MISLED).ready);
+    assert_eq!(truth.json(&format!("balance 1 --peer {}", truth.endpoint(MISLED)))["balance"], 1_000_007);
+}
+
+/// It was down at the close, so it has only heard the checkpoint that seats it. The quorum needs its vote.
+#[test]
+fn a_validator_in_doubt_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_data() {
+    const DOUBTER: usize = 3;
+    let mut truth = Cluster::found(&[1000; FOUNDERS], "");
+    let mut rival = truth.copy(FOUNDERS);
+    for cluster in [&mut rival, &mut truth] {
+        (0..DOUBTER).for_each(|n| cluster.start(n));
+        (0..DOUBTER).for_each(|n| cluster.await_role(n, Role::Voting));
+        cluster.close_epoch();
+    }
+    (0..DOUBTER).for_each(|n| rival.kill(n));
+    truth.start(DOUBTER);
+    let recent = checkpoint(&truth, 1).checkpoint.digest();
+    until("it votes", || truth.status(DOUBTER).checkpoint == recent && truth.status(DOUBTER).ready);
+
+    truth.kill(0);
+    truth.use_nodes(1..DOUBTER);
+    let impostor = home(&rival, 0);
+    impostor.set_config(&Config { routes: Default::default(), ..impostor.config().unwrap() }).unwrap();
+    rival.start(0);
+    until("it is in doubt", || truth.status(DOUBTER).trouble.is_some());
+    rival.kill(0);
+    for _ in 0..2 {
+        truth.succeeds("transfer --from 0 --to 1 --amount 1");
+        assert!(!truth.status(DOUBTER).ready && truth.status(DOUBTER).trouble.is_some());
+        truth.kill(DOUBTER);
+        truth.start(DOUBTER);
+    }
+
+    truth.kill(DOUBTER);
+    assert!(!truth.succeeds(&format!("trust renew {recent} --home node-{DOUBTER}")).contains("data"));
+    assert!(home(&truth, DOUBTER).data().exists());
+    truth.start(DOUBTER);
+    truth.succeeds("transfer --from 0 --to 1 --amount 1");
+    until("it is ready", || truth.status(DOUBTER).ready);
+}
+
 /// The files under `folder` that hold any 16 bytes of the secret, raw or in hexadecimal.
 fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
     let pieces: Vec<_> =

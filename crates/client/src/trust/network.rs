@@ -76,6 +76,17 @@ impl Network {
 
     /// Like [`Self::discover`], for endpoints that need a token or a certificate.
     pub async fn discover_with(digest: Hash, endpoints: &[String], options: &Options) -> Result<Self, Error> {
+        let light_client = Self::find_checkpoint(digest, endpoints, options).await?;
+        light_client.check(now())?;
+        Ok(Self::new(light_client))
+    }
+
+    /// Fetches the checkpoint with this digest, and returns trust that starts from it, even if that has expired.
+    pub async fn find_checkpoint(
+        digest: Hash,
+        endpoints: &[String],
+        options: &Options,
+    ) -> Result<LightClient, Error> {
         let access = &Access::new(options.clone());
         access.bind(endpoints.first());
         let search = |url: String| async move {
@@ -93,10 +104,7 @@ impl Network {
         while let Some((found, endpoint)) = searches.next().await {
             let url = &endpoint.url;
             match found {
-                Ok(Some(light_client)) => {
-                    light_client.check(now())?;
-                    return Ok(Self::new(light_client));
-                }
+                Ok(Some(light_client)) => return Ok(light_client),
                 Ok(None) => reason = format!("{url} has no such checkpoint"),
                 Err(error) => {
                     reason = format!("{url} {error}");

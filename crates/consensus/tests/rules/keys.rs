@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use epochal_consensus::{SafetyError, Signed};
+use epochal_consensus::{Safety, SafetyError, Signed};
 use epochal_protocol::*;
 use rand::SeedableRng;
 
@@ -19,6 +19,7 @@ fn record(stage: &mut Stage, epoch: u64, key: VotingKey) -> Vec<VotingKey> {
     let certified = checkpoint(epoch, key);
     let committee = Arc::new(certified.checkpoint.next_committee().unwrap());
     stage.safety.begin_epoch(certified, committee);
+    stage.safety.erase_retired_keys();
     let pledge = stage.safety.save();
     stage.persist(pledge);
     stage.disk.0.public_keys().collect()
@@ -49,6 +50,43 @@ fn a_validator_that_has_lost_its_seat_keeps_no_key() {
     answer(&mut stage, 1);
     assert_eq!(record(&mut stage, 1, secret(9).public()), []);
     assert_eq!(stage.safety.time_out().err(), Some(SafetyError::NoKey));
+}
+
+/// An operator's digest rules out the keyring's checkpoint, for that of `epoch` which names `key`. Returns the keys left.
+fn overrule(stage: &mut Stage, epoch: u64, key: VotingKey) -> Vec<VotingKey> {
+    let mut certified = checkpoint(epoch, key);
+    certified.checkpoint.trusting_seconds += 1;
+    let committee = Arc::new(certified.checkpoint.next_committee().unwrap());
+    let pledge = Safety::overrule(certified, committee, node_key(0).public(), stage.disk.clone());
+    stage.persist(pledge);
+    assert_eq!(stage.disk.0.retired_keys().count(), 0);
+    stage.disk.0.public_keys().collect()
+}
+
+#[test]
+fn a_key_that_a_forged_checkpoint_has_retired_signs_nothing_and_is_given_back_by_a_digest() {
+    let mut stage = Stage::new();
+    let (fresh, forged) = (answer(&mut stage, 1), checkpoint(1, secret(9).public()));
+    let committee = Arc::new(forged.checkpoint.next_committee().unwrap());
+    stage.safety.begin_epoch(forged, committee);
+    assert_eq!(stage.safety.time_out().err(), Some(SafetyError::NoKey));
+    let pledge = stage.safety.save();
+    stage.persist(pledge);
+    stage.restart();
+    assert_eq!(overrule(&mut stage, 1, fresh), [fresh]);
+}
+
+#[test]
+fn a_digest_keeps_a_key_that_both_histories_seat_unless_it_has_voted_in_the_other() {
+    let key = secret(0).public();
+    for (has_voted, kept) in [(false, vec![key]), (true, vec![])] {
+        let mut stage = Stage::new();
+        if has_voted {
+            let block = stage.first_block(1);
+            stage.vote(block).unwrap();
+        }
+        assert_eq!(overrule(&mut stage, 0, key), kept);
+    }
 }
 
 #[test]

@@ -386,6 +386,22 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
             settled("receipt after the recovery"),
             step("receipt in epoch 2", "retired"),
         ]),
+        "a checkpoint that has been held for a trusting period overrules a fork": from(&genesis, &[
+            step("checkpoint 1", "moved"),
+            with(step("checkpoint 2", "moved"), "now", expiry),
+            with(step("checkpoint 1 of a rival", "overruled"), "now", expiry + 1),
+            with(step("checkpoint 2 of a rival", "overruled"), "now", expiry + 1),
+            with(step("checkpoint 2", "known"), "now", expiry + 1),
+        ]),
+        "a checkpoint is no older than when it was heard": from(&genesis, &[
+            with(step("checkpoint 1", "moved"), "now", expiry),
+            with(step("checkpoint 2", "moved"), "now", expiry),
+            with(step("checkpoint 1 of a rival", "conflict"), "now", expiry + 1),
+        ]),
+        "a checkpoint that is dated ahead expires a period after it was heard": from(&genesis, &[
+            step("checkpoint 1", "moved"),
+            with(step("checkpoint 2", "expired"), "now", expiry + 1),
+        ]),
         "trust expires": from(&genesis, &[
             with(settled("receipt in epoch 1"), "now", expiry),
             with(step("receipt in epoch 1", "expired"), "now", expiry + 1),

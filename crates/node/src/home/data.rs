@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use epochal_archive::Bucket;
 use epochal_protocol::LedgerHead;
+use epochal_replica::Trust;
 use epochal_storage::{
     Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
     copy_data, restore_data, verify_data,
@@ -17,6 +18,7 @@ use epochal_storage::{
 use rand::Rng;
 
 use crate::home::chain;
+use crate::runtime::clock::Clock;
 use crate::{Config, Error, History, Home, Result};
 
 /// An archive that could not be opened. Every call fails with the reason.
@@ -53,6 +55,8 @@ pub struct StoppedNode {
     pub store: Store,
     /// What it holds.
     pub recovered: Recovered,
+    /// Its trust, which has been held against that.
+    pub trust: Trust,
     /// The lock on the home.
     pub lock: File,
 }
@@ -78,11 +82,12 @@ impl Home {
     pub fn open_stopped(&self) -> Result<StoppedNode> {
         let config = self.config()?;
         let lock = self.lock()?;
-        self.check_for_conflict()?;
+        let trust = self.saved_trust()?;
+        self.check_for_conflict(&trust)?;
         let (data, keys) = self.disks()?;
         let (store, recovered) = Store::open(data, keys, self.store_options(&config)?)?;
-        chain::verify(&store, &recovered, &self.trusted()?.checkpoint)?;
-        Ok(StoppedNode { store, recovered, lock })
+        let trust = chain::verify(&store, &recovered, trust, Clock::start().now())?;
+        Ok(StoppedNode { store, recovered, trust, lock })
     }
 
     /// Opens the archive that the settings name, if any.

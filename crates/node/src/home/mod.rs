@@ -5,11 +5,12 @@
 
 pub(crate) mod chain;
 pub mod config;
-mod conflict;
 pub mod credential;
 pub mod data;
 pub mod import;
 pub mod key_file;
+pub mod renewal;
+mod trust;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use epochal_consensus::Keyring;
 use epochal_ledger::Genesis;
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, QuorumSignature, SecretKey, VotingSecret, codec};
+use epochal_protocol::{CertifiedCheckpoint, Checkpoint, QuorumSignature, SecretKey, VotingSecret};
 use epochal_storage::{Disk, FsDisk, Store, StoreError};
 use sha2::{Digest, Sha256};
 
@@ -125,26 +126,6 @@ impl Home {
     /// Holds the SHA-256 of the config whose credentials the node last loaded.
     pub(crate) fn applied_file(&self) -> PathBuf {
         self.path.join("config.applied")
-    }
-
-    /// Reads the trust anchor: the checkpoint that the operator supplied out of band.
-    pub fn trusted(&self) -> Result<CertifiedCheckpoint> {
-        let path = self.trusted_file();
-        match fs::read(&path) {
-            Ok(bytes) => codec::decode(&bytes).map_err(|flaw| Error::bad_file(&path, flaw)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::NoTrust(path)),
-            Err(error) => Err(Error::file("read", &path)(error)),
-        }
-    }
-
-    /// Sets the trust anchor, which takes effect at the next start. It also resolves a recorded conflict.
-    pub fn trust(&self, checkpoint: &CertifiedCheckpoint) -> Result<()> {
-        if self.trusted().is_ok_and(|old| old.checkpoint.network != checkpoint.checkpoint.network) {
-            return Err(Error::OtherNetwork);
-        }
-        self.settle_conflict(checkpoint.checkpoint.epoch())?;
-        replace(&self.trusted_file(), &codec::encode(checkpoint))?;
-        self.file_conflict_away()
     }
 
     /// Initialises a founding validator: builds the genesis state, stores its first voting key, and trusts genesis.

@@ -92,16 +92,19 @@ impl Handshaker {
         Ok(Connection { peer, channel, id: if self.key < peer { ours } else { theirs }, build, wire, stream })
     }
 
-    /// Performs the accepting end's handshake. It fails unless `admits` allows the key that the other end proves.
+    /// Performs the accepting end's handshake. It fails unless `admits` allows the key that the other end proves, or
+    /// the node `hears_strangers`.
     pub async fn answer(
         &self,
         socket: TcpStream,
         admits: impl Fn(&PublicKey) -> bool,
+        hears_strangers: bool,
     ) -> io::Result<Connection> {
         let began = Instant::now();
         let mut stream = Stream::from(self.acceptor.accept(buffered(socket)).await?);
         let peer = proven_key(&stream)?;
-        if !admits(&peer) {
+        let is_admitted = admits(&peer);
+        if !is_admitted && !hears_strangers {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
         }
         let heard = Hello::hear(&mut stream, &self.build, self.network).await;
@@ -114,8 +117,8 @@ impl Handshaker {
             }
             Err(_) => return Err(OVERTAKEN.into()),
         };
-        // Only the lower key declines to answer, or each might decline the other.
-        if !self.claim(peer, channel, (self.key < peer).then_some(began)) {
+        // Only the lower key declines to answer, or each might decline the other. Nothing is kept of a stranger.
+        if is_admitted && !self.claim(peer, channel, (self.key < peer).then_some(began)) {
             return Err(OVERTAKEN.into());
         }
         let ours = self.send_hello(&mut stream, channel).await?;

@@ -12,6 +12,7 @@ mod hello;
 mod link;
 mod raw_keys;
 mod resolver;
+mod strangers;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -44,6 +45,7 @@ use self::link::{Outbox, Unsent};
 pub use self::raw_keys::key_in;
 use self::resolver::Owner;
 pub use self::resolver::Resolver;
+use self::strangers::Strangers;
 pub use self::traffic::Traffic;
 pub use self::wire::{WIRE_VERSION, WIRE_VERSIONS, WireVersion};
 use crate::runtime::listen;
@@ -58,6 +60,8 @@ pub enum Arrival<'a> {
     Disconnected,
     /// The link's wire version, a message encoded in it, and the credit that the message holds until it is handled.
     Message(u16, &'a [u8], Credit),
+    /// Likewise, from a node that is not admitted. Its link is not announced.
+    Stranger(u16, &'a [u8], Credit),
 }
 
 /// The callback for arrivals. If it finds a message malformed, the link is closed.
@@ -74,6 +78,8 @@ pub struct Peers {
     runtimes: [Handle; 2],
     deliver: Deliver,
     known: Mutex<BTreeMap<PublicKey, Known>>,
+    /// Locked after `known`, where both are.
+    strangers: Mutex<Strangers<Link>>,
     /// What has crossed the links.
     pub traffic: Traffic,
 }
@@ -149,6 +155,7 @@ impl Peers {
             runtimes,
             deliver,
             known: Mutex::default(),
+            strangers: Mutex::new(Strangers::new()),
             traffic: Traffic::default(),
         })
     }
@@ -167,6 +174,7 @@ impl Peers {
         wanted.remove(&self.handshaker.key);
 
         let mut known = self.known.lock();
+        self.strangers.lock().dismiss(|key| wanted.contains_key(key));
         for (key, unwanted) in known.extract_if(.., |key, _| !wanted.contains_key(key)) {
             self.handshaker.forget(&key);
             if unwanted.is_connected() {
@@ -184,6 +192,11 @@ impl Peers {
         }
     }
 
+    /// Sets whether a few nodes that are not admitted may connect.
+    pub fn hear_strangers(&self, hears: bool) {
+        self.strangers.lock().set_open(hears);
+    }
+
     /// Never waits. The message is lost to a peer that is not connected, or is far behind in reading.
     ///
     /// `encode` gives its frame in a wire version, if it has one there. It is called at most once for each version.
@@ -193,7 +206,12 @@ impl Peers {
         let (frame, mut older_frames) = (encode(newest), BTreeMap::new());
         let mut known = self.known.lock();
         for key in to {
-            let Some(peer) = known.get_mut(key) else { continue };
+            let Some(peer) = known.get_mut(key) else {
+                if let Some(Link { outbox, .. }) = self.strangers.lock().link(key) {
+                    _ = encode(outbox.wire).map(|frame| outbox.offer(&frame));
+                }
+                continue;
+            };
             let Some(wire) = peer.link(Channel::Consensus).as_ref().map(|link| link.outbox.wire) else {
                 continue;
             };
@@ -237,8 +255,11 @@ impl Peers {
             let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
             let peers = self.clone();
             let handshake = |_| async move {
-                match peers.handshaker.answer(socket, |key| peers.known.lock().contains_key(key)).await {
-                    Ok(connection) => peers.install(connection, None),
+                let is_known = |key: &PublicKey| peers.known.lock().contains_key(key);
+                let hears_strangers = peers.strangers.lock().is_open();
+                match peers.handshaker.answer(socket, is_known, hears_strangers).await {
+                    Ok(connection) if is_known(&connection.peer) => peers.install(connection, None),
+                    Ok(connection) => peers.install_stranger(connection, from.ip()),
                     Err(error) if error.kind() == OVERTAKEN => {}
                     Err(error) => {
                         peers.traffic.refused.fetch_add(1, Relaxed);
@@ -350,6 +371,24 @@ impl Peers {
             peers.forget_own_link(key, channel, &error);
         });
         *peer.link(channel) = Some(Link { outbox, id: Some(id), task });
+    }
+
+    fn install_stranger(self: &Arc<Self>, connection: Connection, from: IpAddr) {
+        let Connection { peer: key, channel, id, wire, stream, .. } = connection;
+        let known = self.known.lock();
+        if channel != Channel::Consensus || known.contains_key(&key) {
+            return;
+        }
+        self.strangers.lock().seat(key, from, |inbound| {
+            let (peers, (outbox, unsent)) = (self.clone(), link::outbox(wire));
+            let task = self.spawn(Channel::Bulk, async move {
+                let deliver =
+                    |message: &[u8], credit| (peers.deliver)(key, Arrival::Stranger(wire, message, credit));
+                let carry = link::carry(stream, unsent, inbound, peers.traffic.on(channel), deliver);
+                _ = timeout(limits::STRANGER_VISIT, carry).await;
+            });
+            Link { outbox, id: Some(id), task }
+        });
     }
 
     /// Called by a link's task as it ends. The link may have been replaced by then.

@@ -13,6 +13,7 @@ enum Heard {
     Connected(u8),
     Disconnected(u8),
     Message(u8, Vec<u8>),
+    Stranger(u8),
 }
 
 struct Node {
@@ -82,6 +83,7 @@ impl Node {
             _ = ear.send(match arrival {
                 Arrival::Connected => (Heard::Connected(from), None),
                 Arrival::Disconnected => (Heard::Disconnected(from), None),
+                Arrival::Stranger(..) => (Heard::Stranger(from), None),
                 Arrival::Message(wire, bytes, credit) => {
                     let (encoded_in, message): (u16, _) = epochal_protocol::codec::decode(bytes)?;
                     assert_eq!(encoded_in, wire);
@@ -181,6 +183,24 @@ async fn a_restarted_peer_replaces_its_stale_link_at_once() {
         assert_eq!(restarted.next().await, Heard::Connected(second));
         assert_eq!(restarted.next().await, Heard::Message(second, b"welcome back".into()));
     }
+}
+
+#[tokio::test]
+async fn a_stranger_is_heard_only_on_request_and_is_no_peer_until_it_is_admitted() {
+    let (mut host, mut stranger) = (Node::start(1).await, Node::start(2).await);
+    host.peers.hear_strangers(true);
+    stranger.peers.admit(vec![host.dialled()]);
+    assert_eq!(stranger.next().await, Heard::Connected(1));
+    stranger.send(&host, Channel::Consensus, b"ping");
+    assert_eq!(host.next().await, Heard::Stranger(2));
+    host.send(&stranger, Channel::Consensus, b"fetch");
+    assert_eq!(stranger.next().await, Heard::Message(1, b"fetch".into()));
+    assert_eq!(host.peers.connected(), []);
+
+    host.peers.hear_strangers(false);
+    assert_eq!(stranger.next().await, Heard::Disconnected(1));
+    host.peers.admit(vec![stranger.let_in()]);
+    assert_eq!(host.next().await, Heard::Connected(2));
 }
 
 #[tokio::test]

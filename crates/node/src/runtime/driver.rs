@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use epochal_protocol::Time;
-use epochal_replica::{Action, Event, Milestone, Replica, Task};
+use epochal_replica::{Action, Event, Milestone, Replica, Task, Trust};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::p2p::{Channel, Peers, WireVersion};
@@ -43,8 +43,13 @@ impl Machine for Replica {
     }
 }
 
+/// Writes the node's trust durably.
+pub type SaveTrust = Box<dyn Fn(&Trust) -> Result<()>>;
+
 /// Owns the replica's inputs, and the handles through which its actions are carried out.
 pub struct Driver {
+    /// Replaces the trust file.
+    pub save_trust: SaveTrust,
     /// The replica's time.
     pub clock: Clock,
     /// Events for the replica.
@@ -78,6 +83,10 @@ impl Driver {
                         credits.push(credit);
                         Event::Message { from, message }
                     }
+                    Input::Stranger { from, message, credit } => {
+                        credits.push(credit);
+                        Event::Stranger { from, message }
+                    }
                     Input::Event(event) => event,
                     Input::Stop(outcome) => {
                         return outcome.inspect(|()| self.threads.store(vec![Task::Sync]));
@@ -97,6 +106,7 @@ impl Driver {
     /// Carries out actions in order of urgency: messages and jobs, then storage and execution, then replies to clients.
     fn dispatch(&mut self, now: Time, actions: Vec<Action>) -> Result<()> {
         let (mut commands, mut tasks, mut replies, mut halt) = (Vec::new(), Vec::new(), Vec::new(), None);
+        let mut trust = None;
         for action in actions {
             match action {
                 Action::Send { to, message } => {
@@ -104,6 +114,7 @@ impl Driver {
                     self.peers.send(&to, channel, |wire| (WireVersion::numbered(wire).encode)(&message));
                 }
                 Action::Peers(peers) => self.peers.admit(peers),
+                Action::HearStrangers(hears) => self.peers.hear_strangers(hears),
                 Action::Work(job) => self.threads.work(job),
                 Action::Execute(command) => commands.push(command),
                 Action::Store(task) => {
@@ -121,9 +132,14 @@ impl Driver {
                     log(milestone);
                     self.metrics.reached(milestone);
                 }
+                Action::Trust(latest) => trust = Some(latest),
                 Action::Halt(reason) => halt = Some(Error::Halted(reason)),
                 Action::Conflict(conflict) => halt = Some(Error::Conflict(conflict)),
             }
+        }
+        // A want of descriptors, which a stranger can cause, must not stop the node. A start can follow the disks instead.
+        if let Some(Err(error)) = trust.map(|trust| (self.save_trust)(&trust)) {
+            tracing::error!(%error, "cannot save the node's trust; will try again at the next checkpoint");
         }
         self.threads.store(tasks);
         self.threads.execute(commands);

@@ -16,6 +16,8 @@ pub type Inbox = Arc<Queue<Input>>;
 pub enum Input {
     /// A peer's message, with the credit that its link gets back once it is handled.
     Message { from: PublicKey, message: Message, credit: Credit },
+    /// Likewise, from a stranger.
+    Stranger { from: PublicKey, message: Message, credit: Credit },
     /// Any other event for the replica.
     Event(Event),
     /// Ends the driver, with this outcome.

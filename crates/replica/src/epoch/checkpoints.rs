@@ -4,16 +4,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_consensus::Safety;
 use epochal_flow::FairQueue;
+use epochal_ledger::Contact;
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient, PublicKey, Time, TrustError, VERSION,
+    CertifiedCheckpoint, Epoch, Invalid, LightClient, PublicKey, Seat, Time, TrustError, VERSION,
 };
 
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::{FlowKey, MEAN_WEIGHT, Peers};
-use crate::{Message, PeerStatus, Recall, Recovered, Requester, Task, limits};
+use crate::{Message, PeerStatus, Recovered, Trust, limits};
 
 /// The least time between two requests for checkpoints, whomever they go to.
 const REQUEST_PERIOD: Duration = Duration::from_millis(40);
@@ -108,18 +108,34 @@ impl CheckpointFetcher {
     }
 }
 
-/// The checkpoint to start from. Of equals, the one that was given out of band overrides a rival on the disks.
-pub(crate) fn latest_checkpoint<'a>(
-    given: &'a CertifiedCheckpoint,
-    recovered: &'a Recovered,
-) -> Result<&'a CertifiedCheckpoint, Invalid> {
+/// Those who left at the last close. A node with no ledger to name its contacts must let them in, since after a
+/// wholly new committee's first close they may be the only holders of the state.
+pub(crate) fn leavers(cx: &Context, trust: &Trust) -> Vec<Contact> {
+    let has_left = |old: &&Seat| cx.committee.seats().iter().all(|seat| seat.member != old.member);
+    let contact = |seat: &Seat| Contact {
+        observer: false,
+        member: seat.member,
+        node_key: seat.node_key,
+        address: Some(seat.address.clone()),
+    };
+    trust.retired().iter().filter(has_left).map(contact).collect()
+}
+
+/// The trust to start with. Where the disks are ahead of it, the shell must have verified them.
+pub(crate) fn starting_trust(trust: Trust, recovered: &Recovered) -> Result<Trust, Invalid> {
     let kept = recovered.checkpoints.as_ref().map(|(latest, _)| &**latest);
     let recorded = recovered.signing.as_ref().map(|(keyring, _)| keyring.checkpoint());
-    let known = [kept, recorded, Some(given)].into_iter().flatten();
-    if known.clone().any(|known| known.checkpoint.network != given.checkpoint.network) {
+    let (held, latest) = (kept.into_iter().chain(recorded), &trust.latest().checkpoint);
+    if held.clone().any(|held| held.checkpoint.network != latest.network) {
         return Err(Invalid::Shape("the trusted checkpoint and the disks are of different networks"));
     }
-    Ok(known.max_by_key(|known| known.checkpoint.epoch()).unwrap_or(given))
+    if trust.rules_out(recovered) {
+        return Err(Invalid::Shape("the disks follow a history that the trusted checkpoint rules out"));
+    }
+    match held.max_by_key(|held| held.checkpoint.epoch()) {
+        Some(held) if held.checkpoint.epoch() > latest.epoch() => Trust::new(held.clone()),
+        _ => Ok(trust),
+    }
 }
 
 /// Fails, with advice for the operator, if this epoch runs a version of the protocol that is newer than ours.
@@ -129,41 +145,6 @@ pub(crate) fn check_version(cx: &Context) -> Result<(), String> {
         return Err(format!(
             "the network has moved to protocol version {needed}, and this is version {VERSION}; upgrade it"
         ));
-    }
-    Ok(())
-}
-
-/// A restart must not put beyond doubt a checkpoint that was only heard from peers. A replica starts out pinned at its
-/// latest. This reads back those since the last that it was `given` or witnessed, for [`restore_trust`].
-pub(crate) fn recall(cx: &Context, given: &Checkpoint, safety: &Safety, out: &mut Outbox) {
-    let from = given.epoch().max(safety.witnessed_close());
-    let recall =
-        Recall { given: (from == given.epoch()).then(|| given.digest()), started_at: cx.checkpoint.clone() };
-    out.store(Task::ReadCheckpoints { requester: Requester::Recall(recall), from, limit: usize::MAX });
-}
-
-/// Makes the light client open again to evidence against the checkpoints that were read back. Fails, with advice for the
-/// operator, if they do not start with the one that was given.
-pub(crate) fn restore_trust(
-    light_client: &mut LightClient,
-    Recall { given, started_at }: Recall,
-    mut chain: Vec<Arc<CertifiedCheckpoint>>,
-    now: Time,
-) -> Result<(), String> {
-    if chain.first().zip(given).is_some_and(|(kept, given)| kept.checkpoint.digest() != given) {
-        return Err("its disks follow a history that the trusted checkpoint rules out; \
-                    move the data folder aside, delete the keys folder, and start it again"
-            .into());
-    }
-    let start = &started_at.checkpoint;
-    if light_client.pinned() == start && light_client.check(now).is_ok() {
-        chain.retain(|kept| kept.checkpoint.epoch() < start.epoch());
-        chain.push(started_at);
-        chain.extend_from_slice(light_client.heard());
-        // If some were lost with the data, there is nothing to hold a rival against.
-        if let Ok(resumed) = LightClient::resume(chain) {
-            *light_client = resumed;
-        }
     }
     Ok(())
 }
@@ -203,7 +184,7 @@ mod tests {
     #[test]
     fn checkpoints_are_wanted_from_a_peer_that_is_ahead_or_contradicts_what_was_only_heard() {
         let (fixture, chain) = history();
-        let light_client = LightClient::resume(chain[1..].to_vec()).unwrap();
+        let light_client = following(&chain[1..], &fixture).light_client().clone();
         let wanted = |theirs| CheckpointFetcher::wanted_from(&fixture.cx, &light_client, naming(theirs));
         let [rival_of_pinned, rival_of_heard, ahead] =
             [0, 1, 2].map(|parent| next_checkpoint(&chain[parent].checkpoint, 1));
@@ -261,34 +242,58 @@ mod tests {
         assert!(fetcher.trouble().is_some());
     }
 
+    /// The trust of a node that was given the first of these, and has heard the rest.
+    fn following(chain: &[Arc<CertifiedCheckpoint>], fixture: &Fixture) -> Trust {
+        let mut trust = Trust::new(CertifiedCheckpoint::clone(&chain[0])).unwrap();
+        chain[1..].iter().for_each(|heard| assert_eq!(trust.hear(heard, fixture.cx.now), Ok(true)));
+        trust
+    }
+
+    fn disks_up_to(chain: &[Arc<CertifiedCheckpoint>]) -> Recovered {
+        let checkpoints = Some((chain[chain.len() - 1].clone(), chain[0].clone()));
+        Recovered { signing: None, state: None, checkpoints, gaps: Vec::new() }
+    }
+
     #[test]
-    fn a_node_starts_from_its_latest_checkpoint_and_the_given_one_wins_a_tie() {
-        let (_, chain) = history();
-        let checkpoints = Some((chain[2].clone(), chain[0].clone()));
-        let disks = Recovered { signing: None, state: None, checkpoints, gaps: Vec::new() };
-        assert_eq!(latest_checkpoint(&chain[1], &disks), Ok(&*chain[2]));
-        let mut rival = next_checkpoint(&chain[1].checkpoint, 1);
-        assert_eq!(latest_checkpoint(&rival, &disks), Ok(&rival));
-        rival.checkpoint.network = NetworkId::ZERO;
-        assert!(latest_checkpoint(&rival, &disks).is_err());
+    fn a_node_starts_from_its_latest_checkpoint_even_if_its_disks_are_older() {
+        let (fixture, chain) = history();
+        for (trusted, kept) in [(2, 3), (3, 1)] {
+            let trust = starting_trust(following(&chain[..trusted], &fixture), &disks_up_to(&chain[..kept]));
+            assert_eq!(*trust.unwrap().latest(), chain[2]);
+        }
+        let mut foreign = next_checkpoint(&chain[2].checkpoint, 0);
+        foreign.checkpoint.network = NetworkId::ZERO;
+        assert!(starting_trust(Trust::new(foreign).unwrap(), &disks_up_to(&chain[..1])).is_err());
     }
 
     #[test]
     fn a_restart_leaves_checkpoints_that_were_only_heard_open_to_evidence() {
         let (fixture, chain) = history();
-        let mut light_client = LightClient::new(chain[2].checkpoint.clone()).unwrap();
-        let recall = Recall { given: Some(chain[0].checkpoint.digest()), started_at: chain[2].clone() };
-        restore_trust(&mut light_client, recall, chain.clone(), fixture.cx.now).unwrap();
-        let verdict = light_client.update(next_checkpoint(&chain[0].checkpoint, 1), fixture.cx.now);
+        let saved = Trust::decode(&following(&chain, &fixture).encode()).unwrap();
+        let mut trust = starting_trust(saved, &disks_up_to(&chain)).unwrap();
+        let verdict = trust.hear(&next_checkpoint(&chain[0].checkpoint, 1), fixture.cx.now);
         assert!(matches!(verdict, Err(TrustError::Conflict(_))), "{verdict:?}");
+        assert!(Trust::decode(&trust.encode()).unwrap().conflict().is_some());
     }
 
     #[test]
     fn disks_that_contradict_the_given_checkpoint_stop_the_node() {
+        let (_, chain) = history();
+        let given = Trust::new(next_checkpoint(&chain[0].checkpoint, 1)).unwrap();
+        for kept in [2, 3] {
+            assert!(starting_trust(given.clone(), &disks_up_to(&chain[..kept])).is_err());
+        }
+    }
+
+    #[test]
+    fn expiry_spares_only_a_close_that_was_executed_before_it() {
         let (fixture, chain) = history();
-        let mut light_client = LightClient::new(chain[2].checkpoint.clone()).unwrap();
-        let given = next_checkpoint(&chain[0].checkpoint, 1).checkpoint.digest();
-        let recall = Recall { given: Some(given), started_at: chain[2].clone() };
-        assert!(restore_trust(&mut light_client, recall, chain[1..].to_vec(), fixture.cx.now).is_err());
+        let (digest, expired) = (chain[1].checkpoint.digest(), Time(u64::MAX));
+        for (executed_at, is_taken) in [(fixture.cx.now, true), (expired, false)] {
+            let mut trust = following(&chain[..1], &fixture);
+            trust.on_close(digest, executed_at);
+            assert!(trust.hear(&next_checkpoint(&chain[0].checkpoint, 1), expired).is_err());
+            assert_eq!(trust.hear(&chain[1], expired).is_ok(), is_taken);
+        }
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_protocol::{
-    CertifiedCheckpoint, Checkpoint, Equivocation, Hash, LightClient, Qc, SeatIndex, SignatureAggregator,
-    SignatureShare, Time,
+    CertifiedCheckpoint, Checkpoint, Equivocation, Hash, Invalid, LightClient, Qc, SeatIndex,
+    SignatureAggregator, SignatureShare, Time,
 };
 
 use crate::Message;
@@ -64,10 +64,10 @@ impl Handover {
             Some(Closing { aggregator, digest, commit_qc, share: None, next_resend: now, successor: None });
     }
 
-    /// A light client that starts from the [checkpoint](Self::checkpoint), and so holds the next committee.
-    pub fn take_successor(&mut self) -> LightClient {
-        let closing = self.closing.as_mut().expect("the close is committed");
-        closing.successor.take().unwrap_or_else(|| closing.make_successor())
+    /// A light client that starts from the checkpoint which we have signed, and so holds the next committee.
+    pub fn take_successor(&mut self, signed: &Checkpoint) -> Result<LightClient, Invalid> {
+        let made = self.closing.as_mut().and_then(|closing| closing.successor.take());
+        made.map_or_else(|| LightClient::new(signed.clone()), Ok)
     }
 
     /// Our share is on record, and may be sent.

@@ -20,8 +20,6 @@ mod own_requests;
 mod roll_call;
 mod state;
 
-pub(crate) use checkpoints::{
-    CheckpointFetcher, check_version, contradicts, latest_checkpoint, recall, restore_trust,
-};
+pub(crate) use checkpoints::{CheckpointFetcher, check_version, contradicts, leavers, starting_trust};
 pub(crate) use evidence::accused_seat;
 pub(crate) use state::{EpochState, Governance};

@@ -2,12 +2,14 @@
 
 mod participation;
 mod prober;
+mod strangers;
 mod table;
 mod weights;
 
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
+pub(crate) use strangers::Strangers;
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
 #[cfg(test)]
 pub(crate) use weights::member;

@@ -27,7 +27,14 @@ impl World {
             ensure!(sums == Ok(Ok(())), Ledger, "the money in a recovered state does not add up: {sums:?}");
         }
         let (keyring, record) = signing.ok_or_else(|| broken!(RecordFirst, "no signing record"))?;
-        let (certified, held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
+        let (certified, mut held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
+        // A retired key may wait while its checkpoint could yet prove false, which a vote shows to be over.
+        let has_voted = all
+            .iter()
+            .any(|signed| matches!(signed, Signed::Vote(vote) if vote.vote_data.epoch == record.epoch()));
+        if !has_voted || self.machines[id].trust.conflict().is_some() {
+            held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
+        }
         let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
         let (epoch, node_key) = (committee.epoch(), self.machines[id].node_key);
         let rival = Checkpoint { previous: Hash::ZERO, ..certified.checkpoint.clone() };

@@ -49,10 +49,17 @@ pub(crate) struct Network {
     pub filter: Option<Filter>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct End {
+    incarnation: u64,
+    /// Whether the process lets the other end in as a peer, and not as a stranger.
+    knows_other: bool,
+}
+
 struct Link {
     connection: u64,
-    /// The incarnations of the sending and the receiving process.
-    incarnations: (u64, u64),
+    /// The sending and the receiving end.
+    ends: (End, End),
     /// When the last ordinary message, and the last bulk one, will arrive.
     busy_until: [Time; 2],
 }
@@ -142,8 +149,12 @@ impl World {
     /// Hands a message to its receiver, unless its connection has been broken meanwhile.
     pub(crate) fn deliver(&mut self, from: MachineId, to: MachineId, connection: u64, message: Box<Message>) {
         if let Some(link) = self.network.links.get(&(from, to)).filter(|link| link.connection == connection) {
-            let incarnation = link.incarnations.1;
+            let End { incarnation, knows_other } = link.ends.1;
             self.trace.message(self.now, from, to, &message);
+            if !knows_other {
+                let from = self.machines[from].node_key;
+                return self.post(to, incarnation, Event::Stranger { from, message: *message });
+            }
             self.join_crowd(from, to, &message);
             if self.plan.hardware.is_none() {
                 self.post(
@@ -166,38 +177,43 @@ impl World {
     pub(crate) fn relink(&mut self) {
         let count = self.machines.len();
         let running: Vec<_> = (0..count).filter(|&id| self.is_up(id)).collect();
-        let stale = |&(a, b): &(MachineId, MachineId), link: &Link| {
-            self.incarnations_if_linkable(a, b) != Some(link.incarnations)
-        };
+        let stale =
+            |&(a, b): &(MachineId, MachineId), link: &Link| self.ends_if_linkable(a, b) != Some(link.ends);
         let stale: Vec<_> =
             self.network.links.iter().filter(|(way, link)| stale(way, link)).map(|(way, _)| *way).collect();
         for (a, b) in stale {
             let link = self.network.links.remove(&(a, b)).expect("just seen");
             let key = self.machines[b].node_key;
             let mut others = self.network.links.range((a, 0)..(a + 1, 0));
-            if !others.any(|(&(_, twin), _)| self.machines[twin].node_key == key) {
-                self.post(a, link.incarnations.0, Event::Disconnected(key));
+            if link.ends.0.knows_other && !others.any(|(&(_, twin), _)| self.machines[twin].node_key == key) {
+                self.post(a, link.ends.0.incarnation, Event::Disconnected(key));
             }
         }
         for (a, b) in running.iter().flat_map(|&a| running.iter().map(move |&b| (a, b))) {
             if !self.network.links.contains_key(&(a, b))
-                && let Some(incarnations) = self.incarnations_if_linkable(a, b)
+                && let Some(ends) = self.ends_if_linkable(a, b)
             {
                 self.network.connections += 1;
-                let link =
-                    Link { connection: self.network.connections, incarnations, busy_until: [self.now; 2] };
+                let link = Link { connection: self.network.connections, ends, busy_until: [self.now; 2] };
                 self.network.links.insert((a, b), link);
-                self.post(a, incarnations.0, Event::Connected(self.machines[b].node_key));
+                if ends.0.knows_other {
+                    self.post(a, ends.0.incarnation, Event::Connected(self.machines[b].node_key));
+                }
             }
         }
     }
 
-    /// Two processes can be connected if each lets the other in, one has the other's address, and nothing blocks them.
-    fn incarnations_if_linkable(&self, a: MachineId, b: MachineId) -> Option<(u64, u64)> {
+    /// Two processes can be connected if one has the other's address, the other lets it in as a peer or as a stranger, and
+    /// nothing blocks them.
+    fn ends_if_linkable(&self, a: MachineId, b: MachineId) -> Option<(End, End)> {
         let (ours, theirs) = (self.machines[a].process.as_ref()?, self.machines[b].process.as_ref()?);
-        let dials =
-            ours.peers.get(&self.machines[b].node_key)? | theirs.peers.get(&self.machines[a].node_key)?;
+        let (we_dial, they_dial) =
+            (ours.peers.get(&self.machines[b].node_key), theirs.peers.get(&self.machines[a].node_key));
+        let connects = (we_dial == Some(&true) && (they_dial.is_some() || theirs.hears_strangers))
+            || (they_dial == Some(&true) && (we_dial.is_some() || ours.hears_strangers));
         let severed = self.network.severed.contains(&(a, b)) || self.network.severed.contains(&(b, a));
-        (dials && !severed).then_some((ours.incarnation, theirs.incarnation))
+        let our_end = End { incarnation: ours.incarnation, knows_other: we_dial.is_some() };
+        let their_end = End { incarnation: theirs.incarnation, knows_other: they_dial.is_some() };
+        (connects && !severed).then_some((our_end, their_end))
     }
 }

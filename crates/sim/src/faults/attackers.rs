@@ -113,7 +113,7 @@ impl World {
         if process.attacker.is_none() && !machine.attacks.is_empty() {
             let node_key = self.participants.banks[machine.bank].node.clone();
             process.attacker =
-                Some(ByzantineNode::new(node_key, &machine.trusted.checkpoint, &self.plan.tuning));
+                Some(ByzantineNode::new(node_key, &machine.trust.given().checkpoint, &self.plan.tuning));
         }
         process.attacker.iter_mut().for_each(|attacker| attacker.tell(machine.attacks.clone()));
     }

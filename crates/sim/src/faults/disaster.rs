@@ -28,7 +28,7 @@ impl World {
         let (machine, now) = (&self.machines[id], self.clock(id));
         let node_key = &self.participants.banks[machine.bank].node;
         let options = ReportOptions { recover_again: true, ..ReportOptions::default() };
-        stand_down(&store, recovered, &machine.trusted, node_key, options, now, &mut self.rng.fork())
+        stand_down(&store, recovered, machine.trust.latest(), node_key, options, now, &mut self.rng.fork())
     }
 
     /// Signs any report with a machine's node key, as a Byzantine survivor would.
@@ -89,7 +89,9 @@ impl World {
     /// Makes the plan's checkpoint a machine's trust anchor, from its next start.
     pub fn give_digest(&mut self, id: MachineId, plan: &Plan) {
         self.note(id, "was given a recovery checkpoint");
-        self.machines[id].trusted = plan.checkpoint.certified_by(QuorumSignature::NONE);
+        self.machines[id].trust =
+            epochal_replica::Trust::new(plan.checkpoint.certified_by(QuorumSignature::NONE))
+                .expect("it seats a committee");
     }
 
     fn open_store(&self, id: MachineId) -> Result<(Store, Recovered), Error> {

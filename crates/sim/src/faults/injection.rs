@@ -339,8 +339,8 @@ impl World {
         let twin = self.add_machine(self.machines[id].bank);
         let [original, copy] = self.machines.get_disjoint_mut([id, twin]).expect("two machines");
         (copy.data, copy.keys) = (original.data.copy(self.rng.seed()), original.keys.copy(self.rng.seed()));
-        (copy.trusted, copy.signing_history, copy.corrupted) =
-            (original.trusted.clone(), original.signing_history.clone(), original.corrupted);
+        (copy.trust, copy.signing_history, copy.corrupted) =
+            (original.trust.clone(), original.signing_history.clone(), original.corrupted);
         copy.keys_corrupted = original.keys_corrupted;
         twin
     }

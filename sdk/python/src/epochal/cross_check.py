@@ -123,4 +123,4 @@ class CrossCheck:
                 # A checkpoint that one validator gave is held against the others' at once.
                 self._due = -math.inf
                 if self._trust_file:
-                    self.light_client.save(self._trust_file)
+                    self.light_client.merge(self._trust_file)

@@ -1,21 +1,26 @@
 """The light client, which starts from a checkpoint given out of band, and only moves forward."""
 
 import contextlib
+import fcntl
 import os
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from .certificates import CertifiedCheckpoint, Checkpoint, Committee, LedgerHead, Qc
-from .codec import decode, encode, require
+from .codec import U64, decode, encode, require
 from .domains import hash_as
-from .errors import EpochalError, Invalid
+from .errors import EpochalError, Invalid, Malformed
 from .proofs import CommitProof, Receipt
 
 _MAGIC = b"epochal trust 1\n"
 _REMEMBERED_QCS = 512
+_MICROS = 1_000_000
+# A POSIX record lock belongs to the whole process, so its threads take turns first.
+_FILE_TURN = threading.Lock()
 _RENEW = "get the digest of a recent checkpoint from a source that you trust, and start from that"
 
 
@@ -55,9 +60,45 @@ class Conflict(TrustError):
 
 
 @dataclass(frozen=True)
+class _Heard:
+    at: U64
+    certified: CertifiedCheckpoint
+
+
+@dataclass(frozen=True)
 class _Saved:
     pinned: Checkpoint
-    heard: tuple[CertifiedCheckpoint, ...]
+    renewed_at: U64
+    heard: tuple[_Heard, ...]
+
+    @classmethod
+    def read(cls, path: Path) -> "_Saved":
+        data = path.read_bytes()
+        require(data.startswith(_MAGIC), f"{path} is not a trust file")
+        return decode(cls, data.removeprefix(_MAGIC))
+
+    def write(self, path: Path) -> None:
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+            file.write(_MAGIC + encode(self))
+            file.flush()
+            os.fsync(file.fileno())
+            os.replace(file.name, path)
+        folder = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+
+
+@contextlib.contextmanager
+def _locked(path: Path) -> Iterator[None]:
+    with _FILE_TURN, path.with_name(path.name + ".lock").open("ab") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        yield
+
+
+def _clock(now: int | None) -> int:
+    return time.time_ns() // 1000 if now is None else now
 
 
 class LightClient:
@@ -65,7 +106,8 @@ class LightClient:
 
     def __init__(self, pinned: Checkpoint) -> None:
         self.pinned = pinned
-        self._heard: list[CertifiedCheckpoint] = []
+        self._renewed_at = 0
+        self._heard: list[_Heard] = []
         self._committee = Committee(pinned)
         self._conflict: tuple[CertifiedCheckpoint, CertifiedCheckpoint] | None = None
         self._verified: set[Qc] = set()
@@ -78,41 +120,65 @@ class LightClient:
 
     @property
     def latest(self) -> Checkpoint:
-        return self._heard[-1].checkpoint if self._heard else self.pinned
+        return self._heard[-1].certified.checkpoint if self._heard else self.pinned
 
     def check(self, now: int | None = None) -> None:
         """Raises once trust has expired or has met a conflict."""
         if self._conflict:
             raise Conflict(*self._conflict)
-        latest, now = self.latest, time.time_ns() // 1000 if now is None else now
-        if now > latest.ledger_head.time + latest.trusting_seconds * 1_000_000:
+        latest = self.latest
+        # A checkpoint that is dated ahead must not keep trust alive while nobody is looking.
+        if self._heard:
+            start = min(latest.ledger_head.time, self._heard[-1].at)
+        else:
+            start = max(latest.ledger_head.time, self._renewed_at)
+        if _clock(now) > start + latest.trusting_seconds * _MICROS:
             raise Expired(f"the checkpoint of epoch {latest.epoch} is past its trusting period; {_RENEW}")
 
     def update(self, certified: CertifiedCheckpoint, now: int | None = None) -> bool:
         """Moves on to this checkpoint if it is the next, and returns whether it did."""
         with self._lock:
+            now = _clock(now)
             self.check(now)
-            checkpoint, epoch = certified.checkpoint, certified.checkpoint.epoch
-            if epoch < self.pinned.epoch or checkpoint == self._held(epoch):
-                return False
-            overruled = Overruled(f"it contradicts the pinned checkpoint, of epoch {self.pinned.epoch}")
-            if epoch == self.pinned.epoch:
-                raise overruled
-            parent = self._held(epoch - 1)
-            if parent is None:
-                raise Behind(epoch - 1)
-            if checkpoint.previous == hash_as("recovery link", parent.digest):
-                raise Invalid(f"no committee signed it; if the network has been recovered, {_RENEW}")
-            if checkpoint.previous != parent.digest:
-                raise overruled if parent is self.pinned else Diverges("it follows another checkpoint")
-            if parent is not self.latest:
-                Committee(parent).verify_checkpoint(certified)
-                self._conflict = self._heard[epoch - self.pinned.epoch - 1], certified
-                raise Conflict(*self._conflict)
-            self._committee.verify_checkpoint(certified)
-            self._committee = Committee(checkpoint)
-            self._heard.append(certified)
-            return True
+            # Of the periods that are stated the longest counts, so a forger cannot shorten it.
+            held = [self.pinned, *(heard.certified.checkpoint for heard in self._heard)]
+            period = max(checkpoint.trusting_seconds for checkpoint in held) * _MICROS
+            self._pin(self.pinned.epoch + sum(now > heard.at + period for heard in self._heard))
+            return self._take(certified, now)
+
+    def _pin(self, epoch: int) -> None:
+        """Puts a checkpoint that was heard beyond doubt, which also settles a conflict at or before it."""
+        if (count := epoch - self.pinned.epoch) > 0:
+            self.pinned, self._renewed_at = self._heard[count - 1].certified.checkpoint, 0
+            del self._heard[:count]
+            if self._conflict and self._conflict[1].checkpoint.epoch <= epoch:
+                self._conflict = None
+
+    def _take(self, certified: CertifiedCheckpoint, now: int) -> bool:
+        self.check(now=0)
+        checkpoint, epoch = certified.checkpoint, certified.checkpoint.epoch
+        if epoch < self.pinned.epoch or checkpoint == self._held(epoch):
+            return False
+        overruled = Overruled(f"it contradicts the pinned checkpoint, of epoch {self.pinned.epoch}")
+        if epoch == self.pinned.epoch:
+            raise overruled
+        parent = self._held(epoch - 1)
+        if parent is None:
+            raise Behind(epoch - 1)
+        if checkpoint.previous == hash_as("recovery link", parent.digest):
+            raise Invalid(f"no committee signed it; if the network has been recovered, {_RENEW}")
+        if checkpoint.previous != parent.digest:
+            raise overruled if parent is self.pinned else Diverges("it follows another checkpoint")
+        if parent is not self.latest:
+            Committee(parent).verify_checkpoint(certified)
+            self._conflict = self._heard[epoch - self.pinned.epoch - 1].certified, certified
+            raise Conflict(*self._conflict)
+        self._committee.verify_checkpoint(certified)
+        self._committee = Committee(checkpoint)
+        # A clock that is wrongly in the past must not make a checkpoint old.
+        earliest = self._heard[-1].at if self._heard else self.pinned.ledger_head.time
+        self._heard.append(_Heard(max(now, earliest), certified))
+        return True
 
     def verify_commit(self, commit_proof: CommitProof, now: int | None = None) -> LedgerHead:
         """The ledger head that a commit proof makes final."""
@@ -148,29 +214,61 @@ class LightClient:
         return head
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replaces the file in one step. It keeps a conflict too, and `epochal` can read it."""
-        with self._lock, tempfile.NamedTemporaryFile(dir=Path(path).parent, delete=False) as file:
-            rival = self._conflict[1:] if self._conflict else ()
-            file.write(_MAGIC + encode(_Saved(self.pinned, (*self._heard, *rival))))
-            file.flush()
-            os.fsync(file.fileno())
-            os.replace(file.name, path)
+        """Replaces whatever the file holds, in one step. It keeps a conflict, and `epochal` can read it."""
+        with self._lock, _locked(Path(path)):
+            self._saved().write(Path(path))
+
+    def merge(self, path: str | os.PathLike[str]) -> None:
+        """Saves to a file that others share, and takes in what they have saved: a renewal, or a conflict."""
+        path = Path(path)
+        with self._lock, _locked(path):
+            # A file that is missing or damaged has nothing to lose.
+            with contextlib.suppress(FileNotFoundError, Invalid, Malformed):
+                self._take_in(_Saved.read(path))
+            self._saved().write(path)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "LightClient":
         """Verifies every signature again. Expiry and a conflict show when the light client is used."""
-        data = Path(path).read_bytes()
-        require(data.startswith(_MAGIC), f"{path} is not a trust file")
-        saved = decode(_Saved, data.removeprefix(_MAGIC))
+        return cls._restore(_Saved.read(Path(path)))
+
+    @classmethod
+    def _restore(cls, saved: _Saved) -> "LightClient":
         light_client = cls(saved.pinned)
+        light_client._renewed_at = saved.renewed_at
         with contextlib.suppress(Conflict):
-            for certified in saved.heard:
-                # Each was accepted before the one before it expired.
-                light_client.update(certified, now=0)
+            for heard in saved.heard:
+                light_client._take(heard.certified, heard.at)
         return light_client
+
+    def _saved(self) -> _Saved:
+        rival = [_Heard(0, self._conflict[1])] if self._conflict else []
+        return _Saved(self.pinned, self._renewed_at, (*self._heard, *rival))
+
+    def _take_in(self, saved: _Saved) -> None:
+        theirs = [heard.certified.checkpoint for heard in saved.heard]
+        if self._held(saved.pinned.epoch) == saved.pinned or self.pinned in theirs:
+            self._pin(saved.pinned.epoch)
+            if self.pinned == saved.pinned:
+                self._renewed_at = max(self._renewed_at, saved.renewed_at)
+            with contextlib.suppress(TrustError):
+                for heard in saved.heard:
+                    self._take(heard.certified, heard.at)
+            return
+        # The file has been renewed from a digest, which outranks all that was heard here.
+        renewed = self._restore(saved)
+        try:
+            renewed.check()
+        except Expired:
+            if renewed.latest.epoch < self.pinned.epoch:
+                return
+        except Conflict:
+            pass
+        self.pinned, self._renewed_at, self._heard = renewed.pinned, renewed._renewed_at, renewed._heard
+        self._committee, self._conflict, self._verified = renewed._committee, renewed._conflict, set()
 
     def _held(self, epoch: int) -> Checkpoint | None:
         nth = epoch - self.pinned.epoch
         if not 0 <= nth <= len(self._heard):
             return None
-        return self._heard[nth - 1].checkpoint if nth else self.pinned
+        return self._heard[nth - 1].certified.checkpoint if nth else self.pinned

@@ -56,6 +56,8 @@ impl Encoder {
             Action::Credit(credit) => self.put((8u8, credit.units, credit.window, credit.is_stalled)),
             Action::Halt(_) => self.put(6u8),
             Action::Conflict(conflict) => self.put((7u8, conflict)),
+            Action::Trust(trust) => self.put((9u8, trust.encode())),
+            Action::HearStrangers(hears) => self.put((10u8, hears)),
             // What a command brings about shows in the actions that follow.
             Action::Execute(_) => self.put(8u8),
         }
@@ -115,7 +117,6 @@ impl Encoder {
         match requester {
             Requester::Client { call_id, commit_proof } => self.put((0u8, call_id.0, commit_proof)),
             Requester::Peer(key) => self.put((1u8, key)),
-            Requester::Recall(_) => self.put(2u8),
         }
     }
 

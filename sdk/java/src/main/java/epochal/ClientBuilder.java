@@ -3,9 +3,9 @@ package epochal;
 import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
-import epochal.transport.DurableFiles;
 import epochal.transport.Endpoint;
 import epochal.transport.Reads;
+import epochal.transport.TrustFiles;
 import epochal.trust.Checkpoint;
 import epochal.trust.LightClient;
 import java.io.IOException;
@@ -99,7 +99,7 @@ public final class ClientBuilder {
         Checkpoint pinned = new Reads(endpoints, timeout, () -> {}).ask(0, endpoint -> endpoint.find(digest));
         var lightClient = new LightClient(pinned, InstantSource.system());
         if (trustFile != null) {
-            DurableFiles.replace(trustFile, lightClient.toBytes());
+            TrustFiles.merge(lightClient, trustFile);
         }
         return lightClient;
     }

@@ -230,7 +230,7 @@ public final class Verifier {
             return;
         }
         try {
-            DurableFiles.replace(trustFile, lightClient.toBytes());
+            TrustFiles.merge(lightClient, trustFile);
         } catch (IOException e) {
             LOG.log(System.Logger.Level.ERROR, "cannot save the light client to " + trustFile, e);
         }

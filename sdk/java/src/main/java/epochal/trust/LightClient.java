@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -25,13 +26,26 @@ public final class LightClient {
     private static final String RENEW = "start again from the digest of a recent checkpoint, from a source you trust";
     private static final int REMEMBERED_CERTIFICATES = 512;
 
-    private record TrustFile(@Fixed(16) String magic, Checkpoint pinned, List<CertifiedCheckpoint> heard) {}
+    private record Heard(Instant at, CertifiedCheckpoint certified) {
+        Checkpoint checkpoint() {
+            return certified.checkpoint();
+        }
+    }
 
-    private final Checkpoint pinned;
-    private final List<CertifiedCheckpoint> heard = new ArrayList<>();
+    private record TrustFile(@Fixed(16) String magic, Checkpoint pinned, Instant renewedAt, List<Heard> heard) {
+        static TrustFile decode(byte[] bytes) {
+            TrustFile file = Borsh.decode(TrustFile.class, bytes);
+            require(file.magic.equals(MAGIC), "it is not a trust file");
+            return file;
+        }
+    }
+
+    private Checkpoint pinned;
+    private Instant renewedAt = Instant.EPOCH;
+    private final List<Heard> heard = new ArrayList<>();
     // A block's receipts and balances share a certificate, so most need no pairing.
     private final Set<CommitProof.Qc> verified = new HashSet<>();
-    private InstantSource clock;
+    private final InstantSource clock;
     private Committee committee;
     private CertifiedCheckpoint rival;
 
@@ -44,29 +58,60 @@ public final class LightClient {
 
     /** Reads a trust file and verifies its signatures again. Expiry and a conflict show when it is used. */
     public static LightClient fromBytes(byte[] bytes, InstantSource clock) {
-        TrustFile file = Borsh.decode(TrustFile.class, bytes);
-        require(file.magic.equals(MAGIC), "it is not a trust file");
-        // Each checkpoint was heard before its parent expired, so the clock stands still while they are replayed.
-        var client = new LightClient(file.pinned, InstantSource.fixed(Instant.EPOCH));
+        TrustFile file = TrustFile.decode(bytes);
+        var client = new LightClient(file.pinned, clock);
+        client.renewedAt = file.renewedAt;
         try {
-            file.heard.forEach(client::update);
+            file.heard.forEach(each -> client.take(each.certified, each.at));
         } catch (VerificationException e) {
             if (e.reason() != Reason.CONFLICT) {
                 throw e;
             }
         }
-        client.clock = clock;
         return client;
     }
 
     /** Returns its trust file, which keeps a conflict too. The command and the other SDKs can read it. */
     public synchronized byte[] toBytes() {
-        var all = Stream.concat(heard.stream(), Stream.ofNullable(rival)).toList();
-        return Borsh.encode(new TrustFile(MAGIC, pinned, all));
+        Stream<Heard> last = Stream.ofNullable(rival).map(certified -> new Heard(Instant.EPOCH, certified));
+        List<Heard> all = Stream.concat(heard.stream(), last).toList();
+        return Borsh.encode(new TrustFile(MAGIC, pinned, renewedAt, all));
     }
 
-    /** Returns the checkpoint that it started from. */
-    public Checkpoint pinned() {
+    /** Takes in what others have saved to a shared trust file: later checkpoints, a conflict or a renewal. */
+    public synchronized void merge(byte[] bytes) {
+        TrustFile file = TrustFile.decode(bytes);
+        if (file.pinned.equals(held(file.pinned.epoch()))
+                || file.heard.stream().anyMatch(each -> each.checkpoint().equals(pinned))) {
+            pin(file.pinned.epoch() - pinned.epoch());
+            if (pinned.equals(file.pinned)) {
+                renewedAt = later(renewedAt, file.renewedAt);
+            }
+            try {
+                file.heard.forEach(each -> take(each.certified, each.at));
+            } catch (VerificationException e) {
+                // A conflict is kept, and the rest of a branch that is overruled is of no use.
+            }
+            return;
+        }
+        // The file has been renewed from a digest, which outranks all that was heard here.
+        LightClient renewed = fromBytes(bytes, clock);
+        if (renewed.rival == null
+                && renewed.hasExpired(clock.instant())
+                && renewed.latest().epoch() < pinned.epoch()) {
+            return;
+        }
+        pinned = renewed.pinned;
+        renewedAt = renewed.renewedAt;
+        committee = renewed.committee;
+        rival = renewed.rival;
+        heard.clear();
+        heard.addAll(renewed.heard);
+        verified.clear();
+    }
+
+    /** Returns the latest checkpoint that is beyond doubt: it was given, or has been held for a trusting period. */
+    public synchronized Checkpoint pinned() {
         return pinned;
     }
 
@@ -77,24 +122,67 @@ public final class LightClient {
 
     /** Throws if it has expired or has met a conflict. */
     public synchronized void check() {
+        check(clock.instant());
+    }
+
+    private void check(Instant now) {
         if (rival != null) {
             throw new VerificationException(
                     Reason.CONFLICT,
                     "two checkpoints of epoch " + rival.checkpoint().epoch()
                             + " are certified; keep the trust file as evidence, and " + RENEW);
         }
-        Checkpoint latest = latest();
-        Duration age = Duration.between(latest.ledgerHead().time(), clock.instant());
-        // A period that does not fit in a signed long never ends.
-        if (latest.trustingSeconds() >= 0 && age.compareTo(Duration.ofSeconds(latest.trustingSeconds())) > 0) {
+        if (hasExpired(now)) {
             throw new VerificationException(
                     Reason.EXPIRED, "the latest checkpoint is past its trusting period; " + RENEW);
         }
     }
 
+    private boolean hasExpired(Instant now) {
+        Instant stated = latest().ledgerHead().time();
+        if (heard.isEmpty()) {
+            return isOver(later(stated, renewedAt), pinned.trustingSeconds(), now);
+        }
+        // A checkpoint that is dated ahead must not keep trust alive while nobody is looking.
+        long period = latest().trustingSeconds();
+        return isOver(stated, period, now) || isOver(heard.get(heard.size() - 1).at, period, now);
+    }
+
+    /** A period that does not fit in a signed long never ends. */
+    private static boolean isOver(Instant start, long seconds, Instant now) {
+        return seconds >= 0 && Duration.between(start, now).compareTo(Duration.ofSeconds(seconds)) > 0;
+    }
+
+    private static Instant later(Instant one, Instant other) {
+        return one.isAfter(other) ? one : other;
+    }
+
     /** Moves on to the checkpoint if it is the next one, and returns whether it did. */
     public synchronized boolean update(CertifiedCheckpoint certified) {
-        check();
+        Instant now = clock.instant();
+        check(now);
+        // Of the periods that are stated the longest counts, so a forger cannot shorten it.
+        long period = heard.stream()
+                .map(each -> each.checkpoint().trustingSeconds())
+                .reduce(pinned.trustingSeconds(), BinaryOperator.maxBy(Long::compareUnsigned));
+        pin(heard.stream().filter(each -> isOver(each.at, period, now)).count());
+        return take(certified, now);
+    }
+
+    /** Puts so many more checkpoints beyond doubt, which also settles a conflict among them. */
+    private void pin(long count) {
+        if (count > 0) {
+            pinned = heard.get((int) count - 1).checkpoint();
+            renewedAt = Instant.EPOCH;
+            heard.subList(0, (int) count).clear();
+            if (rival != null && rival.checkpoint().epoch() <= pinned.epoch()) {
+                rival = null;
+            }
+        }
+    }
+
+    private boolean take(CertifiedCheckpoint certified, Instant now) {
+        check(Instant.EPOCH);
         Checkpoint checkpoint = certified.checkpoint();
         long epoch = checkpoint.epoch();
         if (Long.compareUnsigned(epoch, pinned.epoch()) < 0 || checkpoint.equals(held(epoch))) {
@@ -119,7 +207,9 @@ public final class LightClient {
         }
         committee.verify(certified);
         committee = new Committee(checkpoint);
-        heard.add(certified);
+        // A clock that is wrongly in the past must not make a checkpoint old.
+        Instant earliest = heard.isEmpty() ? pinned.ledgerHead().time() : heard.get(heard.size() - 1).at;
+        heard.add(new Heard(later(now, earliest), certified));
         verified.clear();
         return true;
     }

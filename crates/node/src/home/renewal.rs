@@ -1,0 +1,155 @@
+//! Gives a stopped node a new digest. It is held against the trust file, the data and the keyring, and then either obeyed
+//! or refused.
+//!
+//! The trust file is replaced last, so a renewal that was cut short can be run again.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use epochal_consensus::Safety;
+use epochal_protocol::{Checkpoint, Epoch, LightClient, Time};
+use epochal_replica::{Trust, is_off_chain, is_past_close};
+use epochal_storage::{Lane, Store, Task};
+
+use crate::home::chain;
+use crate::home::key_file::sync_folder_of;
+use crate::{Error, Home, Result};
+
+/// A digest, and what other nodes have told of the history round it.
+#[derive(Debug)]
+pub struct Renewal {
+    /// Trust that starts from the digest's checkpoint.
+    pub trust: Trust,
+    /// The checkpoints from [`Home::epoch_in_question`] up to that one, whose hashes lead to it.
+    pub ancestors: Vec<Checkpoint>,
+    /// Those after it. They rest on signatures, so they can confirm what the node holds, and never overrule it.
+    pub descendants: LightClient,
+}
+
+impl Renewal {
+    /// The checkpoints that the digest itself vouches for.
+    fn known(&self, epoch: Epoch) -> Option<&Checkpoint> {
+        self.ancestors.iter().chain([&self.trust.given().checkpoint]).find(|known| known.epoch() == epoch)
+    }
+
+    fn rules_out(&self, checkpoint: &Checkpoint) -> bool {
+        is_off_chain(checkpoint, |epoch| self.known(epoch))
+    }
+
+    fn confirms(&self, checkpoint: &Checkpoint) -> bool {
+        let epoch = checkpoint.epoch();
+        self.known(epoch).or(self.descendants.known(epoch)) == Some(checkpoint)
+    }
+}
+
+impl Home {
+    /// The epoch from which a renewal needs the true checkpoints, to tell whether this node has followed them. It is `None`
+    /// if the node has nothing to lose.
+    pub fn epoch_in_question(&self) -> Option<Epoch> {
+        let has_files = |folder: PathBuf| folder.read_dir().is_ok_and(|mut files| files.next().is_some());
+        let pinned = self.saved_trust().map_or(Epoch(0), |trust| trust.light_client().pinned().epoch());
+        (has_files(self.data()) || has_files(self.keys())).then_some(pinned)
+    }
+
+    /// Makes the node follow the history of this digest, which also settles a conflict. The node must be stopped.
+    ///
+    /// A node that is on that history keeps its data and its keys. Otherwise the data is moved to the folder that is
+    /// returned, and the keys are erased, but for one that the checkpoint seats.
+    pub fn renew_trust(&self, renewal: Renewal, now: Time) -> Result<Option<PathBuf>> {
+        let (config, _lock) = (self.config()?, self.lock()?);
+        let old = match self.saved_trust() {
+            Err(Error::NoTrust(_) | Error::DamagedTrust(_)) => None,
+            old => Some(old?),
+        };
+        let given = renewal.trust.given().clone();
+        let (epoch, network) = (given.checkpoint.epoch(), given.checkpoint.network);
+        let fork = old.as_ref().and_then(Trust::conflict).map(|conflict| conflict.rival.checkpoint.epoch());
+        if let Some(fork) = fork.filter(|&fork| epoch < fork) {
+            return Err(Error::BeforeFork(fork));
+        }
+        let (data, keys) = self.disks()?;
+        let (store, mut recovered) = Store::open(data, keys, self.store_options(&config)?)?;
+        let kept = recovered.checkpoints.as_ref().map(|(latest, _)| latest.checkpoint.clone());
+        let recorded = recovered.signing.as_ref().map(|(keyring, _)| keyring.checkpoint().checkpoint.clone());
+        let trusted = old.as_ref().map(|old| old.latest().checkpoint.clone());
+        if [&kept, &recorded, &trusted].into_iter().flatten().any(|held| held.network != network) {
+            return Err(Error::OtherNetwork);
+        }
+
+        // What the node itself has followed. The data counts for that only where the trust file cannot tell.
+        let stored = chain::read(&store, epoch, 1)?.pop().map(|stored| stored.checkpoint.clone());
+        let followed = match old.as_ref().map(Trust::light_client) {
+            Some(own) if own.pinned().epoch() <= epoch => own.known(epoch.min(own.latest().epoch())).cloned(),
+            _ => trusted
+                .iter()
+                .chain(&recorded)
+                .find(|held| renewal.confirms(held))
+                .or(stored.as_ref())
+                .cloned(),
+        };
+        let newest =
+            [&recorded, &trusted].into_iter().flatten().map(Checkpoint::epoch).max().unwrap_or_default();
+        let is_astray =
+            [&followed, &trusted, &recorded].into_iter().flatten().any(|held| renewal.rules_out(held));
+        if !is_astray && followed.is_none() && newest > epoch {
+            return Err(Error::Incomparable(newest));
+        }
+
+        let mut trust = match old.filter(|_| !is_astray) {
+            Some(old) => renewal.trust.clone().continuing(old),
+            None => renewal.trust.clone(),
+        };
+        let signing = recovered.signing.take();
+        if let Some(recorded) = recorded.as_ref().filter(|recorded| renewal.confirms(recorded)) {
+            for next in
+                renewal.descendants.heard().iter().filter(|next| next.checkpoint.epoch() <= recorded.epoch())
+            {
+                trust.recall(next, now).map_err(|_| Error::Incomparable(newest))?;
+            }
+        } else if let Some(signing) = signing.clone().filter(|_| is_astray) {
+            let committee = Arc::new(given.checkpoint.next_committee().map_err(Error::Untrusted)?);
+            let pledge = Safety::overrule(given.clone(), committee, self.node_key()?.public(), signing);
+            store.run::<u64>(Lane::Log, vec![Task::Pledge(pledge)], drop)?;
+        }
+        recovered.signing = signing.filter(|_| !is_astray);
+
+        let head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
+        let is_ruled_out = is_astray
+            || [&kept, &stored].into_iter().flatten().any(|held| renewal.rules_out(held))
+            || head.is_some_and(|head| is_past_close(&head, |epoch| renewal.known(epoch)));
+        let verified = match chain::verify(&store, &recovered, trust.clone(), now) {
+            Err(Error::RuledOut | Error::UnverifiedData(..)) => None,
+            verified => Some(verified?).filter(|_| !is_ruled_out),
+        };
+        if verified.is_none() && !is_astray && newest > trust.latest().checkpoint.epoch() {
+            return Err(Error::Incomparable(newest));
+        }
+        drop((store, recovered));
+
+        let name = |nth: u32| self.path().join(format!("conflict-{:.8}-{nth}", given.checkpoint.digest()));
+        let folder = (1..).map(name).find(|folder| !folder.exists()).expect("some name is free");
+        if verified.is_none() {
+            self.set_data_aside(&folder)?;
+        }
+        self.save_trust(verified.as_ref().unwrap_or(&trust))?;
+        if self.conflict_file().exists() {
+            let path = folder.join("conflict.evidence");
+            let moved = fs::create_dir_all(&folder).and_then(|()| fs::rename(self.conflict_file(), &path));
+            moved.map_err(Error::file("create", &path))?;
+        }
+        Ok(verified.is_none().then_some(folder))
+    }
+
+    /// Leaves `data/` empty. Nothing is deleted, since it may be the only copy of a history that was given up.
+    fn set_data_aside(&self, folder: &Path) -> Result<()> {
+        // The account index is built again from the log.
+        let index = self.path().join("statements");
+        if index.exists() {
+            fs::remove_dir_all(&index).map_err(Error::file("remove", &index))?;
+        }
+        fs::rename(self.data(), folder)
+            .and_then(|()| sync_folder_of(folder))
+            .map_err(Error::file("create", folder))
+    }
+}

@@ -1,0 +1,157 @@
+//! Hearing of later checkpoints from nodes that we do not know.
+//!
+//! A node that was down while its peers were replaced knows nobody in the present committee, and would refuse them all. So
+//! one that cannot reach a quorum lets a few strangers connect. It takes nothing from them but checkpoints, which prove
+//! themselves. Retired keys could sign those too, so it hears every stranger out before it follows any.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_protocol::{CertifiedCheckpoint, Conflict, PublicKey, Time, TrustError};
+
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{Action, Message, Trust, limits};
+
+/// How long a node goes without a quorum before it turns to strangers.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long it waits for a rival to the first checkpoint that one of them shows. Every peer dials more often than this.
+const HEARING: Duration = Duration::from_secs(3);
+/// A stranger is asked once in this period, and at most [`MAX_ASKED`] are. That bounds the signatures to be verified.
+const ASK_PERIOD: Duration = Duration::from_secs(1);
+const MAX_ASKED: usize = 64;
+
+/// Whether strangers are heard, and what they have shown.
+#[derive(Debug, Default)]
+pub(crate) struct Strangers {
+    alone_since: Option<Time>,
+    is_listening: bool,
+    /// When each was asked, and whether its page has yet to come.
+    asked: BTreeMap<PublicKey, (Time, bool)>,
+    hearing: Option<Hearing>,
+}
+
+#[derive(Debug)]
+struct Hearing {
+    /// The node's trust as it would be after `chain`.
+    trust: Trust,
+    chain: Vec<Arc<CertifiedCheckpoint>>,
+    until: Time,
+}
+
+impl Strangers {
+    /// Begins or ends listening. Returns the checkpoints to follow, once nobody has contradicted them in time.
+    pub fn poll(&mut self, now: Time, is_alone: bool, out: &mut Outbox) -> Vec<Arc<CertifiedCheckpoint>> {
+        self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(now));
+        let is_listening = self.alone_since.is_some_and(|since| now - since >= PATIENCE);
+        if is_listening != self.is_listening {
+            *self = Self { alone_since: self.alone_since, is_listening, ..Self::default() };
+            out.push(Action::HearStrangers(is_listening));
+        }
+        self.hearing.take_if(|hearing| hearing.until <= now).map_or_else(Vec::new, |hearing| hearing.chain)
+    }
+
+    /// Any message prompts a request for checkpoints. Fails if two strangers' checkpoints conflict.
+    pub fn on_message(
+        &mut self,
+        cx: &Context,
+        trust: &Trust,
+        (from, message): (PublicKey, Message),
+        out: &mut Outbox,
+    ) -> Result<(), Arc<Conflict>> {
+        if !self.is_listening {
+            return Ok(());
+        }
+        if let Message::Checkpoints(page) = message
+            && self.asked.get_mut(&from).is_some_and(|(_, is_awaited)| std::mem::take(is_awaited))
+        {
+            return self.on_page(cx, trust, page);
+        }
+        let is_due = |&(at, _): &(Time, bool)| cx.now - at >= ASK_PERIOD;
+        if self.asked.len() == MAX_ASKED {
+            self.asked.retain(|_, asked| !is_due(asked));
+        }
+        if self.asked.get(&from).map_or(self.asked.len() < MAX_ASKED, is_due) {
+            self.asked.insert(from, (cx.now, true));
+            out.send(from, Message::FetchCheckpoints { from: cx.epoch(), limit: u8::MAX });
+        }
+        Ok(())
+    }
+
+    fn on_page(
+        &mut self,
+        cx: &Context,
+        trust: &Trust,
+        page: Vec<Arc<CertifiedCheckpoint>>,
+    ) -> Result<(), Arc<Conflict>> {
+        let fresh = || Hearing { trust: trust.clone(), chain: Vec::new(), until: cx.now + HEARING };
+        let mut hearing = self.hearing.take().unwrap_or_else(fresh);
+        // Strangers may add to what we know. They may not call it into doubt.
+        for certified in
+            page.into_iter().take(limits::CHECKPOINT_PAGE).filter(|it| it.checkpoint.epoch() >= cx.epoch())
+        {
+            match hearing.trust.hear(&certified, cx.now) {
+                Ok(true) => hearing.chain.push(certified),
+                Ok(false) => {}
+                Err(TrustError::Conflict(conflict)) => return Err(conflict),
+                Err(_) => break,
+            }
+        }
+        self.hearing = (!hearing.chain.is_empty()).then_some(hearing);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, next_checkpoint, node};
+
+    struct Scene {
+        fixture: Fixture,
+        strangers: Strangers,
+    }
+
+    impl Scene {
+        fn alone_for(time: Duration) -> Self {
+            let mut scene = Self { fixture: Fixture::new(), strangers: Strangers::default() };
+            scene.followed_after(Duration::ZERO);
+            scene.followed_after(time);
+            scene
+        }
+
+        fn followed_after(&mut self, time: Duration) -> usize {
+            self.fixture.advance(time);
+            self.strangers.poll(self.fixture.cx.now, true, &mut self.fixture.out).len()
+        }
+
+        /// The stranger sends the next checkpoint of a branch twice: unasked, and then in answer.
+        fn show(&mut self, stranger: u16, branch: u8) -> Result<(), Arc<Conflict>> {
+            let Fixture { cx, out, .. } = &mut self.fixture;
+            let trust = Trust::new(CertifiedCheckpoint::clone(&cx.checkpoint)).unwrap();
+            let page =
+                Message::Checkpoints(vec![Arc::new(next_checkpoint(&cx.checkpoint.checkpoint, branch))]);
+            (0..2)
+                .try_for_each(|_| self.strangers.on_message(cx, &trust, (node(stranger), page.clone()), out))
+        }
+    }
+
+    #[test]
+    fn strangers_are_heard_only_by_a_node_that_has_long_been_alone() {
+        for (alone, followed) in [(PATIENCE / 2, 0), (PATIENCE, 1)] {
+            let mut scene = Scene::alone_for(alone);
+            scene.show(8, 0).unwrap();
+            assert_eq!(scene.followed_after(HEARING), followed);
+        }
+    }
+
+    #[test]
+    fn the_first_stranger_to_speak_is_not_followed_if_another_contradicts_it() {
+        let mut scene = Scene::alone_for(PATIENCE);
+        scene.show(8, 1).unwrap();
+        assert_eq!(scene.followed_after(HEARING / 2), 0);
+        assert!(scene.show(9, 0).is_err());
+        assert_eq!(scene.followed_after(HEARING), 0);
+    }
+}

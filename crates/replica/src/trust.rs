@@ -1,0 +1,177 @@
+//! What a node believes of the chain of checkpoints, and how firmly.
+//!
+//! The shell keeps it outside `data/` and `keys/`, and saves it before anything that follows from it. So neither a restart
+//! nor the loss of those folders makes a node any more sure, or any less, than it was.
+//!
+//! [`LightClient`] has the rule of what is beyond doubt. This adds what only a node has: it may have signed a checkpoint or
+//! executed its close, and with a seat it must go on voting after a conflict.
+
+use std::sync::Arc;
+
+use epochal_protocol::codec::{self, Malformed};
+use epochal_protocol::{
+    CertifiedCheckpoint, Checkpoint, Conflict, Epoch, Hash, Invalid, LedgerHead, LightClient, Seat, Time,
+    TrustError,
+};
+use epochal_storage::Recovered;
+
+/// A node's trust.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    /// The checkpoint whose digest the operator last gave.
+    given: Arc<CertifiedCheckpoint>,
+    light_client: LightClient,
+    /// The light client's latest, with its signatures.
+    latest: Arc<CertifiedCheckpoint>,
+    /// The committee that signed it, if that is known.
+    retired: Vec<Seat>,
+    /// The checkpoint that our own ledger made to end the present epoch, if it did so before trust expired.
+    executed: Option<Hash>,
+    /// Only a digest settles it.
+    conflict: Option<Arc<Conflict>>,
+}
+
+impl Trust {
+    /// Starts from a checkpoint whose digest was given out of band.
+    pub fn new(given: CertifiedCheckpoint) -> Result<Self, Invalid> {
+        Self::renewed(given, Time(0))
+    }
+
+    /// Like [`Self::new`], on the terms of [`LightClient::renewed`].
+    pub fn renewed(given: CertifiedCheckpoint, now: Time) -> Result<Self, Invalid> {
+        let light_client = LightClient::renewed(given.checkpoint.clone(), now)?;
+        let (latest, retired) = (Arc::new(given), Vec::new());
+        Ok(Self { given: latest.clone(), light_client, latest, retired, executed: None, conflict: None })
+    }
+
+    /// Takes a new digest, which `older` is known to agree with, and keeps what that knew beyond it. Any conflict is over.
+    pub fn continuing(mut self, mut older: Self) -> Self {
+        let epoch = self.latest.checkpoint.epoch();
+        if older.latest.checkpoint.epoch() > epoch {
+            older.light_client.pin(epoch);
+            return Self { given: self.given, conflict: None, ..older };
+        }
+        if older.latest.checkpoint.epoch() == epoch {
+            (self.retired, self.executed) = (older.retired, older.executed);
+        } else if let Some(parent) =
+            epoch.0.checked_sub(1).and_then(|before| older.light_client.known(Epoch(before)))
+        {
+            self.retired = parent.next.clone();
+        }
+        self
+    }
+
+    /// Advances to this checkpoint if it is the next one, and returns whether it did. After a conflict it goes on along
+    /// the branch that it heard first, [in doubt](Self::conflict).
+    pub fn hear(&mut self, certified: &CertifiedCheckpoint, now: Time) -> Result<bool, TrustError> {
+        let is_own = self.executed == Some(certified.checkpoint.digest());
+        self.take(certified, now, is_own)
+    }
+
+    /// Like [`Self::hear`], for a checkpoint that the node's keyring shows it to have reached before.
+    pub fn recall(&mut self, certified: &CertifiedCheckpoint, now: Time) -> Result<bool, TrustError> {
+        self.take(certified, now, true)
+    }
+
+    fn take(&mut self, certified: &CertifiedCheckpoint, now: Time, is_own: bool) -> Result<bool, TrustError> {
+        let heard = match self.light_client.update(certified.clone(), now) {
+            Err(TrustError::Expired { .. }) if is_own => {
+                self.light_client.update_despite_expiry(certified.clone(), now)
+            }
+            heard => heard,
+        };
+        self.conflict = self.conflict.take().or(self.light_client.take_conflict());
+        if heard == Ok(true) {
+            self.move_to(certified);
+        }
+        heard
+    }
+
+    /// Advances to a checkpoint that this validator has signed, which puts it beyond doubt. `pinned` starts from it.
+    pub(crate) fn pin_signed(&mut self, certified: &CertifiedCheckpoint, pinned: LightClient) {
+        assert_eq!(*pinned.pinned(), certified.checkpoint);
+        self.light_client = pinned;
+        self.move_to(certified);
+    }
+
+    /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither.
+    pub(crate) fn doubt(&mut self, conflict: Arc<Conflict>) {
+        self.conflict.get_or_insert(conflict);
+    }
+
+    fn move_to(&mut self, certified: &CertifiedCheckpoint) {
+        let parent = std::mem::replace(&mut self.latest, Arc::new(certified.clone()));
+        (self.retired, self.executed) = (parent.checkpoint.next.clone(), None);
+    }
+
+    /// Our ledger has committed the close. Returns whether there is something new to save.
+    pub(crate) fn on_close(&mut self, digest: Hash, now: Time) -> bool {
+        self.light_client.check(now).is_ok() && self.executed.replace(digest) != Some(digest)
+    }
+
+    /// The checkpoint whose digest the operator last gave.
+    pub fn given(&self) -> &CertifiedCheckpoint {
+        &self.given
+    }
+
+    /// The checkpoint that began the node's epoch.
+    pub fn latest(&self) -> &Arc<CertifiedCheckpoint> {
+        &self.latest
+    }
+
+    /// The chain from the latest checkpoint that is beyond doubt.
+    pub fn light_client(&self) -> &LightClient {
+        &self.light_client
+    }
+
+    /// The committee of the epoch before, or nobody if the node does not know it.
+    pub(crate) fn retired(&self) -> &[Seat] {
+        &self.retired
+    }
+
+    /// Two certified checkpoints between which the node cannot choose, until its operator gives it a digest.
+    pub fn conflict(&self) -> Option<&Arc<Conflict>> {
+        self.conflict.as_ref()
+    }
+
+    /// Whether the disks hold a checkpoint or a ledger that this trust rules out.
+    pub fn rules_out(&self, recovered: &Recovered) -> bool {
+        let known = |epoch| {
+            let given = Some(&self.given.checkpoint).filter(|given| given.epoch() == epoch);
+            self.light_client.known(epoch).or(given)
+        };
+        let kept = recovered.checkpoints.as_ref().map(|(latest, _)| &**latest);
+        let recorded = recovered.signing.as_ref().map(|(keyring, _)| keyring.checkpoint());
+        let head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
+        kept.into_iter().chain(recorded).any(|held| is_off_chain(&held.checkpoint, known))
+            || head.is_some_and(|head| is_past_close(&head, known))
+    }
+
+    /// Encodes it for the disk. The shell adds a checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { given, light_client, latest, retired, executed, conflict } = self;
+        codec::encode(&(given, light_client.save(), latest, retired, executed, conflict))
+    }
+
+    /// Decodes the output of [`Self::encode`]. No signature is verified again.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let (given, saved, latest, retired, executed, conflict) = codec::decode(bytes)?;
+        let light_client = LightClient::resume(saved).map_err(|flaw| Malformed(flaw.to_string()))?;
+        Ok(Self { given, light_client, latest, retired, executed, conflict })
+    }
+}
+
+/// Whether the chain that is `known` has another checkpoint for this epoch, or one beside it that is not linked to it.
+pub fn is_off_chain<'a>(checkpoint: &Checkpoint, known: impl Fn(Epoch) -> Option<&'a Checkpoint>) -> bool {
+    let epoch = checkpoint.epoch();
+    let parent = epoch.0.checked_sub(1).and_then(|before| known(Epoch(before)));
+    known(epoch).is_some_and(|ours| ours != checkpoint)
+        || known(epoch.next()).is_some_and(|child| !child.descends_from(checkpoint.digest()))
+        || parent.is_some_and(|parent| !checkpoint.descends_from(parent.digest()))
+}
+
+/// Whether a ledger has gone as far as the chain that is `known` closed its epoch, and not by that close.
+pub fn is_past_close<'a>(head: &LedgerHead, known: impl Fn(Epoch) -> Option<&'a Checkpoint>) -> bool {
+    known(head.epoch)
+        .is_some_and(|close| head.position >= close.ledger_head.position && *head != close.ledger_head)
+}
