@@ -183,8 +183,10 @@ fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs) -> Result<()> 
         if survivor.has_adopted(&plan)? && home.trusted()?.checkpoint == plan.checkpoint {
             return Ok(());
         }
-        let store = survivor.store;
+        let (store, signing, node_key) =
+            (survivor.store, survivor.recovered.signing.clone(), survivor.node_key);
         let approved = Recovery::check(survivor, plan, now(), loss)?.approve(approvals)?;
+        signing.map(|signing| approved.fall_back(store, signing, node_key)).transpose()?;
         home.trust(&approved.anchor())?;
         Ok(approved.write(store)?)
     })

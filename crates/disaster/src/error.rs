@@ -39,6 +39,12 @@ pub enum Error {
          if its operator cannot show that log, leave the report out"
     )]
     Behind(PublicKey),
+    /// A signed checkpoint is in the reports, and the entries that lead to it are not.
+    #[error(
+        "epoch {0} was closed, but no survivor here has its last entries; gather the reports of that epoch's validators; if \
+         none is left, the close and those entries can be given up with --accept-loss"
+    )]
+    UnreachableClose(Epoch),
     /// A certified block is in no report.
     #[error(
         "block {1} of epoch {0} is certified and is in no report; use the home of the survivor that is furthest on, or \

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_consensus::Keyring;
+use epochal_consensus::{Keyring, Safety, SigningRecord};
 use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
 use epochal_protocol::{
     BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Entry, Epoch, Invalid,
@@ -71,6 +71,8 @@ pub struct Recovery {
     /// What lies between the survivor's committed ledger and the recovery checkpoint.
     executions: Vec<Execution>,
     checkpoints: Vec<CertifiedCheckpoint>,
+    /// The checkpoint that began the epoch of the survivor's ledger, if the plan gives up a later one.
+    falls_back_to: Option<CertifiedCheckpoint>,
 }
 
 /// A recovery that a quorum of operators has approved.
@@ -115,7 +117,8 @@ impl Recovery {
         let own = own_report(&reports, node_key, recovered.signing.as_ref().map(|(keyring, _)| keyring))?;
 
         let committees = log.extend(&reports, loss)?;
-        let tally = |committee| Tally::of(committee, &log.seating.next, &reports);
+        let latest = log.given_up.as_ref().unwrap_or(&log.seating);
+        let tally = |committee| Tally::of(committee, &latest.next, &reports);
         let tallies: Vec<_> = committees.iter().map(tally).collect();
         if loss == Loss::Refused
             && let Some(&Tally { epoch, witnessed, needed, .. }) =
@@ -129,9 +132,17 @@ impl Recovery {
             return Err(Error::WrongTime);
         }
         let checkpoint = log.close(&reports, time)?;
-        let Rebuilt { ledger, executions, checkpoints, .. } = log;
+        let Rebuilt { ledger, executions, checkpoints, opening, given_up, .. } = log;
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
-        Ok(Self { plan, committees, tallies, members, executions, checkpoints })
+        Ok(Self {
+            plan,
+            committees,
+            tallies,
+            members,
+            executions,
+            checkpoints,
+            falls_back_to: given_up.map(|_| opening),
+        })
     }
 
     /// The plan.
@@ -172,6 +183,24 @@ impl Approved {
         self.0.plan.checkpoint.certified_by(QuorumSignature::NONE)
     }
 
+    /// Takes a close that the plan gives up off the survivor's disks. It must come before the trust anchor is changed, which
+    /// would rule those disks out. The standby key stays, and no other key is left to sign with.
+    pub fn fall_back(
+        &self,
+        store: &Store,
+        signing: (Keyring, SigningRecord),
+        node_key: PublicKey,
+    ) -> Result<(), Error> {
+        let Some(opening) = &self.0.falls_back_to else { return Ok(()) };
+        let epoch = self.0.plan.checkpoint.epoch();
+        if signing.0.checkpoint().checkpoint.epoch() >= epoch {
+            let committee = Arc::new(opening.checkpoint.next_committee()?);
+            let pledge = Safety::overrule(opening.clone(), committee, node_key, signing);
+            store.run::<u64>(Lane::Log, vec![Task::Pledge(pledge)], drop)?;
+        }
+        Ok(store.forget_checkpoints_from(epoch)?)
+    }
+
     /// Writes the rest of the log and its checkpoints to the store from which they were worked out, and syncs them.
     /// After a crash the entries are there all together or not at all, and in that case the plan can be adopted again.
     pub fn write(self, store: &Store) -> Result<(), Error> {
@@ -193,6 +222,10 @@ impl Approved {
 /// A survivor's ledger, as it is carried forward in memory.
 struct Rebuilt {
     ledger: Ledger,
+    /// The checkpoint that began the epoch at which the ledger was found.
+    opening: CertifiedCheckpoint,
+    /// A signed checkpoint that ends the epoch that is being rebuilt, and that no survivor can reach.
+    given_up: Option<Checkpoint>,
     /// The checkpoint that began the epoch that is being rebuilt, and the last block of that epoch that is committed.
     seating: Checkpoint,
     committed: BlockRef,
@@ -215,12 +248,21 @@ impl Rebuilt {
         let read = Task::<u64>::ReadCheckpoints { requester: 0, from: seated_by, limit: 1 };
         store.run(Lane::Read, vec![read], |result| {
             if let TaskResult::Checkpoints { checkpoints, .. } = result {
-                seating = checkpoints.first().map(|certified| certified.checkpoint.clone());
+                seating = checkpoints.first().map(|certified| CertifiedCheckpoint::clone(certified));
             }
         })?;
-        let seating = seating.ok_or(Error::NoState)?;
+        let opening = seating.ok_or(Error::NoState)?;
+        let seating = opening.checkpoint.clone();
         let committed = block.unwrap_or(seating.root());
-        Ok(Self { ledger, seating, committed, executions: Vec::new(), checkpoints: Vec::new() })
+        Ok(Self {
+            ledger,
+            opening,
+            given_up: None,
+            seating,
+            committed,
+            executions: Vec::new(),
+            checkpoints: Vec::new(),
+        })
     }
 
     /// Executes all that may have been committed, epoch by epoch. Returns the committees that signed no checkpoint.
@@ -256,13 +298,25 @@ impl Rebuilt {
         }
 
         let reached = self.ledger.tip().ledger_head.position;
-        let is_further = |report: &&&Report| {
-            report.position > reached || report.checkpoint.checkpoint.epoch() > self.seating.epoch()
-        };
-        match reports.iter().find(is_further) {
-            Some(report) => Err(Error::Behind(report.node_key)),
-            None => Ok(unsigned),
+        if let Some(report) = reports.iter().find(|report| report.position > reached) {
+            return Err(Error::Behind(report.node_key));
         }
+        // A newcomer takes up a checkpoint without its last blocks, which may have been lost with the committee that signed it.
+        for report in
+            reports.iter().filter(|report| report.checkpoint.checkpoint.epoch() > self.seating.epoch())
+        {
+            let close = report.checkpoint.clone().verify(&self.seating.next_committee()?).ok();
+            let close = close.map(|close| close.into_inner().checkpoint);
+            let close = close.filter(|close| close.previous == self.seating.digest());
+            let close = close.ok_or(Error::Behind(report.node_key))?;
+            if loss == Loss::Refused {
+                return Err(Error::UnreachableClose(close.epoch()));
+            }
+            self.given_up = Some(close);
+        }
+        // The committee that it seats may have voted, so it is counted and must approve too.
+        unsigned.extend(self.given_up.as_ref().map(Checkpoint::next_committee).transpose()?);
+        Ok(unsigned)
     }
 
     /// Executes the entries of this epoch that survivors without a state have reported. They count only as far as they
@@ -328,9 +382,14 @@ impl Rebuilt {
     /// Anyone can replay the report of a member that has since been lost. So a report keeps a seat only if it erased that
     /// seat's key, or was made after the seat was given and offers another key than the seat has.
     fn close(&mut self, reports: &[&Report], time: Time) -> Result<Checkpoint, Error> {
-        let offers = self.seating.next.iter().filter_map(|seat| {
+        let members = self.ledger.committed().members();
+        let seatings = [&self.seating].into_iter().chain(&self.given_up);
+        let seats = seatings.flat_map(|seating| seating.next.iter().map(move |seat| (seating, seat)));
+        let offers = seats.filter_map(|(seating, seat)| {
+            // The seat will have the node key that this ledger knows.
+            members.iter().find(|member| (member.id, member.node_key) == (seat.member, seat.node_key))?;
             let report = reports.iter().find(|report| report.node_key == seat.node_key)?;
-            let is_later = report.time > self.seating.ledger_head.time && report.offer != seat.voting_key;
+            let is_later = report.time > seating.ledger_head.time && report.offer != seat.voting_key;
             (is_later || report.erased.contains(&seat.voting_key)).then_some((seat.member, report.offer))
         });
         let keys: FreshKeys = offers.collect();

@@ -73,7 +73,8 @@ impl Ledger {
     }
 
     /// Like [`Self::execute`], for the block that closes `epoch` after a disaster. The sitting members that have a key
-    /// in `keys` keep their seats. The caller must have verified that those keys are possessed, and differ.
+    /// in `keys` keep their seats, and if those hold a third of the stake or less, others that have one take the seats
+    /// that they have asked for. The caller must have verified that those keys are possessed, and differ.
     pub fn recover(&mut self, epoch: Epoch, time: Time, keys: &FreshKeys) -> Result<Execution, Damage> {
         self.run_block(epoch, time, |run| run.recover(keys))
     }

@@ -254,3 +254,50 @@ fn a_validator_that_lost_its_voting_key_gets_a_new_one_by_itself_while_payments_
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
     cluster.succeeds("audit genesis.json");
 }
+
+/// The newcomer has the checkpoint that seats it, and not the entries before that, when the only other validator is lost.
+#[test]
+fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_accepting_loss() {
+    let mut cluster = Cluster::running(&[1000], "");
+    admit(&cluster, 1, 1000);
+    cluster.as_operator(0, "validator leave");
+    cluster.join(1, 0);
+    cluster.await_role(1, Role::Observing);
+    cluster.succeeds("backup --home node-1 --to early");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 7");
+    cluster.close_epoch();
+    cluster.await_role(1, Role::Voting);
+    (0..2).for_each(|node| cluster.kill(node));
+    // Opening the store gives the checkpoint a file of its own.
+    let report = "disaster report --home node-1 --erase-voting-keys --out report";
+    cluster.succeeds(report);
+    let (data, late) = (cluster.path().join("node-1/data"), cluster.path().join("late"));
+    fs::rename(&data, &late).unwrap();
+    cluster.succeeds("restore --home node-1 --from early");
+    fs::copy(late.join("checkpoint-0000000001"), data.join("checkpoint-0000000001")).unwrap();
+
+    cluster.succeeds(report);
+    cluster.fails("disaster plan report --home node-1 --out plan", 1, "--accept-loss");
+    let digest = cluster.json("disaster plan report --home node-1 --out plan --accept-loss")["digest"].take();
+    let digest = digest.as_str().unwrap();
+    for bank in 0..2 {
+        cluster.succeeds(&format!(
+            "disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}"
+        ));
+    }
+    let adopt =
+        |approvals| format!("disaster adopt plan {approvals} --digest {digest} --home node-1 --accept-loss");
+    for alone in ["ok-0", "ok-1"] {
+        cluster.fails(&adopt(alone), 1, "have signed this plan");
+    }
+    (0..2).for_each(|_| _ = cluster.succeeds(&adopt("ok-0 ok-1")));
+    cluster.genesis = digest.parse().unwrap();
+    cluster.use_nodes([1]);
+    cluster.start(1);
+    cluster.await_role(1, Role::Voting);
+    cluster.succeeds(&format!("trust renew {digest}"));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_001);
+    cluster.close_epoch();
+    cluster.succeeds(&format!("audit genesis.json --recovery {digest}"));
+}

@@ -1,7 +1,7 @@
 //! The close that follows a disaster. No request can bring it about: it is executed offline, and reaches a log only
 //! under a recovery checkpoint.
 //!
-//! It changes seats and voting keys, and voids the claims to hold the history. No member gains weight, and none loses money or its bond.
+//! It changes seats and voting keys, and voids the claims to hold the history. No member gets more weight than it has or has asked for, and none loses money or its bond.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,10 @@ use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
 use crate::context::ExecutionContext;
 use crate::epoch::{history, roll_call};
 use crate::member::{Departure, Member, MembershipRequest, Tenure};
+use crate::registry::Registry;
 use crate::state::Damage;
 
-/// The fresh voting key of each member that keeps its seat.
+/// The fresh voting key of each member that keeps its seat, or takes the one that it has asked for.
 pub type FreshKeys = BTreeMap<MemberId, VotingKey>;
 
 /// The keys that a recovery seated, if these are the entries of its block.
@@ -37,13 +38,18 @@ pub fn close(
     let unbonded_at = context.unbonded_at();
     let registry = context.edit();
     let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
-    for id in registry.select(|member| member.seat.is_some() || member.call.is_some()) {
+    let takes_newcomers = is_committee_lost(registry, keys);
+    for id in
+        registry.select(|member| member.seat.is_some() || member.call.is_some() || member.asked.is_some())
+    {
         let member = &mut registry[id];
         member.asked = member.asked.or(member.frozen());
-        member.call = None;
+        let was_called = member.call.take().is_some();
         match (member.seat, keys.get(&id)) {
             (Some(seat), Some(&key)) if !member.evicted => member.seat = Some(Tenure { key, ..seat }),
             (Some(seat), _) => unseat(member, seat.stake, departure),
+            (None, Some(&key)) if takes_newcomers && !member.evicted => seat_newcomer(member, key),
+            (None, _) if !was_called => continue,
             (None, _) => {}
         }
         (member.absences, member.removal) = (0, None);
@@ -56,6 +62,27 @@ pub fn close(
     history::forget_claims(registry);
     let version = registry.header.version;
     roll_call::open_next_epoch(context, position, version, false)
+}
+
+/// Whether those that keep their seats hold a third of the sitting stake or less. Only then may anyone gain weight.
+fn is_committee_lost(registry: &Registry, keys: &FreshKeys) -> bool {
+    let (mut kept, mut total) = (0, 0);
+    for seat in registry.seats() {
+        total += u128::from(seat.stake.0);
+        kept += if keys.contains_key(&seat.member) && !registry[seat.member].evicted {
+            u128::from(seat.stake.0)
+        } else {
+            0
+        };
+    }
+    3 * kept <= total
+}
+
+/// A newcomer has a fresh key only if a close that the recovery gives up had seated it.
+fn seat_newcomer(member: &mut Member, key: VotingKey) {
+    if let Some(request) = member.asked.take_if(|request| request.stake > Stake(0)) {
+        (member.seat, member.left) = (Some(Tenure { stake: request.stake, key }), None);
+    }
 }
 
 /// A member that was only lost is taken to ask for its seat back, and gets it at the first roll call that it answers.

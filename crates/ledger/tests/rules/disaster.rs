@@ -50,6 +50,17 @@ fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
 }
 
 #[test]
+fn a_newcomer_is_seated_only_in_place_of_a_committee_that_is_lost() {
+    for (survivor, is_seated) in [(0, true), (1, false)] {
+        let mut net = Net::new(&[10, 11, 9]);
+        let newcomer = net.newcomer(5);
+        recover(&mut net, &[survivor, newcomer]);
+        assert_eq!(net.seats().contains(&(newcomer, 5)), is_seated);
+        assert_eq!(net.ledger.check_supply(), Ok(Ok(())));
+    }
+}
+
+#[test]
 fn a_recovery_undoes_no_eviction_and_no_removal() {
     let mut net = Net::new(&[100, 2, 2]);
     (0..2).for_each(|_| net.hand_over_without(&[2]));

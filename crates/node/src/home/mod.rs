@@ -28,6 +28,9 @@ use crate::home::import::Import;
 use crate::home::key_file::sync_folder_of;
 use crate::{Config, Error, Grant, Result, read_key, write_key};
 
+/// A folder in `data/`, for as long as the files there are being set aside.
+const MOVING: &str = "conflict.unfinished";
+
 /// The path of a node's directory, with the operations on it.
 #[derive(Clone, Debug)]
 pub struct Home {
@@ -197,7 +200,31 @@ impl Home {
             create_private(&path)?;
             FsDisk::open(&path).map_err(Error::file("open", &path))
         };
+        self.finish_setting_aside()?;
         Ok((open(self.data())?, open(self.keys())?))
+    }
+
+    /// Moves the files of `data/` into [`MOVING`], if that is there, and gives it its final name. So a move that was cut
+    /// short is finished before anything opens half of the data.
+    fn finish_setting_aside(&self) -> Result<Option<PathBuf>> {
+        let (data, moving) = (self.data(), self.data().join(MOVING));
+        if !moving.exists() {
+            return Ok(None);
+        }
+        let folder = (1..).map(|nth| data.join(format!("conflict-{nth}"))).find(|folder| !folder.exists());
+        let folder = folder.expect("some name is free");
+        let finish = || {
+            FsDisk::open(&data)?
+                .list()?
+                .iter()
+                .try_for_each(|name| fs::rename(data.join(name), moving.join(name)))?;
+            File::open(&moving)?.sync_all()?;
+            sync_folder_of(&moving)?;
+            fs::rename(&moving, &folder)?;
+            sync_folder_of(&folder)
+        };
+        finish().map_err(Error::file("create", &folder))?;
+        Ok(Some(folder))
     }
 }
 

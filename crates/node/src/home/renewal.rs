@@ -4,6 +4,7 @@
 //! The trust file is replaced last, so a renewal that was cut short can be run again.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use epochal_protocol::{Checkpoint, Epoch, LightClient, Time};
 use epochal_replica::{Trust, is_off_chain, is_past_close};
 use epochal_storage::{Lane, Store, Task};
 
-use crate::home::chain;
 use crate::home::key_file::sync_folder_of;
+use crate::home::{MOVING, chain};
 use crate::{Error, Home, Result};
 
 /// A digest, and what other nodes have told of the history round it.
@@ -129,27 +130,59 @@ impl Home {
 
         let name = |nth: u32| self.path().join(format!("conflict-{:.8}-{nth}", given.checkpoint.digest()));
         let folder = (1..).map(name).find(|folder| !folder.exists()).expect("some name is free");
-        if verified.is_none() {
-            self.set_data_aside(&folder)?;
-        }
+        let set_aside = verified.is_none().then(|| self.set_data_aside(&folder)).transpose()?;
         self.save_trust(verified.as_ref().unwrap_or(&trust))?;
         if self.conflict_file().exists() {
             let path = folder.join("conflict.evidence");
             let moved = fs::create_dir_all(&folder).and_then(|()| fs::rename(self.conflict_file(), &path));
             moved.map_err(Error::file("create", &path))?;
         }
-        Ok(verified.is_none().then_some(folder))
+        Ok(set_aside)
     }
 
     /// Leaves `data/` empty. Nothing is deleted, since it may be the only copy of a history that was given up.
-    fn set_data_aside(&self, folder: &Path) -> Result<()> {
+    ///
+    /// It returns where the data is now: in `folder`, or within `data/` if that is a disk of its own.
+    fn set_data_aside(&self, folder: &Path) -> Result<PathBuf> {
         // The account index is built again from the log.
         let index = self.path().join("statements");
-        if index.exists() {
-            fs::remove_dir_all(&index).map_err(Error::file("remove", &index))?;
+        match fs::remove_dir_all(&index) {
+            // A mount point stays, empty.
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ResourceBusy) => {
+                return Err(Error::file("remove", &index)(error));
+            }
+            _ => {}
         }
-        fs::rename(self.data(), folder)
-            .and_then(|()| sync_folder_of(folder))
-            .map_err(Error::file("create", folder))
+        // A mount point cannot be renamed, and a link that was would take the disk along.
+        if !self.data().is_symlink() && fs::rename(self.data(), folder).is_ok() {
+            return sync_folder_of(folder).map(|()| folder.into()).map_err(Error::file("create", folder));
+        }
+        let moving = self.data().join(MOVING);
+        fs::create_dir(&moving)
+            .and_then(|()| sync_folder_of(&moving))
+            .map_err(Error::file("create", &moving))?;
+        Ok(self.finish_setting_aside()?.expect("it has just begun"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_on_a_disk_of_its_own_is_set_aside_on_that_disk() {
+        let [folder, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let home = Home::at(folder.path());
+        std::os::unix::fs::symlink(disk.path(), home.data()).unwrap();
+        fs::create_dir(disk.path().join("lost+found")).unwrap();
+        fs::write(disk.path().join("first"), "kept").unwrap();
+        let aside = home.set_data_aside(&folder.path().join("conflict")).unwrap();
+        assert!(home.data().is_symlink() && aside.join("first").exists());
+
+        // A second move is cut short before its first file.
+        fs::write(disk.path().join("second"), "kept").unwrap();
+        fs::create_dir(disk.path().join(MOVING)).unwrap();
+        assert_eq!(home.disks().unwrap().0.list().unwrap(), [""; 0]);
+        assert!(disk.path().join("conflict-2/second").exists());
     }
 }
