@@ -36,14 +36,16 @@ mod status;
 mod trust;
 mod values;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Result;
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use epochal_protocol::Freeze;
 
 use crate::output::Output;
+use crate::profile::NetworkArgs;
 use crate::session::block_on;
 
 /// A settlement log kept by a changing committee of validators, some of which may crash or lie.
@@ -180,7 +182,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = Output { json };
-    match owner::assume(&matches).and_then(|()| run(command, output)) {
+    match act_as_owner(&matches).and_then(|()| run(command, output)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
@@ -189,6 +191,18 @@ fn main() -> ExitCode {
             ExitCode::from(exit::status(&error).0)
         }
     }
+}
+
+/// Finds the home and the profile that the command uses, for [`owner::assume`].
+fn act_as_owner(mut matches: &ArgMatches) -> Result<()> {
+    while let Some((_, inner)) = matches.subcommand() {
+        matches = inner;
+    }
+    let home = matches.try_get_one::<PathBuf>("home").ok().flatten().cloned();
+    // Only the commands that take `NetworkArgs` have a timeout, which is always set.
+    let has_profile = matches.try_contains_id("timeout").is_ok_and(|is_set| is_set);
+    let network = has_profile.then(|| NetworkArgs::from_arg_matches(matches)).transpose()?;
+    owner::assume(home, network.and_then(|network| network.profile_path()))
 }
 
 fn run(command: Command, output: Output) -> Result<()> {

@@ -9,29 +9,19 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
-use clap::{ArgMatches, FromArgMatches};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
-
-use crate::profile::NetworkArgs;
 
 /// The home or profile whose owner root acts as.
 static OWNED: OnceLock<PathBuf> = OnceLock::new();
 
 /// If root gave this command a home or a profile of another user's, takes on that user's rights. Threads inherit them,
 /// so it must run before any is started.
-pub fn assume(mut matches: &ArgMatches) -> Result<()> {
+pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
-    while let Some((_, inner)) = matches.subcommand() {
-        matches = inner;
-    }
-    let home = matches.try_get_one::<PathBuf>("home").ok().flatten().cloned();
-    let has_profile = matches.try_contains_id("timeout").is_ok_and(|is_set| is_set)
-        && matches.try_get_raw("token_file").is_ok();
-    let profile = has_profile.then(|| NetworkArgs::from_arg_matches(matches)).transpose()?;
-    let profile = profile.and_then(|network| network.profile_path()).map(std::path::absolute).transpose()?;
+    let profile = profile.map(std::path::absolute).transpose()?;
     let folder = profile.as_deref().and_then(Path::parent).map(Path::to_owned);
     for path in [home, folder, profile].into_iter().flatten() {
         if let Some(found) = path.metadata().ok().filter(|found| found.uid() != 0) {
