@@ -43,7 +43,7 @@ def voting_key(founder: dict[str, Any]) -> bytes:
 
 def member(founder: dict[str, Any], first_quota: bytes) -> bytes:
     stake = founder["stake"]
-    limits = u64(founder.get("ceiling", stake), 0) + first_quota + u64(0) + u64(0, 0, 0, 0)
+    limits = u64(founder.get("ceiling", stake), 0) + NONE + first_quota + u64(0) + u64(0, 0, 0, 0)
     limits += FALSE + FALSE + u64(0) + u32(0)  # it is not frozen, and has not answered a roll call
     node = bytes.fromhex(founder["operator_key"] + founder["node_key"]) + string(founder["address"])
     seat = b"\1" + u64(stake) + voting_key(founder)
@@ -112,7 +112,8 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         clients + members + governors + enacted + committees + seats,
         u64(rules["cutoff_seconds"] * 10**6),  # genesis is early on the first day
         u64(0, 0) + state.table(4, []) + state.table(1, []),  # there are no holds
-        u64(0, 0, time, time),  # no epoch has closed, in either way
+        u64(0) + u32(0) + u64(0) + u32(0),  # no epoch has closed, and no archive is named
+        u64(time, time),
     ]
     state.write(0, b"".join(header))
 
