@@ -3,6 +3,7 @@
 mod administration;
 mod books;
 mod honest;
+mod seating;
 
 use epochal_checker::*;
 use epochal_protocol::*;
