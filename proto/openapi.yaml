@@ -583,8 +583,11 @@ components:
           description: In ascending order, without proof. `get_balance` proves an account's owner.
     CheckpointsResponse:
       type: object
-      required: [epoch, position, checkpoints]
+      required: [epoch, position, checkpoints, caught_up]
       properties:
+        caught_up:
+          type: boolean
+          description: Whether the node is caught up. If it is not, later epochs may have closed than `epoch` suggests.
         epoch:
           $ref: "#/components/schemas/Uint64"
         position:

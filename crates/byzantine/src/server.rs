@@ -56,7 +56,7 @@ impl ByzantineNode {
                     seatings.find_map(|seating| self.retired_keys.rival_receipt(seating, &receipt.entry));
                 *receipt = rival.unwrap_or(receipt.clone());
             }
-            Response::Checkpoints(page) if stale => *page = self.rival_checkpoints(),
+            Response::Checkpoints { page, .. } if stale => *page = self.rival_checkpoints(),
             _ => return,
         }
         self.told += 1;

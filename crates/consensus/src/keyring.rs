@@ -120,6 +120,10 @@ impl Keyring {
         standby
     }
 
+    pub(crate) fn disown_keys(&mut self) {
+        self.keys.clear();
+    }
+
     pub(crate) fn secret(&self, public: &VotingKey) -> Option<&VotingSecret> {
         let usable = self.keys.iter().filter(|key| key.retired_by.is_none());
         usable.map(|key| &key.secret).find(|secret| secret.public() == *public)

@@ -21,6 +21,9 @@
 //!    TC or a `last` QC of the view before, or on a QC of that view.
 //! 5. **Record first.** No signature leaves before the record of it is on disk. The record of a view's first
 //!    proposal stands for the rest, since a leader that restarts proposes no more in that view.
+//! 6. **Distrust the record after a start,** since the whole machine may have been rolled back. Sign only timeouts up to
+//!    one view beyond where a quorum reports to be. On meeting your own signature above the record, sign no timeouts
+//!    either, until you hold a QC of a view beyond those.
 //!
 //! [`Safety`] is these rules, and the only owner of the voting key. The rest is about progress, and can
 //! cost time but never agreement.

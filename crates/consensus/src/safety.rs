@@ -23,6 +23,9 @@ pub enum SafetyError {
     /// This validator has timed out. A later vote could complete a commit that its timeout did not report.
     #[error("already timed out in this view")]
     TimedOut,
+    /// An earlier life of this validator may have signed in this view, and lost the record of it (rule 6).
+    #[error("too soon after a start")]
+    SittingOut,
     /// The block's justify outranks every QC that was verified here, or certifies no ancestor of the block.
     #[error("the justify is unverified, or certifies no ancestor")]
     StrayJustify,
@@ -64,6 +67,10 @@ pub struct Safety {
     last_signed: LastSigned,
     /// QCs up to this rank must not be confirmed, because one was, or may have been before a restart.
     confirmed: Rank,
+    /// The latest view in which this key has signed, for all that the record and this life know.
+    signed_through: View,
+    /// Up to this view, it signs nothing but timeouts (rule 6).
+    sits_out_through: View,
 }
 
 impl Safety {
@@ -96,6 +103,7 @@ impl Safety {
                 safety.observe_recorded(certificate);
             }
             safety.confirmed = safety.high_qc.rank();
+            safety.signed_through = safety.view();
         }
         safety
     }
@@ -153,6 +161,8 @@ impl Safety {
             floor: None,
             last_signed,
             confirmed: Rank::default(),
+            signed_through: View(0),
+            sits_out_through: View(0),
         }
     }
 
@@ -194,6 +204,36 @@ impl Safety {
         if view_certificate.view() > self.view() {
             (self.view_certificate, self.floor) = (view_certificate, None);
         }
+    }
+
+    /// Signs nothing but timeouts up to `view` (rule 6). It must go on signing those, or no view could end after a third
+    /// of the stake had restarted.
+    pub fn sit_out_through(&mut self, view: View) {
+        self.sits_out_through = self.sits_out_through.max(view);
+    }
+
+    /// Takes note of verified signatures of `view`. If one is this validator's, and the record knows of none so late,
+    /// then the record has been rolled back, and may lack a QC that every timeout must report. So it signs nothing more in
+    /// any view, timeouts included, until [`Self::end_roll_back`] (rule 6). The pledge makes that outlast a restart.
+    ///
+    /// A signature in an earlier view shows nothing, since the record holds only the last of each kind.
+    pub fn detect_roll_back(
+        &mut self,
+        view: View,
+        mut signers: impl Iterator<Item = SeatIndex>,
+    ) -> Option<Pledge> {
+        // The others can never go on without a blocking stake, so its silence would halt the network for good.
+        let ours = self.seat().filter(|&seat| self.committee.weigh([seat]) < self.committee.blocking())?;
+        if self.is_rolled_back() || view <= self.signed_through || !signers.any(|seat| seat == ours) {
+            return None;
+        }
+        self.last_signed.is_rolled_back = true;
+        Some(self.save())
+    }
+
+    /// Signs again. The high QC must be of a view that no earlier life reached, so that it outranks all that was forgotten.
+    pub fn end_roll_back(&mut self) {
+        (self.last_signed.is_rolled_back, self.signed_through) = (false, self.view());
     }
 
     /// Votes for a block, if rules 1 and 2 allow it. By rule 3, the vote also commits the justified block if
@@ -238,6 +278,7 @@ impl Safety {
         let VoteData { view, block, .. } = self.high_qc.vote_data;
         unless(self.high_qc.rank() > self.confirmed, SafetyError::AlreadySigned)?;
         unless(self.last_signed.timeout.is_none_or(|timeout| timeout.view < view), SafetyError::TimedOut)?;
+        unless(view > self.sits_out_through && !self.is_rolled_back(), SafetyError::SittingOut)?;
         let ledger_head = block_tree.ledger_head(block).ok_or(SafetyError::NotExecuted)?;
 
         let vote_data = VoteData { commits: Some(Commit { block, ledger_head }), ..self.high_qc.vote_data };
@@ -290,6 +331,7 @@ impl Safety {
 
     /// Times out in the current view (rule 4). A second call in the same view returns the same timeout.
     pub fn time_out(&mut self) -> Result<Pledge, SafetyError> {
+        unless(!self.is_rolled_back(), SafetyError::SittingOut)?;
         let (seat, key) = self.key()?;
         let sign = || Timeout::sign(&self.committee, seat, key, self.view(), self.high_qc.rank());
         let timeout = self.timeout().unwrap_or_else(sign);
@@ -338,6 +380,10 @@ impl Safety {
     /// Stops voting for good, after a disaster: erases every voting key, and makes one for a recovery checkpoint to
     /// name. Nothing about it may be reported until the pledge has been persisted.
     pub fn stand_down(&mut self, rng: &mut SeededRng) -> (Pledge, Standby) {
+        // A record that was rolled back does not cover what its keys signed, so they must not make this node a witness.
+        if self.is_rolled_back() {
+            self.keyring.disown_keys();
+        }
         let standby = self.keyring.stand_down(rng).clone();
         self.keyring_changed = true;
         (self.pledge(Signed::Nothing), standby)
@@ -350,6 +396,9 @@ impl Safety {
 
     /// Binds a signature to the record that must be persisted before it is sent (rule 5).
     fn pledge(&mut self, signed: Signed) -> Pledge {
+        if matches!(signed, Signed::Vote(_) | Signed::Proposal(_) | Signed::Timeout(_)) {
+            self.signed_through = self.view();
+        }
         let keyring = std::mem::take(&mut self.keyring_changed).then(|| Box::new(self.keyring.clone()));
         let record = SigningRecord {
             epoch: self.committee.epoch(),
@@ -361,7 +410,8 @@ impl Safety {
 
     fn is_open(&self, header: &Header) -> Result<(), SafetyError> {
         unless((header.epoch, header.view) == (self.committee.epoch(), self.view()), SafetyError::OtherView)?;
-        unless(self.timeout().is_none(), SafetyError::TimedOut)
+        unless(self.timeout().is_none(), SafetyError::TimedOut)?;
+        unless(!self.is_sitting_out() && !self.is_rolled_back(), SafetyError::SittingOut)
     }
 
     fn key(&self) -> Result<(SeatIndex, &VotingSecret), SafetyError> {
@@ -442,6 +492,16 @@ impl Safety {
     /// The last vote in the current view.
     pub fn last_vote(&self) -> Option<VoteData> {
         self.last_signed.vote.filter(|vote_data| vote_data.view == self.view())
+    }
+
+    /// Whether the record is known to have been rolled back. See [`Self::detect_roll_back`].
+    pub fn is_rolled_back(&self) -> bool {
+        self.last_signed.is_rolled_back
+    }
+
+    /// Whether only a timeout may be signed in the current view. See [`Self::sit_out_through`].
+    pub fn is_sitting_out(&self) -> bool {
+        self.view() <= self.sits_out_through
     }
 
     /// Whether this validator has timed out in the current view.

@@ -22,6 +22,8 @@ pub(crate) struct LastSigned {
     pub proposal: Option<Rank>,
     pub timeout: Option<Timeout>,
     pub checkpoint: Option<Hash>,
+    /// A later signature has come to light, so these are not the last after all.
+    pub is_rolled_back: bool,
 }
 
 impl SigningRecord {

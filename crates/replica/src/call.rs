@@ -94,6 +94,8 @@ pub enum Call {
     },
     /// The node's view of itself and the committee.
     Status,
+    /// The oldest position as of which this node may answer, for the account index. It is refused whenever a balance would be.
+    Floor,
 }
 
 /// The one reply to a [`Call`].
@@ -117,11 +119,18 @@ pub enum Response {
     /// For [`Call::Log`].
     Log(LogPage),
     /// For [`Call::Checkpoints`].
-    Checkpoints(Vec<Arc<CertifiedCheckpoint>>),
+    Checkpoints {
+        /// Empty only if the node is caught up, and knows of no such checkpoint.
+        page: Vec<Arc<CertifiedCheckpoint>>,
+        /// Whether the node is caught up. If not, there may be later checkpoints than it knows of.
+        is_caught_up: bool,
+    },
     /// For [`Call::Sequences`]. It has no proof.
     Sequences(Sequences),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
+    /// For [`Call::Floor`].
+    Floor(Position),
 }
 
 impl Response {
@@ -131,7 +140,7 @@ impl Response {
             Self::Receipt(Receipt { commit_proof, .. })
             | Self::Balance(Balance { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
-            Self::Checkpoints(_) | Self::Sequences(_) | Self::Status(_) => None,
+            Self::Checkpoints { .. } | Self::Sequences(_) | Self::Status(_) | Self::Floor(_) => None,
         }
     }
 }

@@ -147,4 +147,6 @@ pub enum Milestone {
     FoundEvidence,
     /// Backfill has ended, and the node holds every entry and checkpoint since genesis.
     HistoryComplete,
+    /// The validator has met a signature of its own that is newer than its signing record, and has fallen silent.
+    FoundRollBack,
 }

@@ -27,7 +27,7 @@ use crate::ordering::{
 };
 use crate::outbox::{Outbox, stage};
 use crate::peers::{MAX_ROUND_TRIP, Participation, Peers, Prober, Strangers, Suspicion};
-use crate::queries::{Balances, OpenCall, Reads, Routed};
+use crate::queries::{Balances, Gate, GateInputs, GateKeeper, OpenCall, Reads, Routed};
 use crate::status_sources::StatusSources;
 use crate::sync::{
     Backfill, HistoryRequest, HistoryServer, Readiness, Repairs, Replay, Startup, StateSyncClient,
@@ -79,6 +79,7 @@ pub struct Replica {
     timing: Timing,
     lag: Lag,
     election: Election,
+    gate_keeper: GateKeeper,
     reads: Reads,
     balances: Balances,
 
@@ -146,6 +147,7 @@ impl Replica {
             timing: Timing::default(),
             lag: Lag::default(),
             election: Election::default(),
+            gate_keeper: GateKeeper::default(),
             reads: Reads::default(),
             balances: Balances::default(),
             peers: Peers::new(seeds),
@@ -263,6 +265,7 @@ impl Replica {
         // Requests and reads. What is forwarded now can share a packet with the vote above.
         self.answer_roll_call();
         self.attend_roll_call();
+        self.gate_keeper.update(self.gate_inputs());
         self.serve_new_calls();
         self.run_mempool();
         self.check_proposal_queue();
@@ -323,6 +326,7 @@ impl Replica {
 
     fn receive(&mut self, from: PublicKey, message: Message) {
         self.peers.on_message(&from, self.cx.now);
+        self.startup.on_message(&from);
         match message.epoch() {
             // Told where we are, the peer will ask for the checkpoint if it needs it.
             Some(epoch) if epoch < self.cx.epoch() => {
@@ -404,7 +408,8 @@ impl Replica {
             }
             Message::Pong(number, status) => self.on_pong(from, number, status),
             Message::Challenge { nonce, .. } => {
-                self.block_server.ask(flow(), from, BlockRequest::Report { nonce })
+                self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
+                self.epoch.view_timer.on_challenged(&self.cx, &from);
             }
             Message::Report { nonce, certificates, .. } => self.on_report(from, nonce, certificates)?,
 
@@ -668,6 +673,10 @@ impl Replica {
 
     fn explain(&mut self, call_id: CallId, connection: ConnectionId, id: RequestId, skip: Skip) {
         let routed = match CallError::for_skip(skip) {
+            // A stale ledger would decline, for good, a sender or a key that it has yet to hear of.
+            Some(error) if error.retry_after().is_none() && !self.gate().is_open() => {
+                Routed::Reply(Err(self.gate().why_not()))
+            }
             Some(error) => Routed::Reply(Err(error)),
             None => self.reads.find_receipt(call_id, connection, id, self.mode.executor()),
         };
@@ -881,6 +890,7 @@ impl Replica {
             proposal.header.justify = Qc::clone(known);
         }
         let proposal = proposal.verify(&self.cx.committee)?;
+        self.look_for_earlier_life(header.view, std::iter::once(leader));
         self.verify_qc(&header.justify)?;
         self.timing.on_header(at, header, self.safety.view(), self.cx.now);
         self.epoch.view_timer.on_header(header, self.cx.now);
@@ -1013,6 +1023,7 @@ impl Replica {
     }
 
     fn observe_qc(&mut self, qc: Verified<Qc>, source: Source) {
+        self.look_for_earlier_life(qc.vote_data.view, qc.quorum.signers());
         if Voter::is_news(&self.safety, &qc) {
             self.announce(&qc, source);
             self.election.on_qc(&self.cx, source, &self.peers);
@@ -1034,6 +1045,7 @@ impl Replica {
     }
 
     fn observe_tc(&mut self, tc: Verified<Tc>) {
+        self.look_for_earlier_life(tc.view, tc.timeouts.iter().map(|&(seat, ..)| seat));
         self.observe_qc(tc.high_qc(), Source::Carried);
         self.safety.observe_tc(tc);
         self.follow_view();
@@ -1073,6 +1085,7 @@ impl Replica {
     fn check_view_timeout(&mut self) {
         if self.readiness() == Readiness::Asking
             || self.safety.seat().is_none()
+            || self.safety.is_rolled_back()
             || self.epoch.handover.is_closing()
         {
             return;
@@ -1203,9 +1216,9 @@ impl Replica {
 
     // ---- Reads ----
 
-    fn serve_call(&mut self, call: OpenCall) {
+    fn serve_call(&mut self, call: OpenCall, gate: Gate) {
         let (call_id, readiness) = (call.id, self.readiness());
-        let routed = self.reads.route(&self.cx, call, self.mode.executor_mut(), readiness);
+        let routed = self.reads.route(&self.cx, call, self.mode.executor_mut(), readiness, gate);
         self.finish_call(call_id, routed);
     }
 
@@ -1220,14 +1233,16 @@ impl Replica {
     }
 
     fn serve_new_calls(&mut self) {
+        let gate = self.gate();
         for call in self.reads.take_new(&mut self.out) {
-            self.serve_call(call);
+            self.serve_call(call, gate);
         }
     }
 
     fn serve_postponed_calls(&mut self) {
-        for call in self.reads.take_postponed(self.readiness(), &mut self.out) {
-            self.serve_call(call);
+        let gate = self.gate();
+        for call in self.reads.take_postponed(self.readiness(), gate, &mut self.out) {
+            self.serve_call(call, gate);
         }
         self.reads.feed_disk(&mut self.out);
         self.out.wake_at(self.reads.deadline());
@@ -1236,7 +1251,7 @@ impl Replica {
     fn serve_balances(&mut self) {
         let batch =
             self.balances.take_batch(self.cx.now, self.mempool.rate_of_queue(self.cx.now), &mut self.out);
-        let (position, is_readable) = (self.mode.position(), self.readiness() == Readiness::Readable);
+        let (position, is_readable) = (self.mode.position(), self.gate().is_open());
         self.balances.prove(&self.cx, batch, position, is_readable, &mut self.out);
     }
 
@@ -1507,15 +1522,35 @@ impl Replica {
 
     fn start_up(&mut self) {
         let committed = self.epoch.tree.root().height;
-        if matches!(&self.mode, Mode::Live(executor) if executor.is_warm(self.cx.now)) {
+        if self.safety.is_rolled_back()
+            && !self.startup.may_have_signed_in(self.safety.high_qc().vote_data.view)
+        {
+            self.safety.end_roll_back();
+        }
+        // Once the close is committed, this committee's reports prove nothing: the next may have gone on without it.
+        let is_warm = matches!(&self.mode, Mode::Live(executor) if executor.is_warm(self.cx.now));
+        if is_warm && !self.epoch.handover.is_closing() && !self.safety.is_rolled_back() {
             self.startup.on_caught_up_to(committed);
         }
-        if self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out) {
+        if let Some(view) = self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out) {
+            self.safety.sit_out_through(view);
+            self.time_out();
+        } else if self.safety.is_sitting_out() && !self.safety.has_timed_out() {
             self.time_out();
         }
         if self.startup.resolve_doubt(committed) {
-            self.reads.mark_dirty();
             self.out.wake();
+        }
+    }
+
+    /// Verified signatures of `view` may show that this machine was rolled back.
+    fn look_for_earlier_life(&mut self, view: View, signers: impl Iterator<Item = SeatIndex>) {
+        if self.startup.may_have_signed_in(view)
+            && let Some(pledge) = self.safety.detect_roll_back(view, signers)
+        {
+            self.out.pledge(pledge);
+            self.startup.on_roll_back(&mut self.out.rng);
+            self.out.reached(Milestone::FoundRollBack);
         }
     }
 
@@ -1751,7 +1786,11 @@ impl Replica {
                 }
             }
             Requester::Client { call_id, .. } => {
-                self.on_read(call_id, (!page.is_empty()).then_some(Response::Checkpoints(page)));
+                let is_caught_up = self.gate().is_open();
+                self.on_read(
+                    call_id,
+                    (!page.is_empty()).then_some(Response::Checkpoints { page, is_caught_up }),
+                );
             }
         }
     }
@@ -1886,6 +1925,23 @@ impl Replica {
         }
         let readiness = self.startup.readiness(self.mode.is_live());
         if self.doubt().is_some() { readiness.min(Readiness::Writable) } else { readiness }
+    }
+
+    fn gate(&self) -> Gate {
+        self.gate_keeper.gate(self.gate_inputs())
+    }
+
+    fn gate_inputs(&self) -> GateInputs {
+        let term = self.epoch.view_timer.timeouts(&self.cx, &self.timing).term;
+        let term = term.max(Duration::from_millis(self.cx.tuning.term_ms));
+        GateInputs {
+            now: self.cx.now,
+            readiness: self.readiness(),
+            position: self.mode.position(),
+            committed_at: self.mode.executor().map(ExecutorHandle::committed_at).unwrap_or_default(),
+            known_position: ordering::committed_position(&self.cx, &self.safety),
+            turn: term.saturating_add(self.peer_timeout().saturating_mul(2)),
+        }
     }
 
     fn is_ready(&self) -> bool {
@@ -2030,8 +2086,8 @@ impl Replica {
             last_state_sync: self.last_state_sync.as_ref(),
             readiness: self.readiness(),
             is_whole: self.is_whole(),
-            is_stalled: self.is_stalled(),
             doubt: self.doubt(),
+            is_serving: self.gate().is_open() && !self.is_stalled(),
             held_requests: self.mempool.len(),
         };
         sources.status()

@@ -24,8 +24,9 @@ pub(crate) struct StatusSources<'a> {
     pub last_state_sync: Option<&'a StateSyncProgress>,
     pub readiness: Readiness,
     pub is_whole: bool,
-    pub is_stalled: bool,
     pub doubt: Option<epochal_protocol::TrustError>,
+    /// The read gate is open, and something has committed lately.
+    pub is_serving: bool,
     pub held_requests: usize,
 }
 
@@ -57,7 +58,7 @@ impl StatusSources<'_> {
             member: self.epoch.governance.own_requests.member(),
             role: self.role(),
             whole: self.is_whole,
-            ready: self.readiness == Readiness::Readable && !self.is_stalled,
+            ready: self.is_serving,
             trouble: check_version(cx)
                 .err()
                 .or(self.epoch.checkpoints.trouble().map(String::from))

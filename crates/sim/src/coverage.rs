@@ -17,6 +17,7 @@ const EXPECTED: &[&str] = &[
     "killed", "lost power", "everyone crashed", "stopped in mid-write", "stopped while recovering", "resigned",
     "disk filled", "paused", "slowed", "clock skewed",
     "data wiped", "keys lost", "old data restored", "old data and keys restored", "stopped on corruption",
+    "correct machine rolled back", "FoundRollBack",
     "keys corrupted", "burst of batches", "twinned", "block forged",
     "bare quorum, the rest Dead", "bare quorum, the rest Silent", "bare quorum, the rest Hostile",
     "asked to join", "asked to leave", "asked to change its stake", "early close called",

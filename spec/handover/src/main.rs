@@ -143,21 +143,34 @@ fn check_closing(cases: &mut Cases) {
 }
 
 fn check_restart(cases: &mut Cases) {
-    use restart::{Flaw::*, Restart, SIGNED_TWICE};
-    cases.check("restart", Restart { liar: true, flaw: None }, None);
-    for (flaw, failure) in [
-        (SendBeforeRecord, SIGNED_TWICE),
-        (OldRecord, SIGNED_TWICE),
-        (KeyWithoutRecord, SIGNED_TWICE),
-        (SitOut, STALL),
-        (BelieveClaims, STALL),
-        (NoProofOfEntry, STALL),
+    use restart::{FALSE_ALARM, Flaw::*, Restart, SIGNED_TWICE};
+    const PLAIN: Restart = Restart { liar: true, roll_back: false, all_answer: false, flaw: None };
+    const ROLLED_BACK: Restart = Restart { roll_back: true, all_answer: true, ..PLAIN };
+    cases.check("restart", PLAIN, None);
+    cases.check("restart, rolled back, with a liar", ROLLED_BACK, None);
+    cases.check(
+        "restart, rolled back, with a cut",
+        Restart { liar: false, all_answer: false, ..ROLLED_BACK },
+        None,
+    );
+    // The limit. With `NeverOwnReport` it shows that no rule gives both safety and progress here.
+    cases.check(
+        "restart, rolled back, with both",
+        Restart { all_answer: false, ..ROLLED_BACK },
+        Some(SIGNED_TWICE),
+    );
+    for (flaw, rules, failure) in [
+        (SendBeforeRecord, PLAIN, FALSE_ALARM),
+        (OneViewOnly, ROLLED_BACK, SIGNED_TWICE),
+        (OwnReportAtOnce, ROLLED_BACK, SIGNED_TWICE),
+        (NeverOwnReport, PLAIN, STALL),
+        (KeyWithoutRecord, PLAIN, SIGNED_TWICE),
+        (SitOut, PLAIN, STALL),
+        (BelieveClaims, PLAIN, STALL),
+        (NoProofOfEntry, PLAIN, STALL),
     ] {
-        let rules = Restart { liar: true, flaw: Some(flaw) };
-        cases.check(&format!("restart/{flaw:?}"), rules, Some(failure));
+        cases.check(&format!("restart/{flaw:?}"), Restart { flaw: Some(flaw), ..rules }, Some(failure));
     }
-    let honest = Restart { liar: false, flaw: Some(OldRecord) };
-    cases.check("restart/OldRecord, with no liar", honest, Some(SIGNED_TWICE));
 }
 
 fn check_history(cases: &mut Cases) {

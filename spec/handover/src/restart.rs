@@ -2,20 +2,29 @@
 //!
 //! Anyone may restart at any moment. Data does not appear, since no rule here reads it: restoring
 //! old data is one more restart. All must come to be in one view that none of them has given up.
+//!
+//! One validator may also have its whole machine rolled back, signing record included. It must not sign twice even then.
+//! Whether its timeouts can hide a QC is a question for `ordering.py` (`resume_no_raise`).
 
 use crate::explore::{Move, QUORUM, Rules};
 
 pub const SIGNED_TWICE: &str = "an honest validator signs twice in one view";
+pub const FALSE_ALARM: &str =
+    "a validator that was not rolled back could meet a signature of its own above its record";
 
 /// Faults stop when anyone enters this view.
 const CALM_VIEW: usize = 4;
-const LAST_VIEW: usize = CALM_VIEW + 2;
+const LAST_VIEW: usize = CALM_VIEW + 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
     SendBeforeRecord,
-    /// The record is restored with the data, or with the whole machine.
-    OldRecord,
+    /// A restarted validator sits out the view where it finds the committee, and not the next.
+    OneViewOnly,
+    /// Its own report counts at once, although every other seat would have answered.
+    OwnReportAtOnce,
+    /// Its own report never counts.
+    NeverOwnReport,
     /// A key whose record is gone is given an empty one.
     KeyWithoutRecord,
     /// In the view where it finds the committee, a restarted validator does not even time out.
@@ -43,14 +52,19 @@ pub struct Validator {
     stage: Stage,
     // In memory.
     waiting: bool,
-    // What it has ever signed, by view.
+    /// Whether it must also time out in the view after this one.
+    sits_out_next: bool,
+    // What has ever happened to it, and what it has signed, by view.
+    has_snapshot: bool,
+    rolled_back: bool,
     signatures: [u8; LAST_VIEW + 1],
     timeouts: [bool; LAST_VIEW + 1],
 }
 
 impl Validator {
     fn in_view(self, view: usize) -> Self {
-        Self { view, stage: Stage::Entered, ..self }
+        let entered = Self { view, stage: Stage::Entered, sits_out_next: false, ..self };
+        if self.sits_out_next && view == self.view + 1 { entered.timed_out() } else { entered }
     }
 
     fn signed(mut self) -> Self {
@@ -71,6 +85,10 @@ impl Validator {
 pub struct Restart {
     /// Whether the fourth seat is a liar's.
     pub liar: bool,
+    /// Whether one honest validator may have its signing record rolled back.
+    pub roll_back: bool,
+    /// Whether every seat answers a challenge before the wait for it runs out. A liar may answer with any view.
+    pub all_answer: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -80,10 +98,20 @@ impl Restart {
     }
 
     fn challenged(&self, v: Validator, view: usize) -> Validator {
-        let found = Validator { view, waiting: false, ..v };
+        let sits_out_next = self.flaw != Some(Flaw::OneViewOnly);
+        let found = Validator { view, waiting: false, sits_out_next, ..v };
         match self.flaw {
             Some(Flaw::SitOut) => Validator { stage: Stage::SittingOut, ..found },
             _ => found.timed_out(),
+        }
+    }
+
+    /// A validator counts its own report only after it has waited in vain for the others'.
+    fn counts_own_report(&self) -> bool {
+        match self.flaw {
+            Some(Flaw::OwnReportAtOnce) => true,
+            Some(Flaw::NeverOwnReport) => false,
+            _ => !self.all_answer,
         }
     }
 
@@ -95,9 +123,11 @@ impl Restart {
             let top = all.iter().map(|peer| peer.view).max();
             for view in v.view..=LAST_VIEW {
                 let below = all.iter().filter(|peer| peer.view <= view).count();
+                let below = below - usize::from(!self.counts_own_report());
                 let believed = self.opened(all, view) || self.flaw == Some(Flaw::BelieveClaims);
                 if believed && below + usize::from(self.liar) >= QUORUM {
-                    step("has its challenge answered", Some(view) == top, self.challenged(v, view));
+                    let is_sure = Some(view) == top && (self.all_answer || below >= QUORUM);
+                    step("has its challenge answered", is_sure, self.challenged(v, view));
                 }
             }
             return;
@@ -116,18 +146,22 @@ impl Restart {
                 step("signs in a later view, and loses power before recording it", false, next);
             }
         }
+        // What the others sign, and their restarts, are covered by the case without a roll-back.
+        if self.roll_back && !v.has_snapshot {
+            return;
+        }
         if v.stage == Stage::Entered {
             step("signs", false, v.signed());
         }
 
-        let restarted = Validator { waiting: true, ..v };
+        let restarted = Validator { waiting: true, sits_out_next: false, ..v };
         step("restarts", false, restarted);
-        match self.flaw {
-            Some(Flaw::OldRecord) if v.view > 1 => {
-                step("restarts with an old record", false, restarted.in_view(v.view - 1));
-            }
-            Some(Flaw::KeyWithoutRecord) => step("restarts with no record", false, restarted.in_view(1)),
-            _ => {}
+        let forgetful = Validator { rolled_back: true, ..restarted };
+        if v.has_snapshot && !v.rolled_back {
+            (1..=v.view).for_each(|view| step("restarts with an old record", false, forgetful.in_view(view)));
+        }
+        if self.flaw == Some(Flaw::KeyWithoutRecord) {
+            step("restarts with no record", false, forgetful.in_view(1));
         }
     }
 }
@@ -137,7 +171,10 @@ impl Rules for Restart {
     type State = Vec<Validator>;
 
     fn start(&self) -> Self::State {
-        vec![Validator::default().in_view(1); 4 - usize::from(self.liar)]
+        let mut all = vec![Validator::default().in_view(1); 4 - usize::from(self.liar)];
+        all[0].has_snapshot = self.roll_back;
+        all.sort_unstable();
+        all
     }
 
     fn moves(&self, all: &Self::State) -> Vec<Move<Self::State>> {
@@ -155,13 +192,21 @@ impl Rules for Restart {
         // During faults anyone may time out at once. Afterwards, timers outlast messages.
         let idle = !moves.iter().any(|step| step.fair) && !self.settled(all);
         for (index, v) in all.iter().enumerate().filter(|(_, v)| v.active()) {
-            moves.push(by(index, "times out", idle, v.timed_out()));
+            // A timer of an earlier view began earlier. Otherwise three of four could outrun the last for ever.
+            let is_oldest = all.iter().all(|peer| !peer.active() || peer.view >= v.view);
+            moves.push(by(index, "times out", idle && is_oldest, v.timed_out()));
         }
         moves.retain(|step| step.fair || stormy);
         moves
     }
 
     fn broken(&self, all: &Self::State) -> Option<&'static str> {
+        // A validator that meets such a signature falls silent, so none may exist without a roll-back.
+        let is_above_record =
+            |v: &Validator| (v.view + 1..=LAST_VIEW).any(|view| v.signatures[view] > 0 || v.timeouts[view]);
+        if all.iter().any(|v| !v.rolled_back && is_above_record(v)) {
+            return Some(FALSE_ALARM);
+        }
         all.iter().flat_map(|v| v.signatures).any(|count| count > 1).then_some(SIGNED_TWICE)
     }
 

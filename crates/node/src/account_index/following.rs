@@ -26,8 +26,10 @@ impl Index {
         let this = self.clone();
         let open = move || {
             let store = Arc::new(IndexStore::open(&this.folder)?);
-            let store = this.store.get_or_init(|| store).clone();
-            Indexer::open(store, network, &this.genesis, this.accounts_csv.as_deref())
+            let indexer = Indexer::open(store.clone(), network, &this.genesis, this.accounts_csv.as_deref())?;
+            // No sooner, since a store with half of genesis in it would pass for one at position 0.
+            this.store.get_or_init(|| store);
+            Ok::<_, IndexError>(indexer)
         };
         let mut indexer = spawn_blocking(open).await??;
         loop {

@@ -18,7 +18,7 @@ pub struct Index {
     pub(super) genesis: Genesis,
     /// The opening balances, if any.
     pub(super) accounts_csv: Option<PathBuf>,
-    /// Set once the store has been opened.
+    /// Set once the store has been opened, and holds all of genesis.
     pub(super) store: OnceLock<Arc<IndexStore>>,
     /// How far it has indexed the log, or `None` once it has failed.
     pub(super) reached: watch::Sender<Option<Position>>,

@@ -120,7 +120,7 @@ impl Indexer {
             && let Sender::Client(owner) = request.id().sender
         {
             known.insert(AccountId(number), (owner, 0));
-            batch.open(owner, AccountId(number));
+            batch.open(owner, AccountId(number), entry.position);
         }
         let (position, movements, mut rows) = (entry.position, entry.movements(), BTreeMap::new());
         for movement in &movements {

@@ -92,10 +92,11 @@ impl Index {
         limit: usize,
         min_position: Position,
     ) -> Option<Result<(Vec<AccountId>, Position), CallError>> {
-        self.read(caller, min_position, move |store, _| store.accounts(client, from, limit)).await
+        self.read(caller, min_position, move |store, through| store.accounts(client, from, through, limit))
+            .await
     }
 
-    /// Waits for the index to reach `min_position`, and reads the store on a thread of its own. Both `read` and the
+    /// Waits for the index to reach `min_position` and the read gate's floor, and reads the store on a thread of its own. Both `read` and the
     /// caller are told how far the index had read the log.
     async fn read<T: Send + 'static>(
         &self,
@@ -103,6 +104,14 @@ impl Index {
         min_position: Position,
         read: impl FnOnce(&IndexStore, Position) -> Result<T, IndexError> + Send + 'static,
     ) -> Option<Result<(T, Position), CallError>> {
+        self.position()?;
+        // The index shows balances and the absence of transfers, so it is served only when a balance would be, and only
+        // once it has come as far as the ledger had to.
+        let min_position = match caller.ask(Call::Floor).await.answer {
+            Ok(Response::Floor(floor)) => min_position.max(floor),
+            Ok(_) => unreachable!("an answer is of its call's kind"),
+            Err(problem) => return Some(Err(problem)),
+        };
         let mut reached = self.reached.subscribe();
         let caught_up = reached.wait_for(|reached| reached.is_none_or(|at| at >= min_position));
         _ = tokio::time::timeout(limits::STATEMENT_TIMEOUT, caught_up).await;
@@ -110,11 +119,6 @@ impl Index {
         let Some(store) = self.store.get().filter(|_| through >= min_position).cloned() else {
             return Some(Err(CallError::NotYet));
         };
-        // The index shows balances and the absence of transfers, so it is served only when a balance would be.
-        let balance = Call::Balance { account: AccountId(0), min_position: through };
-        if let Err(problem) = caller.ask(balance).await.answer {
-            return Some(Err(problem));
-        }
         let Ok(Ok(turn)) =
             tokio::time::timeout(limits::STATEMENT_TIMEOUT, self.readers.clone().acquire_owned()).await
         else {

@@ -17,7 +17,10 @@ use super::error::IndexError;
 use crate::limits;
 
 /// Its name changes with the layout, so that an index of another layout is refused.
-const TIP: &str = "tip 2";
+const TIP: &str = "tip 3";
+/// Under this key, which sorts after all others, every keyspace repeats the tip. The key-value store makes a keyspace anew
+/// if it has lost a file, and an index with one empty keyspace would otherwise answer wrongly and say nothing.
+const MARK: &[u8] = &[0xff; 128];
 
 /// An entry that moved an account's money, and the balance on either side of it.
 #[derive(Clone, Copy)]
@@ -39,7 +42,7 @@ pub struct IndexStore {
     words: Keyspace,
     by_account: Keyspace,
     by_reference: Keyspace,
-    /// Keys of a client and an account that it owns.
+    /// For a client and an account that it owns, the position at which that was opened.
     by_owner: Keyspace,
     /// For a client and a position, which of the client's accounts that entry names.
     feeds: Keyspace,
@@ -50,7 +53,7 @@ pub struct IndexStore {
 pub struct Batch {
     words: BTreeMap<(PageIndex, u16), [u8; 8]>,
     rows: BTreeMap<(AccountId, Option<Reference>, Position), Row>,
-    opened: Vec<(ClientId, AccountId)>,
+    opened: Vec<(ClientId, AccountId, Position)>,
     feeds: BTreeMap<(ClientId, Position), BTreeSet<AccountId>>,
 }
 
@@ -66,8 +69,8 @@ impl Batch {
     }
 
     /// Adds a new account to its owner's list.
-    pub fn open(&mut self, owner: ClientId, account: AccountId) {
-        self.opened.push((owner, account));
+    pub fn open(&mut self, owner: ClientId, account: AccountId, position: Position) {
+        self.opened.push((owner, account, position));
     }
 
     /// Adds to a client's feed that the entry at this position names one of its accounts.
@@ -77,8 +80,38 @@ impl Batch {
 }
 
 impl IndexStore {
-    /// Opens the store, or creates it.
+    /// Opens the store, or creates it. One whose keyspaces do not agree is emptied, to be worked out again from the log.
     pub fn open(folder: &Path) -> Result<Self, IndexError> {
+        let store = Self::open_as_found(folder)?;
+        if store.is_whole()? {
+            return Ok(store);
+        }
+        tracing::warn!(folder = %folder.display(), "a part of the index is missing, so it is built again");
+        drop(store);
+        // The folder itself may be a mount point.
+        for found in std::fs::read_dir(folder).map_err(fjall::Error::from)? {
+            let path = found.map_err(fjall::Error::from)?.path();
+            if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }
+                .map_err(fjall::Error::from)?;
+        }
+        Self::open_as_found(folder)
+    }
+
+    fn is_whole(&self) -> Result<bool, IndexError> {
+        let tip = self.head.get(TIP)?;
+        for keyspace in self.marked() {
+            if keyspace.get(MARK)? != tip {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn marked(&self) -> [&Keyspace; 6] {
+        [&self.genesis, &self.words, &self.by_account, &self.by_reference, &self.by_owner, &self.feeds]
+    }
+
+    fn open_as_found(folder: &Path) -> Result<Self, IndexError> {
         let builder = Database::builder(folder).cache_size(limits::STATEMENT_CACHE_BYTES as u64);
         let database = builder.worker_threads(1).open()?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
@@ -110,7 +143,7 @@ impl IndexStore {
         if let Some(first) = (index.0 * RECORDS_PER_PAGE).checked_sub(FIRST_ACCOUNT) {
             for (number, account) in (first..).zip(page.as_chunks().0.iter().map_while(Account::from_record))
             {
-                batch.insert(&self.by_owner, client_key(account.owner, number), []);
+                batch.insert(&self.by_owner, client_key(account.owner, number), codec::encode(&Position(0)));
             }
         }
         Ok(batch.commit()?)
@@ -126,13 +159,15 @@ impl IndexStore {
             let value = codec::encode(&(position, before, after));
             batch.insert(self.keyspace_of(reference), key(account, reference, position), value);
         }
-        for (owner, account) in opened {
-            batch.insert(&self.by_owner, client_key(owner, account.0), []);
+        for (owner, account, position) in opened {
+            batch.insert(&self.by_owner, client_key(owner, account.0), codec::encode(&position));
         }
         for ((owner, position), accounts) in feeds {
             batch.insert(&self.feeds, client_key(owner, position.0), codec::encode(&(position, accounts)));
         }
-        batch.insert(&self.head, TIP, codec::encode(tip));
+        let tip = codec::encode(tip);
+        self.marked().into_iter().for_each(|keyspace| batch.insert(keyspace, MARK, &tip[..]));
+        batch.insert(&self.head, TIP, tip);
         Ok(batch.commit()?)
     }
 
@@ -155,21 +190,26 @@ impl IndexStore {
         self.keyspace_of(reference).range(keys).take(limit).map(row).collect()
     }
 
-    /// The client's first `limit` accounts from a number on.
+    /// The client's first `limit` accounts from a number on, as of position `through`. The store may be further on.
     pub fn accounts(
         &self,
         client: ClientId,
         from: AccountId,
+        through: Position,
         limit: usize,
     ) -> Result<Vec<AccountId>, IndexError> {
-        let number = |found: fjall::Guard| {
-            Ok(AccountId(u64::from_be_bytes(*found.key()?.last_chunk().ok_or(IndexError::Unreadable)?)))
-        };
-        self.by_owner
-            .range(client_key(client, from.0)..=client_key(client, u64::MAX))
-            .take(limit)
-            .map(number)
-            .collect()
+        let mut accounts = Vec::new();
+        for found in
+            self.by_owner.range(client_key(client, from.0)..=client_key(client, u64::MAX)).take(limit)
+        {
+            let (key, opened) = found.into_inner()?;
+            // Numbers are given out in order, so all the rest were opened later too.
+            if codec::decode::<Position>(&opened).or(Err(IndexError::Unreadable))? > through {
+                break;
+            }
+            accounts.push(AccountId(u64::from_be_bytes(*key.last_chunk().ok_or(IndexError::Unreadable)?)));
+        }
+        Ok(accounts)
     }
 
     /// The first `limit` entries of the client's feed from a position on, each with the accounts that it names.
@@ -190,7 +230,7 @@ impl IndexStore {
     /// The hash of every page. It reads the whole state.
     pub fn page_hashes(&self) -> Result<BTreeMap<PageIndex, Hash>, IndexError> {
         let mut hashes = BTreeMap::new();
-        for found in self.genesis.iter().chain(self.words.iter()) {
+        for found in self.genesis.range(..MARK).chain(self.words.range(..MARK)) {
             let index =
                 PageIndex(u64::from_be_bytes(*found.key()?.first_chunk().ok_or(IndexError::Unreadable)?));
             if let Entry::Vacant(vacant) = hashes.entry(index) {
@@ -232,4 +272,54 @@ fn client_key(client: ClientId, number: u64) -> Vec<u8> {
 fn key(account: AccountId, reference: Option<Reference>, position: Position) -> Vec<u8> {
     let reference = reference.as_ref().map_or(&[][..], |reference| &reference.0);
     [&account.0.to_be_bytes(), reference, &position.0.to_be_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::log_tree::Frontier;
+    use epochal_protocol::{Epoch, LedgerHead, Time};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const OWNER: ClientId = ClientId(1);
+
+    /// Indexes the opening of an account, whose number is its position.
+    fn open_account(store: &IndexStore, number: u64) {
+        let (mut batch, position) = (Batch::default(), Position(number));
+        batch.open(OWNER, AccountId(number), position);
+        let ledger_head = LedgerHead {
+            epoch: Epoch(1),
+            position,
+            time: Time(1),
+            log_root: Hash::ZERO,
+            state_root: Hash::ZERO,
+            effects_hash: Hash::ZERO,
+        };
+        store.write(batch, &Tip { ledger_head, frontier: Frontier::default() }).unwrap();
+    }
+
+    #[test]
+    fn a_list_of_accounts_is_that_of_its_position_though_the_store_is_further_on() {
+        let folder = TempDir::new().unwrap();
+        let store = IndexStore::open(folder.path()).unwrap();
+        [3, 5].into_iter().for_each(|number| open_account(&store, number));
+        let listed = |through| store.accounts(OWNER, AccountId(0), Position(through), 10).unwrap().len();
+        assert_eq!([2, 3, 4, 5].map(listed), [0, 1, 1, 2]);
+    }
+
+    #[test]
+    fn a_store_that_has_lost_any_keyspace_starts_again_and_a_whole_one_does_not() {
+        for lost in 0..=7 {
+            let folder = TempDir::new().unwrap();
+            open_account(&IndexStore::open(folder.path()).unwrap(), 3);
+            if lost > 0 {
+                std::fs::remove_file(folder.path().join(format!("keyspaces/{lost}/current"))).unwrap();
+            }
+            let store = IndexStore::open(folder.path()).unwrap();
+            let listed = store.accounts(OWNER, AccountId(0), Position(3), 10).unwrap().len();
+            let expected = if lost == 0 { (true, 1) } else { (false, 0) };
+            assert_eq!((store.tip().unwrap().is_some(), listed), expected, "without keyspace {lost}");
+        }
+    }
 }

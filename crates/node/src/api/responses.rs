@@ -114,7 +114,7 @@ pub fn statement(
 
 /// The response to a read of checkpoints.
 pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
-    let Ok(Response::Checkpoints(page)) = &reply.answer else { return unanswered(reply) };
+    let Ok(Response::Checkpoints { page, is_caught_up }) = &reply.answer else { return unanswered(reply) };
     let mut bytes = 0;
     let encoded = page.iter().map(codec::encode).take_while(|checkpoint| {
         let is_first = bytes == 0;
@@ -122,7 +122,8 @@ pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
         is_first || bytes <= limits::PAGE_BYTES
     });
     let checkpoints = encoded.map(Into::into).collect();
-    CheckpointsResponse { epoch: reply.epoch.0, position: reply.position.0, problem: None, checkpoints }
+    let (epoch, position) = (reply.epoch.0, reply.position.0);
+    CheckpointsResponse { epoch, position, problem: None, checkpoints, caught_up: *is_caught_up }
 }
 
 /// The response to a read of a sender's sequence numbers.

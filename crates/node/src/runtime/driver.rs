@@ -161,6 +161,10 @@ fn log(milestone: Milestone) {
         Milestone::Answered => info!("answered the roll call with a fresh voting key"),
         Milestone::EnteredEpoch(epoch) => info!(epoch = epoch.0, "entered an epoch"),
         Milestone::FoundEvidence => warn!("found evidence that a validator signed twice"),
+        Milestone::FoundRollBack => warn!(
+            "this node's voting key has signed more than its signing record knows of, so `keys/` was restored or copied; \
+             it signs nothing until a quorum of the others has gone on without it"
+        ),
         Milestone::HistoryComplete => info!("holds the whole history"),
         Milestone::Committed(position) => trace!(position = position.0, "committed"),
         _ => debug!(?milestone),

@@ -27,6 +27,8 @@ pub(crate) struct BlockFetcher {
     fetch: Option<Fetch>,
     /// The other blocks that have been asked for. No two of the same peer, which keeps only our latest request.
     ahead: BTreeMap<BlockRef, Ahead>,
+    /// Who had not answered when we turned to another block, and since when. Their silence must still count against them.
+    abandoned: BTreeMap<PublicKey, Time>,
 }
 
 #[derive(Debug)]
@@ -97,10 +99,13 @@ impl BlockFetcher {
         let first_seen = arrival_times.map_or(cx.now, |(first_seen, _)| first_seen);
         let mut fetch = match self.fetch.take() {
             Some(fetch) if fetch.block == missing => fetch,
-            earlier if is_withheld(safety, earlier.as_ref(), missing, arrival_times.is_some()) => {
-                Fetch::new(missing, first_seen)
+            earlier => {
+                if let Some((peer, since)) = earlier.as_ref().and_then(|fetch| fetch.asked) {
+                    self.abandoned.entry(peer).or_insert(since);
+                }
+                let is_withheld = is_withheld(safety, earlier.as_ref(), missing, arrival_times.is_some());
+                Fetch::new(missing, if is_withheld { first_seen } else { first_seen + interval })
             }
-            _ => Fetch::new(missing, first_seen + interval),
         };
         if let Some((_, last_shard)) = arrival_times {
             let latest = first_seen + 3 * (SERVICE_TIME + cx.round_trip + qc_latency);
@@ -124,6 +129,11 @@ impl BlockFetcher {
     ) {
         let Some(fetch) = &mut self.fetch else { return };
         if let Some((silent, since)) = fetch.asked.take() {
+            peers.on_not_served(Service::Blocks, &silent, cx.now - since);
+        }
+        for (silent, since) in
+            self.abandoned.extract_if(.., |_, since| cx.now - *since > SERVICE_TIME + cx.round_trip)
+        {
             peers.on_not_served(Service::Blocks, &silent, cx.now - since);
         }
         fetch.certified = safety.high_qc().vote_data.block.height;
@@ -175,6 +185,7 @@ impl BlockFetcher {
 
     /// A whole block has come. If it answers our request, its sender is credited with it.
     pub fn on_block(&mut self, cx: &Context, from: PublicKey, block: BlockRef, peers: &mut Peers) {
+        self.abandoned.remove(&from);
         if let Some(fetch) = &mut self.fetch
             && fetch.block == block
             && let Some((_, since)) = fetch.asked.take_if(|(asked, _)| *asked == from)

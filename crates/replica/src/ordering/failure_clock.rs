@@ -5,7 +5,7 @@
 //! with the first good view.
 //!
 //! Byzantine leaders can have good views while all honest ones fail. So each leader stops the clock only once, until a
-//! blocking set has done so.
+//! blocking set has done so. A validator that starts may be what the quorum lacked, and stops it on the same terms.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,12 +14,15 @@ use epochal_protocol::{Committee, SeatIndex};
 
 /// After an hour the allowance is 3.5 s, which is about where the pacemaker's back-off ends.
 const SLOWNESS: u32 = 1024;
+/// A shorter allowance is within the ordinary timeouts.
+const WORTH_A_TURN: Duration = Duration::from_millis(250);
 
 /// The time of the views since the clock was last reset.
 #[derive(Debug, Default)]
 pub(crate) struct FailureClock {
     elapsed: Duration,
     have_reset: BTreeSet<SeatIndex>,
+    have_started: BTreeSet<SeatIndex>,
 }
 
 impl FailureClock {
@@ -29,11 +32,16 @@ impl FailureClock {
 
     /// The `last` block of this leader has been certified.
     pub fn on_handed_over(&mut self, committee: &Committee, leader: SeatIndex) {
-        if self.have_reset.insert(leader) {
+        if take_turn(&mut self.have_reset, committee, leader) {
             self.elapsed = Duration::ZERO;
         }
-        if committee.weigh(self.have_reset.iter().copied()) >= committee.blocking() {
-            self.have_reset.clear();
+    }
+
+    /// This validator has just started. The views that it sits out must fail if it is needed, so they should be short.
+    pub fn on_started(&mut self, committee: &Committee, seat: SeatIndex) {
+        // While all is well there is nothing to reset, and a turn would be wasted.
+        if self.allowance() >= WORTH_A_TURN && take_turn(&mut self.have_started, committee, seat) {
+            self.elapsed = Duration::ZERO;
         }
     }
 
@@ -41,6 +49,15 @@ impl FailureClock {
     pub fn allowance(&self) -> Duration {
         self.elapsed / SLOWNESS
     }
+}
+
+/// True once for each seat, and again only after a blocking set has had its turn.
+fn take_turn(taken: &mut BTreeSet<SeatIndex>, committee: &Committee, seat: SeatIndex) -> bool {
+    let is_first = taken.insert(seat);
+    if committee.weigh(taken.iter().copied()) >= committee.blocking() {
+        taken.clear();
+    }
+    is_first
 }
 
 #[cfg(test)]

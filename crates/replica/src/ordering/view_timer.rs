@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_consensus::{Pacemaker, Timeouts};
-use epochal_protocol::{Header, Invalid, Qc, Tc, Time, Timeout, Verified, View};
+use epochal_protocol::{Header, Invalid, PublicKey, Qc, Tc, Time, Timeout, Verified, View};
 
 use super::failure_clock::FailureClock;
 use super::timing::{Demand, Timing};
@@ -177,6 +177,13 @@ impl ViewTimer {
     /// The `last` block of this view was certified before we had timed out.
     pub fn on_handed_over(&mut self, cx: &Context, view: View) {
         self.failures.on_handed_over(&cx.committee, cx.committee.leader(view));
+    }
+
+    /// A peer has challenged us, as it does when it starts.
+    pub fn on_challenged(&mut self, cx: &Context, peer: &PublicKey) {
+        if let Some(seat) = cx.committee.seat_of(peer) {
+            self.failures.on_started(&cx.committee, seat);
+        }
     }
 
     /// The high QC has risen, in this view or a later one.

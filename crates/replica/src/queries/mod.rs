@@ -1,7 +1,9 @@
 //! Answering clients' reads. Every answer is proved under the commit proof of the committed ledger.
 
 mod balances;
+mod gate;
 mod reads;
 
 pub(crate) use balances::Balances;
+pub(crate) use gate::{Gate, GateInputs, GateKeeper};
 pub(crate) use reads::{OpenCall, Reads, Routed};

@@ -1,17 +1,17 @@
 //! Decides for each call whether it can be answered now, must wait a moment, or must be told to retry.
 //!
 //! Receipts and log entries never change, so they are served whenever there is a commit proof to prove them with. Any
-//! other answer could be out of date, and waits until the node is readable and has reached the client's position.
+//! other answer could be out of date, and waits until the [`Gate`] is open and the node has reached the client's position.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_flow::Queue;
 use epochal_protocol::meter::{self, Usage};
-use epochal_protocol::{CertifiedCheckpoint, CommitProof, Epoch, Position, Request, RequestId, Time};
+use epochal_protocol::{CommitProof, Epoch, Position, Request, RequestId, Time};
 
 use super::balances::BalanceQuery;
+use super::gate::Gate;
 use crate::call::ByConnection;
 use crate::context::Context;
 use crate::execution::ExecutorHandle;
@@ -31,6 +31,8 @@ pub(crate) struct Reads {
     postponed: VecDeque<OpenCall>,
     /// Something has changed that may let them be answered.
     is_dirty: bool,
+    /// How things stood when they were last tried.
+    tried_under: Option<(Readiness, Gate)>,
     /// Tasks that wait for their turn at the disk, each with how far it needs the log to be written. Credit bounds them.
     for_disk: ByConnection<VecDeque<(Position, Task)>>,
     with_disk: usize,
@@ -87,13 +89,20 @@ impl Reads {
         calls
     }
 
-    /// The ledger has moved, or has become readable.
+    /// The ledger has moved, or a page has come.
     pub fn mark_dirty(&mut self) {
         self.is_dirty = true;
     }
 
     /// The postponed calls, if it is time to [route](Self::route) them again.
-    pub fn take_postponed(&mut self, readiness: Readiness, out: &mut Outbox) -> VecDeque<OpenCall> {
+    pub fn take_postponed(
+        &mut self,
+        readiness: Readiness,
+        gate: Gate,
+        out: &mut Outbox,
+    ) -> VecDeque<OpenCall> {
+        self.is_dirty |=
+            self.tried_under.replace((readiness, gate)).is_some_and(|was| was != (readiness, gate));
         let has_expired = self.postponed.front().is_some_and(|call| out.poll(call.give_up_at));
         if has_expired || (readiness >= Readiness::Writable && std::mem::take(&mut self.is_dirty)) {
             return std::mem::take(&mut self.postponed);
@@ -112,21 +121,22 @@ impl Reads {
         open: OpenCall,
         executor: Option<&mut ExecutorHandle>,
         readiness: Readiness,
+        gate: Gate,
     ) -> Routed {
         let (call_id, connection) = (open.id, open.connection);
         let min_position = match open.call {
             Call::Status => return Routed::Status,
-            Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from),
+            Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from, gate),
             Call::Balance { min_position, .. } => min_position,
             Call::Receipt { min_position, .. } | Call::Sequences { min_position, .. } => min_position,
-            Call::Submit(..) | Call::Log { .. } => Position(0),
+            Call::Submit(..) | Call::Log { .. } | Call::Floor => Position(0),
         };
-        let Some(executor) = executor else { return Routed::Reply(Err(why_not(readiness))) };
+        let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
         let Some(commit_proof) = current_proof(cx, executor) else {
-            return self.postpone(cx, open, readiness);
+            return self.postpone(cx, open, gate);
         };
         let position = executor.position();
-        let is_fresh = readiness == Readiness::Readable && position >= min_position;
+        let is_fresh = gate.is_open() && position >= min_position;
         // A call that needs a page which the directory lacks is postponed until that has come.
         let directory = executor.directory();
         match open.call {
@@ -140,7 +150,7 @@ impl Reads {
             Call::Receipt { id, .. } => match directory.is_used(id) {
                 Some(true) => self.find_receipt(call_id, connection, id, Some(executor)),
                 Some(false) if is_fresh => Routed::Reply(Err(CallError::NotFound)),
-                _ => self.postpone(cx, open, readiness),
+                _ => self.postpone(cx, open, gate),
             },
             Call::Log { from: Position(0), .. } => {
                 Routed::Reply(Err(CallError::Malformed("positions begin at 1")))
@@ -161,17 +171,20 @@ impl Reads {
                 Some(sequences) => {
                     Routed::Reply(sequences.map(Response::Sequences).ok_or(CallError::UnknownSender))
                 }
-                None => self.postpone(cx, open, readiness),
+                None => self.postpone(cx, open, gate),
             },
-            _ => self.postpone(cx, open, readiness),
+            Call::Floor => match gate {
+                Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
+                Gate::Shut(_) => self.postpone(cx, open, gate),
+            },
+            _ => self.postpone(cx, open, gate),
         }
     }
 
-    fn postpone(&mut self, cx: &Context, open: OpenCall, readiness: Readiness) -> Routed {
+    fn postpone(&mut self, cx: &Context, open: OpenCall, gate: Gate) -> Routed {
         if cx.now >= open.give_up_at || self.postponed.len() >= limits::WAITING_READS {
-            return Routed::Reply(Err(why_not(readiness)));
+            return Routed::Reply(Err(gate.why_not()));
         }
-        self.is_dirty |= readiness < Readiness::Writable;
         self.postponed.push_back(open);
         Routed::Waiting
     }
@@ -196,19 +209,23 @@ impl Reads {
         )
     }
 
-    /// The latest comes from memory.
+    /// The latest comes from memory. Checkpoints pass a shut gate, since trust must be renewable without a quorum. That
+    /// there is none does not.
     fn read_checkpoints(
         &mut self,
         cx: &Context,
         call_id: CallId,
         connection: ConnectionId,
         from: Epoch,
+        gate: Gate,
     ) -> Routed {
         let latest = cx.checkpoint.checkpoint.epoch();
+        if from > latest && !gate.is_open() {
+            return Routed::Reply(Err(gate.why_not()));
+        }
         if from >= latest {
-            let checkpoints: Option<Arc<CertifiedCheckpoint>> =
-                (from == latest).then(|| cx.checkpoint.clone());
-            return Routed::Reply(Ok(Response::Checkpoints(checkpoints.into_iter().collect())));
+            let page = (from == latest).then(|| cx.checkpoint.clone()).into_iter().collect();
+            return Routed::Reply(Ok(Response::Checkpoints { page, is_caught_up: gate.is_open() }));
         }
         let requester = Requester::Client { call_id, commit_proof: None };
         self.read(
@@ -242,14 +259,6 @@ impl Reads {
     }
 }
 
-fn why_not(readiness: Readiness) -> CallError {
-    match readiness {
-        Readiness::Asking => CallError::NoQuorum,
-        Readiness::CatchingUp | Readiness::Writable => CallError::CatchingUp,
-        Readiness::Readable => CallError::NotYet,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -272,20 +281,35 @@ mod tests {
     #[test]
     fn a_postponed_call_is_tried_again_when_the_ledger_moves_and_is_told_to_retry_in_the_end() {
         let (mut fixture, mut reads) = (Fixture::new(), Reads::default());
-        let readiness = Readiness::Readable;
-        reads.postpone(&fixture.cx, open(&fixture, 0, Call::Status), readiness);
-        assert!(reads.take_postponed(readiness, &mut fixture.out).is_empty());
+        let (readiness, gate) = (Readiness::Readable, Gate::Open { floor: Position(0) });
+        reads.postpone(&fixture.cx, open(&fixture, 0, Call::Status), gate);
+        assert!(reads.take_postponed(readiness, gate, &mut fixture.out).is_empty());
         reads.mark_dirty();
         fixture.advance(MAX_POSTPONEMENT - millis(1));
-        let call = reads.take_postponed(readiness, &mut fixture.out).pop_front().unwrap();
-        assert!(matches!(reads.postpone(&fixture.cx, call, readiness), Routed::Waiting));
+        let call = reads.take_postponed(readiness, gate, &mut fixture.out).pop_front().unwrap();
+        assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Waiting));
 
         fixture.advance(millis(1));
-        let call = reads.take_postponed(readiness, &mut fixture.out).pop_front().unwrap();
-        assert!(matches!(
-            reads.postpone(&fixture.cx, call, readiness),
-            Routed::Reply(Err(CallError::NotYet))
-        ));
+        let call = reads.take_postponed(readiness, gate, &mut fixture.out).pop_front().unwrap();
+        assert!(matches!(reads.postpone(&fixture.cx, call, gate), Routed::Reply(Err(CallError::NotYet))));
+    }
+
+    #[test]
+    fn a_node_that_has_not_caught_up_serves_its_checkpoints_and_does_not_say_that_there_are_no_more() {
+        let (fixture, mut reads) = (Fixture::new(), Reads::default());
+        let mut ask = |from, gate| {
+            let call = open(&fixture, 0, Call::Checkpoints { from: Epoch(from) });
+            match reads.route(&fixture.cx, call, None, Readiness::CatchingUp, gate) {
+                Routed::Reply(Ok(Response::Checkpoints { page, is_caught_up })) => {
+                    Ok((page.len(), is_caught_up))
+                }
+                Routed::Reply(Err(why)) => Err(why),
+                other => panic!("{other:?}"),
+            }
+        };
+        let (open, shut) = (Gate::Open { floor: Position(0) }, Gate::Shut(CallError::CatchingUp));
+        assert_eq!([ask(0, shut), ask(1, shut)], [Ok((1, false)), Err(CallError::CatchingUp)]);
+        assert_eq!([ask(0, open), ask(1, open)], [Ok((1, true)), Ok((0, true))]);
     }
 
     #[test]
@@ -294,9 +318,9 @@ mod tests {
         fixture.enter_next_epoch();
         let mut ask = |from| {
             let call = open(&fixture, 0, Call::Checkpoints { from: Epoch(from) });
-            reads.route(&fixture.cx, call, None, Readiness::Asking)
+            reads.route(&fixture.cx, call, None, Readiness::Asking, Gate::Shut(CallError::NoQuorum))
         };
-        assert!(matches!(ask(1), Routed::Reply(Ok(Response::Checkpoints(page))) if page.len() == 1));
+        assert!(matches!(ask(1), Routed::Reply(Ok(Response::Checkpoints { page, .. })) if page.len() == 1));
         (0..2 * limits::DISK_READS).for_each(|_| assert!(matches!(ask(0), Routed::Waiting)));
         reads.feed_disk(&mut fixture.out);
         assert_eq!(fixture.out.take_actions().len(), limits::DISK_READS);

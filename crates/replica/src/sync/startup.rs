@@ -1,9 +1,13 @@
 //! A node cannot tell by itself that its disk is old. So on every start it asks a quorum what they can prove, and catches
 //! up with that before it votes or answers.
 //!
+//! Its signing record may be as old as its data, if the whole machine was rolled back. So it asks a quorum of the *others*
+//! if it can. They have an honest member in common with any quorum that its earlier life signed with, and so are at most
+//! one view behind that life. It sits out their view and the next.
+//!
 //! ```text
 //!              a quorum has reported;              all that they proved              their high QC
-//!              time out in their view              is committed                      is committed too
+//!              sit out their view and the next     is committed                      is committed too
 //!   Asking  ───────────────────────▶  CatchingUp  ──────────────────▶  Writable  ──────────────────▶  Readable
 //!      ▲                                                               vote, and take                 serve balances
 //!      └── a new epoch, unless the node was awake and made its         requests
@@ -14,7 +18,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_consensus::Safety;
-use epochal_protocol::{Height, PublicKey, SeatIndex, SeededRng, Time, VotingKey};
+use epochal_protocol::{Epoch, Height, PublicKey, SeatIndex, SeededRng, Time, View, VotingKey};
 use rand::Rng;
 
 use crate::context::Context;
@@ -23,6 +27,9 @@ use crate::peers::Peers;
 use crate::{Message, Milestone};
 
 const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
+/// How long a node whose own report would complete a quorum waits for others instead. It cannot wait for ever, since
+/// they may be dead, and a bare quorum must commit.
+const WAIT_FOR_OTHERS: Duration = Duration::from_secs(6);
 
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +52,10 @@ pub(crate) struct Startup {
     in_doubt: Option<Height>,
     /// The newest voting key made since this start. No earlier life of this node can have signed with it.
     fresh_key: Option<VotingKey>,
+    /// The last view of this epoch in which an earlier life can have signed, as far as the reports have shown.
+    earlier_life: View,
+    /// The validators that were waited for in vain, and have sent nothing since. A new epoch does not wait for them again.
+    absent: BTreeSet<PublicKey>,
 }
 
 #[derive(Debug)]
@@ -53,6 +64,9 @@ enum Stage {
         nonce: u64,
         reported: BTreeSet<SeatIndex>,
         next_challenge: Time,
+        /// When its own report will count. The wait begins only once that would make a quorum, so that a node which
+        /// was cut off when it started does not settle for the first to answer.
+        own_counts_at: Option<Time>,
     },
     /// A quorum has proved that this height is committed.
     CatchingUp(Height),
@@ -61,13 +75,24 @@ enum Stage {
 
 impl Stage {
     fn asking(rng: &mut SeededRng) -> Self {
-        Self::Asking { nonce: rng.next_u64(), reported: BTreeSet::new(), next_challenge: Time(0) }
+        Self::Asking {
+            nonce: rng.next_u64(),
+            reported: BTreeSet::new(),
+            next_challenge: Time(0),
+            own_counts_at: None,
+        }
     }
 }
 
 impl Startup {
     pub fn new(rng: &mut SeededRng) -> Self {
-        Self { stage: Stage::asking(rng), in_doubt: None, fresh_key: None }
+        Self {
+            stage: Stage::asking(rng),
+            in_doubt: None,
+            fresh_key: None,
+            earlier_life: View(0),
+            absent: BTreeSet::new(),
+        }
     }
 
     /// A node whose ledger is not live is at best catching up.
@@ -93,7 +118,7 @@ impl Startup {
     /// In a new epoch, only a node that was awake and has no older key to sign with may skip the challenge.
     pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety, rng: &mut SeededRng) {
         let key = safety.seat().map(|seat| cx.committee[seat].voting_key);
-        self.in_doubt = None;
+        (self.in_doubt, self.earlier_life) = (None, View(0));
         if !matches!(self.stage, Stage::Awake) || key.is_some_and(|key| Some(key) != self.fresh_key) {
             self.stage = Stage::asking(rng);
         }
@@ -111,26 +136,70 @@ impl Startup {
     pub fn on_report(&mut self, cx: &Context, from: &PublicKey, nonce: u64) {
         if let Stage::Asking { nonce: asked, reported, .. } = &mut self.stage
             && *asked == nonce
+            && *from != cx.me
         {
             reported.extend(cx.committee.seat_of(from));
         }
     }
 
-    /// Returns true when a quorum has just reported. The caller must then time out: an earlier life of this node may have
-    /// voted in the present view, and lost the record of it.
-    pub fn poll_quorum(&mut self, cx: &Context, safety: &Safety, peers: &Peers, out: &mut Outbox) -> bool {
-        let Stage::Asking { reported, next_challenge, .. } = &mut self.stage else { return false };
-        reported.extend(cx.committee.seat_of(&cx.me));
-        let has_quorum = cx.committee.weigh(reported.iter().copied()) >= cx.committee.quorum();
+    pub fn on_message(&mut self, from: &PublicKey) {
+        self.absent.remove(from);
+    }
+
+    /// The signing record has turned out to be old. Whatever this node concluded from its own report is void.
+    pub fn on_roll_back(&mut self, rng: &mut SeededRng) {
+        if !matches!(self.stage, Stage::Asking { .. }) {
+            self.stage = Stage::asking(rng);
+        }
+    }
+
+    /// Whether an earlier life of this node can have signed in this view.
+    pub fn may_have_signed_in(&self, view: View) -> bool {
+        matches!(self.stage, Stage::Asking { .. }) || view <= self.earlier_life
+    }
+
+    /// When a quorum has just reported, returns the last view that this node must sit out.
+    pub fn poll_quorum(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        peers: &Peers,
+        out: &mut Outbox,
+    ) -> Option<View> {
+        let Stage::Asking { reported, next_challenge, own_counts_at, .. } = &mut self.stage else {
+            return None;
+        };
+        let others = cx.committee.weigh(reported.iter().copied());
+        let with_own = others + cx.committee.weigh(cx.committee.seat_of(&cx.me));
+        let is_sure = others >= cx.committee.quorum();
+        let missing = || {
+            let seats = cx.committee.indices().filter(|seat| !reported.contains(seat));
+            seats.map(|seat| cx.committee[seat].node_key).filter(|peer| *peer != cx.me)
+        };
+        let has_quorum = is_sure
+            || (with_own >= cx.committee.quorum()
+                && !safety.is_rolled_back()
+                && (missing().all(|peer| self.absent.contains(&peer))
+                    || out.poll(*own_counts_at.get_or_insert(cx.now + WAIT_FOR_OTHERS))));
         if has_quorum {
+            // At genesis every founder starts, and none has had an earlier life.
+            let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1));
+            let sits_out_through = if is_founding { safety.view() } else { safety.view().next() };
+            if !is_sure {
+                self.absent = missing().collect();
+            }
+            self.earlier_life =
+                if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
             self.stage = Stage::CatchingUp(safety.committed_height());
             self.in_doubt = Some(safety.high_qc().vote_data.block.height);
             out.reached(Milestone::Recovered);
             out.wake();
-        } else if out.poll_every(CHALLENGE_PERIOD, next_challenge) {
+            return Some(sits_out_through);
+        }
+        if out.poll_every(CHALLENGE_PERIOD, next_challenge) {
             self.challenge(cx, peers.connected_seats(cx), out);
         }
-        has_quorum
+        None
     }
 
     /// The ledger is live and warm, and has committed this far.
@@ -170,14 +239,14 @@ mod tests {
 
         fn awake() -> Self {
             let mut scene = Self::new(&[1; 4]);
-            assert!(scene.has_quorum_with(&[1, 2]));
+            assert!(scene.has_quorum_with(&[1, 2, 3]));
             scene.startup.on_caught_up_to(Height(0));
             scene
         }
 
         fn poll(&mut self) -> bool {
             let Fixture { cx, safety, peers, out, .. } = &mut self.fixture;
-            self.startup.poll_quorum(cx, safety, peers, out)
+            self.startup.poll_quorum(cx, safety, peers, out).is_some()
         }
 
         fn challenged(&mut self) -> (BTreeSet<PublicKey>, u64) {
@@ -202,14 +271,48 @@ mod tests {
     }
 
     #[test]
-    fn a_quorum_of_the_stake_must_report_and_our_own_counts() {
+    fn a_quorum_of_the_stake_must_report_and_our_own_counts_only_after_a_wait() {
         let mut scene = Scene::new(&[2, 1, 1, 3]);
         assert!(!scene.has_quorum_with(&[1, 2, 2, 9]));
+        scene.fixture.advance(10 * WAIT_FOR_OTHERS);
+        assert!(!scene.poll());
         assert_eq!(scene.startup.readiness(true), Readiness::Asking);
 
+        // Time spent without even a bare quorum is no part of the wait.
         let mut scene = Scene::new(&[2, 1, 1, 3]);
-        assert!(scene.has_quorum_with(&[3]));
+        scene.fixture.advance(10 * WAIT_FOR_OTHERS);
+        assert!(!scene.has_quorum_with(&[3]));
+        scene.fixture.advance(WAIT_FOR_OTHERS - Duration::from_millis(1));
+        assert!(!scene.poll());
+        scene.fixture.advance(Duration::from_millis(1));
+        assert!(scene.poll());
         assert!(!scene.poll(), "the node times out only once");
+    }
+
+    #[test]
+    fn a_new_epoch_waits_again_only_for_those_who_have_been_heard_since() {
+        for is_heard in [false, true] {
+            let mut scene = Scene::new(&[1; 4]);
+            scene.has_quorum_with(&[1, 2]);
+            scene.fixture.advance(WAIT_FOR_OTHERS);
+            assert!(scene.poll());
+            if is_heard {
+                scene.startup.on_message(&node(3));
+            }
+            scene.fixture.enter_next_epoch();
+            scene.startup.begin_epoch(&scene.fixture.cx, &scene.fixture.safety, &mut scene.fixture.out.rng);
+            scene.fixture.sent();
+            scene.poll();
+            (_, scene.nonce) = scene.challenged();
+            assert_eq!(scene.has_quorum_with(&[1, 2]), !is_heard);
+        }
+    }
+
+    #[test]
+    fn nobody_waits_once_a_quorum_of_others_or_every_seat_has_reported() {
+        assert!(Scene::new(&[1; 7]).has_quorum_with(&[1, 2, 3, 4, 5]));
+        assert!(!Scene::new(&[7, 1, 1]).has_quorum_with(&[1]));
+        assert!(Scene::new(&[7, 1, 1]).has_quorum_with(&[1, 2]));
     }
 
     #[test]
@@ -237,7 +340,7 @@ mod tests {
         let second = fixture.block(1, first.header().reference(), &fixture.root_qc());
         fixture.safety.observe_qc(&fixture.commit_qc(&first));
         fixture.safety.observe_qc(&fixture.qc(&second));
-        assert!(scene.has_quorum_with(&[1, 2]));
+        assert!(scene.has_quorum_with(&[1, 2, 3]));
 
         let readiness = [0, 1, 2].map(|committed| {
             scene.startup.on_caught_up_to(Height(committed));
@@ -261,7 +364,7 @@ mod tests {
         assert_eq!(Scene::awake().readiness_in_next_epoch(), Readiness::Asking);
 
         let mut catching_up = Scene::new(&[1; 4]);
-        assert!(catching_up.has_quorum_with(&[1, 2]));
+        assert!(catching_up.has_quorum_with(&[1, 2, 3]));
         assert_eq!(with_key(catching_up, seated), Readiness::Asking);
     }
 }

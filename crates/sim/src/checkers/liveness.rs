@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use epochal_byzantine::Lie as Attack;
+
 use crate::{Crash, FaultPhase, MachineId, Verdict, World, ms, seconds};
 
 /// The longest that a healed network may take over any one thing that is demanded of it.
@@ -61,6 +63,10 @@ impl FaultPhase {
             .filter(|&id| !world.history.was_evicted(world.owner(id)) && !world.is_replaced(id))
             .collect();
         for id in world.machines() {
+            // Simulated links queue without limit, so all that a flooder says from now on would wait behind its own flood.
+            if world.machines[id].attacks.contains(&Attack::Flood) {
+                world.crash(id, Crash::Kill);
+            }
             world.machines[id].liar = None;
             world.attack(id, &[]);
             if everyone.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }

@@ -50,6 +50,17 @@ pub struct SigningHistory {
     timeout: Option<Timeout>,
     checkpoint: Option<(Epoch, Hash)>,
     answer: Option<(Epoch, VotingKey)>,
+    /// The latest view in which anything was signed under a record that has since been rolled back.
+    forgotten: (Epoch, View),
+}
+
+impl SigningHistory {
+    /// Goes back to an older copy, and remembers how far the lost record had got. Founders do not sit out view 2, so
+    /// nothing is promised of a record that got no further.
+    pub fn roll_back_to(&mut self, old: Self) {
+        let lost = if self.view > (Epoch(1), View(2)) { self.view } else { Default::default() };
+        *self = Self { forgotten: self.forgotten.max(lost), ..old };
+    }
 }
 
 impl SafetyChecker {
@@ -125,6 +136,18 @@ impl SafetyChecker {
         if self.is_off {
             return Ok(());
         }
+        // Rule 6.
+        let place = match signed {
+            Signed::Vote(Vote { vote_data, .. }) => Some((vote_data.epoch, vote_data.view)),
+            Signed::Proposal(proposal) => Some((proposal.header.epoch, proposal.header.view)),
+            _ => None,
+        };
+        let forgotten = signing_history.forgotten;
+        ensure!(
+            place.is_none_or(|place| place > forgotten),
+            Signing,
+            "signed in {place:?}, though it had got to {forgotten:?} before it was rolled back"
+        );
         match signed {
             Signed::Vote(Vote { vote_data, .. }) => {
                 if vote_data.commits.is_some_and(|commit| commit.block == vote_data.block) {

@@ -143,7 +143,7 @@ pub(crate) fn is_exposed(call: &Call, answer: &Response, light_client: &LightCli
         Response::Receipt(receipt) => &receipt.commit_proof,
         Response::Balance(balance) => &balance.commit_proof,
         Response::Log(page) => &page.commit_proof,
-        Response::Checkpoints(page) => {
+        Response::Checkpoints { page, .. } => {
             let mut light_client = light_client.clone();
             return page.iter().any(|certified| light_client.update((**certified).clone(), now).is_err());
         }

@@ -275,8 +275,8 @@ impl World {
         }
     }
 
-    /// Kills a machine and puts its last backup back, if it has one. With its old keys disk it may equivocate, although
-    /// it runs honest code.
+    /// Kills a machine and puts its last backup back, if it has one. Even with its old keys disk it must not sign again
+    /// in any view that it had reached.
     pub fn restore(&mut self, id: MachineId, keys_too: bool) {
         let Some((data, keys, signing_history)) = self.machines[id].backup.take() else { return };
         self.crash(id, Crash::Kill);
@@ -284,7 +284,8 @@ impl World {
         let machine = &mut self.machines[id];
         (machine.data, machine.corrupted) = (data, false);
         if keys_too {
-            (machine.keys, machine.signing_history) = (keys, signing_history);
+            machine.keys = keys;
+            machine.signing_history.roll_back_to(signing_history);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochal_byzantine::Lie as Attack;
 use epochal_protocol::Motion;
-use epochal_replica::Message;
+use epochal_replica::{Message, Role};
 
 use crate::coverage::MILESTONES;
 use crate::{Crash, CrashPoint, Lie, LinkFaults, MachineId, Rng, Verdict, Victims, World, ms};
@@ -106,12 +106,40 @@ impl FaultPhase {
     }
 
     /// Injects faults for up to six seconds, and then demands progress from a bare quorum and from everyone.
+    /// Last of all it rolls back a whole machine.
     pub fn run(&mut self, world: &mut World) -> Verdict {
         let span = self.rng.one_of([ms(500), ms(500), ms(1500), ms(1500), ms(3000), ms(3000), ms(6000)]);
         while world.elapsed() < span {
             self.inject_round(world)?;
         }
         self.heal_bare_quorum(world)?;
+        self.heal_everyone(world)?;
+        self.roll_back_a_correct_machine(world)
+    }
+
+    /// Rolls back a correct machine, keys and all, and starts it while some other cannot be heard for less time than it
+    /// will wait. Any machine will do that the rest can spare, since it may find out and wait for them.
+    fn roll_back_a_correct_machine(&mut self, world: &mut World) -> Verdict {
+        let is_voting = |&id: &MachineId| world.status(id).is_some_and(|status| status.role == Role::Voting);
+        let voters: BTreeSet<_> = world.machines().filter(is_voting).collect();
+        let can_be_spared = |id: &MachineId| world.is_lasting_quorum(&(&voters - &[*id].into()), None);
+        let rng = &mut self.rng;
+        let Some(id) = rng.pick(voters.intersection(&self.sound).copied().filter(can_be_spared)) else {
+            return Ok(());
+        };
+        world.back_up(id);
+        let age = rng.one_of([ms(20), ms(400)]);
+        world.run_for(rng.up_to(age))?;
+        // What it signs last reaches only a witness, who is then the one that it cannot hear.
+        let witness = rng.pick(voters.iter().copied()).expect("it is one itself");
+        world.machines().filter(|&other| other != witness).for_each(|other| world.cut(id, other));
+        world.run_for(rng.up_to(ms(100)))?;
+        world.restore(id, true);
+        world.coverage.note("correct machine rolled back");
+        world.heal_network();
+        world.partition(&[witness], rng.percent(50));
+        world.start(id)?;
+        world.run_for(rng.up_to(ms(300)))?;
         self.heal_everyone(world)
     }
 

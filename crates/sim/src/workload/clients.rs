@@ -419,7 +419,7 @@ impl World {
             return Ok(());
         }
         let commit_proof = match &reply.answer {
-            Ok(Response::Checkpoints(page)) => {
+            Ok(Response::Checkpoints { page, .. }) => {
                 for certified in page {
                     let heard =
                         self.clients.clients[client].light_client.update((**certified).clone(), self.now);

@@ -80,7 +80,7 @@ async fn receipt(
 
 async fn checkpoints(State(caller): State<Caller>, Path(from): Path<Epoch>) -> Found {
     match caller.ask(Call::Checkpoints { from }).await.answer {
-        Ok(Response::Checkpoints(page)) => {
+        Ok(Response::Checkpoints { page, .. }) => {
             Ok(Json(page.iter().map(|certified| outline(&certified.checkpoint)).collect()))
         }
         other => Err(missing(other)),
