@@ -2,7 +2,7 @@
 
 Also found as B17.
 
-**How it showed.** Nothing ever committed with round trips of 9 s, with disks or workers that took 10 s, or with one executor that the quorum needed and that took 5 s.
+**How it showed.** Nothing ever committed with round trips of 9 s, with disks or workers that took 10 s, or with one executor that the quorum needed and that took 5 s. Real nodes never connected at a round trip of 2.1 s.
 
 **Cause.** The back-off of timeouts ended at 7.6 times. Simply lifting that cap does harm: a lost quorum fails views too, and after an hour of that every Byzantine leader had minutes.
 
@@ -12,6 +12,9 @@ Also found as B17.
   worked out afresh every 400 ms, so it falls within the view in which an honest validator returns.
 - **Failures alone.** Byzantine validators can say that they are quick, and not vote. So the wait is also 1/1024 of the time since a leader handed over. One step for each rotation of leaders would be far quicker, but with four
   seats it makes turns of minutes within an hour, and the view in which the quorum returns would last that long.
+
+A TCP connection had 2 s, for ever. That limit now doubles with each timeout, while short attempts go on beside the long one, so a peer that was away is reached as soon as before. The limits on the handshake and on acknowledgements follow the round
+trip that the connection took (`p2p/patience.rs`). The kernel's own limit of about two minutes remains, and so do 10 s for a handshake on a quick link.
 
 **Tests.** `slow_network.rs` and the last scenario of `halts.rs`. Three more there lose the quorum for an hour, and the first transfer after it took under 4 s. A unit test takes a turn past an hour by failures alone.
 

@@ -29,7 +29,7 @@ pub const LINK_INBOX_BYTES: usize = 1 << 20;
 pub const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
 /// The most that is read from a link, or batched for writing to it, in one system call.
 pub const LINK_BUFFER_BYTES: usize = 32 << 10;
-/// The timeout of a TCP connection attempt.
+/// The timeout of a TCP connection attempt. Longer ones are made beside those that time out.
 pub const CONNECT: Duration = Duration::from_secs(2);
 /// The first delay of the exponential back-off between attempts to dial a peer.
 pub const FIRST_REDIAL: Duration = Duration::from_millis(50);

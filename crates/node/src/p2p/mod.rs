@@ -10,6 +10,7 @@ mod frame;
 mod handshake;
 mod hello;
 mod link;
+mod patience;
 mod raw_keys;
 mod resolver;
 mod strangers;
@@ -23,6 +24,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, PublicKey, SecretKey};
@@ -42,6 +44,7 @@ use self::hello::ConnectionId;
 pub use self::hello::{Build, Hello, SOFTWARE};
 pub use self::link::Credit;
 use self::link::{Outbox, Unsent};
+use self::patience::{Patience, RoundTrip, Slowest};
 pub use self::raw_keys::key_in;
 use self::resolver::Owner;
 pub use self::resolver::Resolver;
@@ -77,6 +80,7 @@ pub struct Peers {
     /// Where the links of each channel run.
     runtimes: [Handle; 2],
     deliver: Deliver,
+    slowest: Slowest,
     known: Mutex<BTreeMap<PublicKey, Known>>,
     /// Locked after `known`, where both are.
     strangers: Mutex<Strangers<Link>>,
@@ -154,6 +158,7 @@ impl Peers {
             routes: config.routes.clone(),
             runtimes,
             deliver,
+            slowest: Slowest::default(),
             known: Mutex::default(),
             strangers: Mutex::new(Strangers::new()),
             traffic: Traffic::default(),
@@ -253,6 +258,11 @@ impl Peers {
         let mut pending = PendingConnections::new(strangers, limits::HANDSHAKE);
         loop {
             let (socket, from) = listen::accept(&listener, limits::PEER_KEEPALIVE).await;
+            let slowest = self.slowest.get();
+            if slowest.keepalive() > limits::PEER_KEEPALIVE {
+                _ = listen::tune(&socket, slowest.keepalive());
+            }
+            pending.set_patience(slowest.handshake());
             let peers = self.clone();
             let handshake = |_| async move {
                 let is_known = |key: &PublicKey| peers.known.lock().contains_key(key);
@@ -276,9 +286,18 @@ impl Peers {
     async fn stay_connected(self: Arc<Self>, key: PublicKey, address: Address, lost: Arc<Notify>) {
         let is_connected = || self.known.lock().get(&key).is_some_and(Known::is_connected);
         let (mut pause, mut last_error) = (limits::FIRST_REDIAL, String::new());
+        let mut patience = Patience::default();
         loop {
             if !is_connected() {
-                match self.dial(key, &address, Channel::Consensus).await {
+                let dial = async {
+                    let connected = patience.connect(|limit| self.reach(&address, limit)).await?;
+                    // The peer's own dial may have won meanwhile.
+                    if is_connected() {
+                        return Err(OVERTAKEN.into());
+                    }
+                    self.shake_hands(connected, key, Channel::Consensus).await
+                };
+                match dial.await {
                     Ok(connection) => self.install(connection, None),
                     Err(error) if error.kind() == OVERTAKEN => {}
                     // A first failure may only mean that the peer's own dial has won.
@@ -320,26 +339,42 @@ impl Peers {
         }
     }
 
+    /// Dials once, briefly.
     async fn dial(&self, key: PublicKey, address: &Address, channel: Channel) -> io::Result<Connection> {
-        let mut socket = Err(io::Error::other("its name has no address"));
+        let connected = self.reach(address, limits::CONNECT).await?;
+        self.shake_hands(connected, key, channel).await
+    }
+
+    async fn shake_hands(
+        &self,
+        (socket, round_trip): (TcpStream, RoundTrip),
+        key: PublicKey,
+        channel: Channel,
+    ) -> io::Result<Connection> {
+        self.slowest.note(round_trip);
+        listen::tune(&socket, round_trip.keepalive())?;
+        timeout(round_trip.handshake(), Box::pin(self.handshaker.call(socket, key, channel))).await?
+    }
+
+    /// Connects to the first of a name's addresses that answers within the limit.
+    async fn reach(&self, address: &Address, limit: Duration) -> io::Result<(TcpStream, RoundTrip)> {
+        let mut connected = Err(io::Error::other("its name has no address"));
         let route = self.routes.get(&address.text).unwrap_or(&address.text);
         for target in self.resolver.resolve(address.owner, route).await? {
-            socket = self.connect(target).await;
-            if socket.is_ok() {
+            connected = self.connect(target, limit).await;
+            if connected.is_ok() {
                 break;
             }
         }
-        timeout(limits::HANDSHAKE, Box::pin(self.handshaker.call(socket?, key, channel))).await?
+        connected
     }
 
-    async fn connect(&self, target: SocketAddr) -> io::Result<TcpStream> {
-        let socket = listen::socket_for(target)?;
+    async fn connect(&self, target: SocketAddr, limit: Duration) -> io::Result<(TcpStream, RoundTrip)> {
+        let (socket, began) = (listen::socket_for(target)?, Instant::now());
         if let Some(local) = self.dial_from {
             socket.bind((local, 0).into())?;
         }
-        let socket = timeout(limits::CONNECT, socket.connect(target)).await??;
-        listen::tune(&socket, limits::PEER_KEEPALIVE)?;
-        Ok(socket)
+        Ok((timeout(limit, socket.connect(target)).await??, RoundTrip(began.elapsed())))
     }
 
     /// Makes the connection its pair's link, unless a later one is. `waiting` was queued during the dial.

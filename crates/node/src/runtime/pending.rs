@@ -65,6 +65,11 @@ impl PendingConnections {
         Self { connections: VecDeque::new(), most, sockets, patience }
     }
 
+    /// Sets the time that later connections have.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
     /// Runs a connection's task on `runtime`, and ends it unless it authenticates in time. It waits while too many sockets
     /// are open.
     pub async fn spawn<F: Future<Output = ()> + Send + 'static>(
