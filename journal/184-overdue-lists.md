@@ -15,8 +15,12 @@ a request had to reach a leader, be checked and find room within one term, and n
 | A list replaces its node's last one | The sender decides what fills its places, so nothing that the ledger never takes can jam them, and a claim can be withdrawn |
 | A list for each node, and checks in turn by member | A member's observers cannot keep its validator's `close` out, and gain it no more of the workers |
 
+**Removed.** A long term no longer waits for the requests of its opening. Two constants, a unit test and three planted bugs went with that. Its four scenarios pass with the same limits, and fail without the lists.
+The sieges also pass without the second test for a backlog, and without building a block on the ordering thread. But without the first, one scenario of slow validators had a transfer take 1.9 s against its limit of 1.5.
+The second keeps views from failing, which the lists do not. So both stay.
+
 **Tests.** `shelf_life.rs` has both attacks. The tests in `overdue.rs` and the pool's hold the order and the bounds, and the planted bug `nothing_overdue_is_listed` switches the lists off.
-Scenarios that lost forwarded requests now lose the lists too.
+Scenarios that lost forwarded requests now lose the lists too. So do the scenarios of what remains in forwarding, or the lists would hide its faults.
 
 **Cost.** One more kind of message. A node with overdue requests sends up to 1 MiB/s, and each validator then checks up to 640 more signatures a second. It keeps up to 96 KiB for each connected peer.
 Up to a quarter of a block is outside the shares by stake.

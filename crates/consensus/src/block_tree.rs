@@ -93,6 +93,12 @@ impl BlockTree {
         path
     }
 
+    /// The bytes of the payloads above the root, on every branch.
+    pub fn uncommitted_bytes(&self) -> usize {
+        let above = self.nodes.values().filter(|node| node.at.height > self.root.height);
+        above.map(|node| node.header().payload_len as usize).sum()
+    }
+
     /// The time of a block in the tree, or of the root. A child's time must be later.
     pub fn time_of(&self, block: BlockRef) -> Time {
         self.get(block).map_or(self.root_ledger_head.time, |node| node.header().time)

@@ -23,6 +23,12 @@ pub(crate) const SHORT_REPLAY: u64 = 500_000;
 /// A payload that has been decoded takes up to three times its bytes.
 pub(crate) const PENDING_BLOCKS: usize = 128;
 pub(crate) const PENDING_BLOCK_BYTES: usize = 64 << 20;
+/// Once nothing has committed for so many views, and a node holds so many bytes above its last commit, it takes no more
+/// payloads that are not certified.
+pub(crate) const VIEWS_ALWAYS_TAKEN: u64 = 4;
+pub(crate) const UNCOMMITTED_BYTES: usize = 96 << 20;
+/// Once nothing has committed for so many views, every leader proposes only empty blocks until something does.
+pub(crate) const VIEWS_WITH_PAYLOADS: u64 = 16;
 /// Blocks whose signatures are being checked at once.
 pub(crate) const CHECKING_BLOCKS: usize = WINDOW as usize / 2;
 /// Blocks that may wait for the executor. A vote on any block beyond these would need one of their results.

@@ -227,6 +227,12 @@ impl Replica {
         self.out.deadline()
     }
 
+    /// The member to whom a shell should charge the time that a peer's messages take, with its weight.
+    pub fn flow_of(&self, peer: &PublicKey) -> epochal_flow::Flow<u64> {
+        let flow = self.peers.flow(peer);
+        epochal_flow::Flow { key: flow.key.number(), weight: flow.weight }
+    }
+
     /// The settings, which may be changed while the replica runs.
     pub fn tuning_mut(&mut self) -> &mut Tuning {
         &mut self.cx.tuning
@@ -355,6 +361,7 @@ impl Replica {
             tracing::warn!(?peer, %invalid, "a peer sent something false");
         }
         self.peers.ban(&peer, self.cx.now);
+        self.peers.ban_kin(&self.cx, &peer);
     }
 
     fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
@@ -735,7 +742,7 @@ impl Replica {
     /// The place of our next block, if that block may carry requests.
     fn open_slot(&self) -> Option<Slot> {
         let parent = self.epoch.proposer.parent_for_payload(&self.cx, &self.safety, &self.timing)?;
-        Some((self.safety.view(), parent))
+        (!blocks::voters_may_be_full(&self.safety, &self.epoch.tree)).then_some((self.safety.view(), parent))
     }
 
     /// The body of our next block, once it is `due` and has been built.
@@ -2011,7 +2018,7 @@ impl Replica {
             has_ready: is_building || queue.has_ready() || self.overdue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
-            unplaced_since: queue.unplaced_since(),
+            has_unplaced: queue.backlog() > 0,
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),
         }

@@ -1,11 +1,12 @@
-//! The replica's thread. Each turn takes all waiting events, advances the replica, carries out its actions, and sleeps
-//! until its deadline or the next event.
+//! The replica's thread. Each turn takes all the node's own events and a [fair part](super::shares) of its peers', advances
+//! the replica, carries out its actions, and sleeps until its deadline or the next event.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use epochal_protocol::Time;
+use epochal_flow::Flow;
+use epochal_protocol::{PublicKey, Time};
 use epochal_replica::{Action, Event, Milestone, Replica, Task, Trust};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -14,6 +15,7 @@ use crate::runtime::clock::Clock;
 use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::inbox::{Inbox, Input};
+use crate::runtime::shares::Shares;
 use crate::runtime::threads::Threads;
 use crate::runtime::waiters::Replies;
 use crate::telemetry::metrics::Metrics;
@@ -27,6 +29,10 @@ pub trait Machine {
     fn advance(&mut self, now: Time) -> Vec<Action>;
     /// When to advance again if no event comes first.
     fn deadline(&self) -> Time;
+    /// To whom the time is charged that a peer's messages take. By default all are served in the order of their arrival.
+    fn flow_of(&self, _peer: &PublicKey) -> Flow<u64> {
+        Flow { key: 0, weight: 1 }
+    }
 }
 
 impl Machine for Replica {
@@ -40,6 +46,10 @@ impl Machine for Replica {
 
     fn deadline(&self) -> Time {
         self.deadline()
+    }
+
+    fn flow_of(&self, peer: &PublicKey) -> Flow<u64> {
+        self.flow_of(peer)
     }
 }
 
@@ -69,7 +79,7 @@ pub struct Driver {
 impl Driver {
     /// Drives the machine until it halts, or the node is told to stop.
     pub fn run(mut self, mut machine: impl Machine) -> Result<()> {
-        let (mut inputs, mut credits) = (Vec::new(), Vec::new());
+        let (mut inputs, mut shares, mut credits) = (Vec::new(), Shares::default(), Vec::new());
         loop {
             let (began, now) = (Instant::now(), self.clock.now());
             // A node that has been told to stop must not start again.
@@ -78,28 +88,45 @@ impl Driver {
                 return Err(Error::ClockSetBack);
             }
             for input in inputs {
-                let event = match input {
+                match input {
                     Input::Message { from, message, credit } => {
-                        credits.push(credit);
-                        Event::Message { from, message }
+                        shares.push(
+                            from,
+                            machine.flow_of(&from),
+                            (Event::Message { from, message }, Some(credit)),
+                        );
                     }
                     Input::Stranger { from, message, credit } => {
-                        credits.push(credit);
-                        Event::Stranger { from, message }
+                        shares.push(
+                            from,
+                            machine.flow_of(&from),
+                            (Event::Stranger { from, message }, Some(credit)),
+                        );
                     }
-                    Input::Event(event) => event,
+                    Input::Event(event @ (Event::Connected(peer) | Event::Disconnected(peer))) => {
+                        shares.push(peer, machine.flow_of(&peer), (event, None));
+                    }
+                    Input::Event(event) => machine.handle(now, event),
                     Input::Stop(outcome) => {
                         return outcome.inspect(|()| self.threads.store(vec![Task::Sync]));
                     }
-                };
-                machine.handle(now, event);
+                }
             }
+            let mut since = Instant::now();
+            shares.serve(|(event, credit)| {
+                machine.handle(now, event);
+                credits.extend(credit);
+                let before = std::mem::replace(&mut since, Instant::now());
+                since - before
+            });
             let actions = machine.advance(now);
             self.dispatch(now, actions)?;
             // Backpressure: the links that these messages came from are read further only once the work is done.
             credits.clear();
             self.metrics.record_turn(began.elapsed());
-            inputs = self.inbox.take_all(self.clock.instant_of(machine.deadline()));
+            let deadline =
+                if shares.is_empty() { self.clock.instant_of(machine.deadline()) } else { Some(began) };
+            inputs = self.inbox.take_all(deadline);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The machinery that runs a replica, and that the node's three ports have in common.
 //!
 //! - [`driver`] is the replica's thread. It reads the [`inbox`] and the [`clock`], and carries out actions.
+//! - [`shares`] divides that thread among the members whose messages wait.
 //! - [`threads`] run its jobs and storage tasks, which they take from a [`queue`].
 //! - [`dispatcher`] takes calls for it, within each connection's [`credit`], and [`waiters`] routes the replies back.
 //! - [`listen`], [`pending`] and [`http`] accept connections, hold them until they authenticate, and serve HTTP.
@@ -19,6 +20,7 @@ pub mod moderation;
 pub mod pending;
 pub mod probation;
 pub mod queue;
+pub mod shares;
 pub mod threads;
 pub mod turns;
 pub mod unread;

@@ -283,9 +283,12 @@ impl PendingBlocks {
         self.certified_goals(safety, tree).for_each(|goal| self.mark_certified(goal));
         let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking)).count();
         let mut checks = Vec::new();
+        let is_full = is_full(safety, tree);
         self.blocks.retain(|&at, pending| {
             let is_of_use = pending.header().view == view || pending.is_certified || pending.is_stored;
-            if pending.lacks_body() || !is_of_use {
+            let has_room =
+                !is_full || pending.header().payload_len == 0 || pending.is_certified || pending.is_stored;
+            if pending.lacks_body() || !is_of_use || !has_room {
                 return true;
             }
             let is_vouched_for = pending.is_certified && at.height <= replayed;
@@ -426,6 +429,25 @@ impl PendingBlocks {
         let in_tree = tree.get(block).map(|node| &node.block.proposal);
         in_tree.or_else(|| self.blocks.get(&block).map(|pending| &*pending.proposal))
     }
+}
+
+fn views_since_commit(safety: &Safety) -> u64 {
+    safety.view().0.saturating_sub(safety.commit_qc().map_or(0, |qc| qc.vote_data.view.0))
+}
+
+/// Whether this node takes only blocks that are empty or certified.
+///
+/// A block that we have voted for may have a QC that we have not seen, so it is kept until a commit rules it out. Views can
+/// fail for ever, so at some point no more payloads can be taken. Empty blocks are enough for a commit, which frees the rest.
+fn is_full(safety: &Safety, tree: &BlockTree) -> bool {
+    views_since_commit(safety) >= limits::VIEWS_ALWAYS_TAKEN
+        && tree.uncommitted_bytes() >= limits::UNCOMMITTED_BYTES
+}
+
+/// Whether a leader should propose only empty blocks. Byzantine leaders may have filled its voters and not itself, but a few
+/// failed views are far more likely due to leaders that are down.
+pub(crate) fn voters_may_be_full(safety: &Safety, tree: &BlockTree) -> bool {
+    is_full(safety, tree) || views_since_commit(safety) >= limits::VIEWS_WITH_PAYLOADS
 }
 
 /// A node that lacks a block at or below this height replays entries instead of fetching it.

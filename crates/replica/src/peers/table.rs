@@ -247,6 +247,12 @@ impl Peers {
         self.update(peer, |known| known.banned_until = now + BAN);
     }
 
+    /// Bans the other keys of a peer's member that have no seat, or each observer could cost us a verification of its own.
+    pub fn ban_kin(&mut self, cx: &Context, peer: &PublicKey) {
+        let kin = self.weights.kin(peer).filter(|key| cx.committee.seat_of(key).is_none());
+        Vec::from_iter(kin.copied()).iter().for_each(|key| self.ban(key, cx.now));
+    }
+
     /// Returns true at most once in each [`HINT_PERIOD`] for each peer.
     pub fn take_hint(&mut self, peer: &PublicKey, now: Time) -> bool {
         let Some(known) = self.known.get_mut(peer).filter(|known| now >= known.next_hint) else {
@@ -599,6 +605,21 @@ mod tests {
         assert_eq!(peers.on_round_trip(&node(1), millis(20)), Some(Duration::ZERO));
         assert_eq!(peers.on_round_trip(&node(1), millis(50)), Some(millis(30)));
         assert_eq!(peers.distance(&node(1)), millis(20));
+    }
+
+    #[test]
+    fn a_members_observers_share_a_ban_and_its_seat_does_not() {
+        let mut fixture = Fixture::new();
+        let observer = |key, member| Contact {
+            node_key: node(key),
+            member: MemberId(member),
+            address: None,
+            observer: true,
+        };
+        choose(&mut fixture, vec![observer(7, 1), observer(8, 1), observer(9, 2)]);
+        fixture.peers.ban_kin(&fixture.cx, &node(7));
+        let banned = [8, 1, 9].map(|key| fixture.peers.is_banned(&node(key), fixture.cx.now));
+        assert_eq!(banned, [true, false, false]);
     }
 
     #[test]

@@ -21,6 +21,13 @@ const STRANGERS: Flow = Flow { key: FlowKey(0), weight: FIXED_WEIGHT };
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct FlowKey(u64);
 
+impl FlowKey {
+    /// For a queue outside this crate.
+    pub fn number(self) -> u64 {
+        self.0
+    }
+}
+
 /// A member's place in a fair queue.
 pub(crate) type Flow = epochal_flow::Flow<FlowKey>;
 
@@ -49,6 +56,12 @@ impl Weights {
             },
         };
         Self(owners.iter().map(|(&key, &member)| (key, flow(member))).collect())
+    }
+
+    /// The node keys of a peer's member, if it has one.
+    pub fn kin(&self, peer: &PublicKey) -> impl Iterator<Item = &PublicKey> {
+        let flow = self.0.get(peer).map(|flow| flow.key);
+        self.0.iter().filter(move |(_, other)| Some(other.key) == flow).map(|(key, _)| key)
     }
 
     /// The flow to which a peer's requests are charged.

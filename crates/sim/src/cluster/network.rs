@@ -47,6 +47,7 @@ pub(crate) struct Network {
     /// The directions that are blocked in a way that breaks the connection.
     pub severed: BTreeSet<(MachineId, MachineId)>,
     pub filter: Option<Filter>,
+    pub loses_overdue_lists: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -120,7 +121,9 @@ impl World {
     ) {
         let (link_faults, network) = (self.link_faults, &mut self.network);
         let cut = network.silent.contains(&(from, to)) || network.severed.contains(&(from, to));
-        let lost = cut || network.filter.as_ref().is_some_and(|loses| loses(from, to, &message));
+        let is_lost_list = network.loses_overdue_lists && matches!(*message, Message::Overdue(_));
+        let lost =
+            cut || is_lost_list || network.filter.as_ref().is_some_and(|loses| loses(from, to, &message));
         let link = network.links.get_mut(&(from, to)).filter(|link| !lost && link.connection == connection);
         let Some(link) = link else { return };
         if self.rng.percent(link_faults.loss) {

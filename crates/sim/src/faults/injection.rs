@@ -210,6 +210,11 @@ impl World {
         self.network.filter = Some(filter);
     }
 
+    /// Sets whether every overdue list is lost, whatever else heals. The lists would hide a fault in forwarding.
+    pub fn lose_overdue_lists(&mut self, loses: bool) {
+        self.network.loses_overdue_lists = loses;
+    }
+
     /// Hands a message over at once, past every cut and filter, as if the first machine had sent it.
     pub fn slip(&mut self, from: MachineId, to: MachineId, message: Message) {
         let Some(incarnation) = self.machines[to].process.as_ref().map(|process| process.incarnation) else {

@@ -161,6 +161,7 @@ fn a_distant_peer_cannot_seem_near_by_answering_pings_before_they_come() -> Verd
 fn a_node_whose_round_trip_outlasts_a_term_has_all_its_requests_placed() -> Verdict {
     for round_trip in [ms(240), ms(300), ms(600)] {
         let mut world = running(quiet(&[10; 20]))?;
+        world.lose_overdue_lists(true);
         let observer = world.add_observer(0);
         world.delay_link(observer, round_trip / 2);
         world.start(observer)?;
@@ -184,6 +185,7 @@ fn the_close_of_a_validator_whose_round_trip_outlasts_a_term_reaches_the_log() -
     const DISTANT: MachineId = 0;
     const ATTACKERS: Range<MachineId> = 1..11;
     let mut world = World::new(quiet(&[&[1][..], &[30; 30]].concat()))?;
+    world.lose_overdue_lists(true);
     world.delay_link(DISTANT, ms(200));
     world.run_for(seconds(3))?;
     let epoch = world.history.epoch();

@@ -64,6 +64,7 @@ fn clear_a_backlog(disturb: impl Fn(&mut World)) -> Verdict {
     const BACKLOG: u64 = 2000;
     let stakes = [vec![1], vec![100; 12]].concat();
     let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+    world.lose_overdue_lists(true);
 
     // The backlog reaches no leader until the machines have turned slow.
     let all = world.history.position().0 + BACKLOG;
@@ -115,6 +116,7 @@ fn pay_behind_forgeries(terms_attacked_before: usize) -> Verdict {
     const JOB: usize = 1024;
     let stakes = [vec![1], vec![100; 12]].concat();
     let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+    world.lose_overdue_lists(true);
     let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
     let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
     let forgery = forgery.expect("a client may void a sequence");
