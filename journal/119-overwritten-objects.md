@@ -11,6 +11,9 @@ segment, and deleted the manifest of the good copy.
 has become shorter as damaged, and sets its manifest aside, so the segment is taken back from the archive. `verify --archive` now fails
 on a missing range, where it exited 0.
 
+The first version took a segment back only once its damaged file was deleted, which waits for the state file to pass its effects. The
+original reproduction still showed a gap. Reads of such a segment now go to the archive though the file is there.
+
 **Test.** `a_restored_backup_replaces_no_object_of_the_archive` and `a_segment_that_is_damaged_on_the_disk_is_read_from_the_archive_…`.
 
 **Cost.** The names of archived objects change. An archive keeps the short copy beside the whole one.

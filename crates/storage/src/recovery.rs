@@ -69,7 +69,19 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
             }
             stale_index => {
                 stale_index.map_or(Ok(()), |leaves| dir.disk().remove(&name.beside(&leaves, INDEX)))?;
-                let scan = maintenance::adopt(dir, &dir.open_segment(name)?, 0)?;
+                // The newest segment of a backup can be shorter than what was archived of it later. No other can.
+                let uploaded = |extension| {
+                    let all = names.iter().filter_map(|file| SegmentName::parse_beside(file, extension));
+                    all.filter(|(of, _)| *of == name && !may_hold_head)
+                        .map(|(_, leaves)| leaves)
+                        .max_by_key(|it| it.end)
+                };
+                let reached =
+                    [MANIFEST, LOST].into_iter().filter_map(uploaded).map(|leaves| leaves.end).max();
+                let scan = maintenance::adopt(dir, &dir.open_segment(name)?, reached.unwrap_or(0))?;
+                if let Some(leaves) = uploaded(MANIFEST).filter(|_| scan.damaged) {
+                    dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });
+                }
                 scan.checkpoints.iter().for_each(|checkpoint| _ = dir.checkpoints().add(checkpoint));
                 until = scan.head.as_ref().map_or(until, Head::position);
                 if may_hold_head && scan.damaged {

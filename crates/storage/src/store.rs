@@ -26,6 +26,7 @@ use crate::disk::bad_sectors::BadSectors;
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
+use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
 use crate::log::scrub::Scrub;
@@ -542,7 +543,9 @@ impl Store {
     /// The segments that hold this node's own effects after a position, oldest first.
     fn log_segments_after(&self, position: Position) -> Vec<LogSegment> {
         let catalog = self.dir.catalog();
-        let logs = catalog.segments_from(position.0).filter(|segment| segment.name.kind == Kind::Log);
+        let logs = catalog
+            .segments_from(position.0)
+            .filter(|segment| segment.name.kind == Kind::Log && !matches!(segment.stage, Stage::Pruned));
         logs.map(|segment| LogSegment {
             name: segment.name,
             until: Position(segment.leaves.end),

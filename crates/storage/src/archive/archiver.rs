@@ -45,7 +45,7 @@ impl Archiver {
             let [has_segment, has_index] = files.map(|file| local.binary_search(&file).is_ok());
             if is_listed && has_segment && has_index {
                 uploaded.insert(name);
-            } else if !is_listed && !has_segment {
+            } else if !(is_listed || (has_segment && has_index)) {
                 dir.catalog().suspect(&Segment { name, leaves, stage: Stage::Pruned });
             }
         }

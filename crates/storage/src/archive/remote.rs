@@ -8,12 +8,15 @@ use crate::archive::cache::ArchiveCache;
 use crate::data_dir::DataDir;
 use crate::disk::meter::Meter;
 use crate::error::Result;
-use crate::log::catalog::Segment;
+use crate::log::catalog::{Segment, Stage};
 use crate::{Archive, DiskFile, StoreError};
 
 /// One of a segment's two files, from this disk if it is still here and otherwise from the archive.
 pub fn open(dir: &DataDir, segment: &Segment, name: &str, meter: &Meter) -> Result<Arc<dyn DiskFile>> {
-    if let Some(file) = dir.disk().open(name)? {
+    // A file beside a segment that was taken back from the archive is damaged, and is kept only for its effects.
+    if !matches!(segment.stage, Stage::Pruned)
+        && let Some(file) = dir.disk().open(name)?
+    {
         return Ok(meter.watch(file));
     }
     let digest = Manifest::load(dir.disk(), &segment.manifest_name())?

@@ -118,11 +118,6 @@ impl LostSegments {
         self.unsearched.extend(self.all.keys());
     }
 
-    /// Makes the lost segment of this name, if there is one, due for another search.
-    pub fn search_again_for(&mut self, name: SegmentName) {
-        self.unsearched.extend(self.all.keys().filter(|(_, lost)| *lost == name));
-    }
-
     /// Removes a segment that the archive was found to hold.
     pub fn pop_found(&mut self) -> Option<Segment> {
         self.remove(*self.found.first()?)

@@ -123,13 +123,14 @@ fn set_manifest_aside(dir: &DataDir, segment: &Segment) -> Result<()> {
 pub fn take_back(dir: &DataDir, backfill: &mut Backfill) -> Result<bool> {
     let mut any = false;
     while let Some(segment) = { dir.catalog().lost().pop_found() } {
-        if dir.disk().open(&segment.name.to_string())?.is_some() {
-            // Reads would go to that file. It is sound after all, or is damaged and kept for its effects: look again later.
-            let mut catalog = dir.catalog();
+        let mut catalog = dir.catalog();
+        if catalog.current(&segment).is_some_and(|held| held.leaves == segment.leaves) {
+            // Only its index was damaged.
             catalog.lost().insert(segment.name, segment.leaves.clone());
             catalog.lost().searched(&segment, false);
             continue;
         }
+        drop(catalog);
         // This may close the last gap, and a whole history must have been synced.
         backfill.finish(dir)?;
         dir.disk().rename(&segment.lost_name(), &segment.manifest_name())?;
@@ -158,10 +159,13 @@ pub fn forget_exempt(dir: &DataDir) -> Result<()> {
 pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
     let spent = dir.catalog().take_garbage(redo_from);
     for segment in spent {
-        dir.disk().remove(&segment.manifest_name())?;
+        let is_taken_back =
+            dir.catalog().current(&segment).is_some_and(|held| matches!(held.stage, Stage::Pruned));
+        if !is_taken_back {
+            dir.disk().remove(&segment.manifest_name())?;
+        }
         dir.disk().remove(&segment.index_name())?;
         dir.disk().remove(&segment.name.to_string())?;
-        dir.catalog().lost().search_again_for(segment.name);
     }
     while let Some(segment) = { dir.catalog().pop_replaced() } {
         dir.disk().remove(&segment.lost_name())?;

@@ -251,11 +251,17 @@ fn a_restored_backup_replaces_no_object_of_the_archive() {
 
 #[test]
 fn a_segment_that_is_damaged_on_the_disk_is_read_from_the_archive_and_replaces_nothing_there() {
-    for is_truncated in [true, false] {
+    // Until a restart, recovery needs the segment's effects, so the damaged file stays on the disk.
+    for (is_truncated, is_restarted, nth) in (0..8).map(|case| (case & 1 == 0, case & 2 == 0, case / 4 + 1)) {
         let (disk, archive) = (founded(0), FaultyDisk::new(0));
         let options = Options { keep_segments: None, ..pruning(&archive) };
-        let mut node = archived(&disk, options.clone()).unwrap();
-        let (before, name) = (contents(&archive), local_name(&segment(&archive, 1)));
+        let mut node = Node::open_with(&disk, options.clone()).unwrap();
+        node.run_to(BLOCKS).unwrap();
+        if is_restarted {
+            node = Node::open_with(&disk, options.clone()).unwrap();
+        }
+        (0..2).for_each(|_| maintain(&mut node));
+        let (before, name) = (contents(&archive), local_name(&segment(&archive, nth)));
         let file = disk.open(&name).unwrap().unwrap();
         if is_truncated {
             file.set_size(file.size().unwrap() / 2).unwrap()
@@ -267,7 +273,9 @@ fn a_segment_that_is_damaged_on_the_disk_is_read_from_the_archive_and_replaces_n
         assert!(node.gap.is_none() && node.serves_all(BLOCKS));
         let after = contents(&archive);
         assert!(before.iter().all(|object| after.contains(object)));
-        assert!(Node::open_with(&disk, options).unwrap().serves_all(BLOCKS));
+        for _ in 0..2 {
+            assert!(Node::open_with(&disk, options.clone()).unwrap().serves_all(BLOCKS));
+        }
     }
 }
 
