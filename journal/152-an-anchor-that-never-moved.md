@@ -5,7 +5,7 @@
 **Cause.** `trusted.checkpoint` was written once. All later trust was in the two folders.
 
 **Fix.** The file holds the node's whole trust (`replica/src/trust.rs`), and is replaced at each checkpoint, before the disks. That also replaces the keyring's note of the last close
-that it witnessed, and the reading back of checkpoints at a start. If the write fails the node goes on, and a start follows the disks.
+that it witnessed, and the reading back of checkpoints at a start. If the write fails the node goes on and tries again each second, and a start can follow the disks.
 
 **Test.** `a_node_that_loses_its_data_and_its_keys_starts_from_its_latest_checkpoint`.
 

@@ -23,6 +23,7 @@ use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
 use crate::runtime::moderation;
 use crate::runtime::threads::Threads;
+use crate::runtime::trust_saver::TrustSaver;
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health, logging};
@@ -151,12 +152,12 @@ pub fn run_with<M: Machine>(
         (config.peer_listen, config.api_listen, config.admin_listen.map(tracing::field::display));
     tracing::info!(%key, %network, epoch = epoch.0, position = position.0, %peer, %api, admin, "started");
 
-    let save_trust = Box::new({
+    let trust_file = TrustSaver::new({
         let home = home.clone();
         move |trust: &Trust| home.save_trust(trust)
     });
     let outcome =
-        Driver { save_trust, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
+        Driver { trust_file, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,

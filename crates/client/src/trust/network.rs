@@ -121,7 +121,7 @@ impl Network {
         }
     }
 
-    /// The trust as it now stands, to [save](crate::trust_file::save) or to verify with.
+    /// The trust as it now stands, to [save](crate::trust_file::merge) or to verify with.
     pub fn light_client(&self) -> LightClient {
         LightClient::clone(&self.current())
     }

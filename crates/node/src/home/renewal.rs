@@ -80,13 +80,18 @@ impl Home {
 
         // What the node itself has followed. The data counts for that only where the trust file cannot tell.
         let stored = chain::read(&store, epoch, 1)?.pop().map(|stored| stored.checkpoint.clone());
+        // A backup of another history must not cost the node its keys.
+        let is_data_own = old
+            .as_ref()
+            .zip(kept.as_ref())
+            .is_none_or(|(old, kept)| old.light_client().known(kept.epoch()) == Some(kept));
         let followed = match old.as_ref().map(Trust::light_client) {
             Some(own) if own.pinned().epoch() <= epoch => own.known(epoch.min(own.latest().epoch())).cloned(),
             _ => trusted
                 .iter()
                 .chain(&recorded)
                 .find(|held| renewal.confirms(held))
-                .or(stored.as_ref())
+                .or(stored.as_ref().filter(|_| is_data_own))
                 .cloned(),
         };
         let newest =

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use epochal_flow::Flow;
 use epochal_protocol::{PublicKey, Time};
-use epochal_replica::{Action, Event, Milestone, Replica, Task, Trust};
+use epochal_replica::{Action, Event, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::p2p::{Channel, Peers, WireVersion};
@@ -17,6 +17,7 @@ use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::shares::Shares;
 use crate::runtime::threads::Threads;
+use crate::runtime::trust_saver::TrustSaver;
 use crate::runtime::waiters::Replies;
 use crate::telemetry::metrics::Metrics;
 use crate::{Error, Result};
@@ -53,13 +54,10 @@ impl Machine for Replica {
     }
 }
 
-/// Writes the node's trust durably.
-pub type SaveTrust = Box<dyn Fn(&Trust) -> Result<()>>;
-
 /// Owns the replica's inputs, and the handles through which its actions are carried out.
 pub struct Driver {
-    /// Replaces the trust file.
-    pub save_trust: SaveTrust,
+    /// Where the node's trust is saved.
+    pub trust_file: TrustSaver,
     /// The replica's time.
     pub clock: Clock,
     /// Events for the replica.
@@ -164,10 +162,7 @@ impl Driver {
                 Action::Conflict(conflict) => halt = Some(Error::Conflict(conflict)),
             }
         }
-        // A want of descriptors, which a stranger can cause, must not stop the node. A start can follow the disks instead.
-        if let Some(Err(error)) = trust.map(|trust| (self.save_trust)(&trust)) {
-            tracing::error!(%error, "cannot save the node's trust; will try again at the next checkpoint");
-        }
+        self.trust_file.save(trust, now);
         self.threads.store(tasks);
         self.threads.execute(commands);
         if !replies.is_empty() {

@@ -22,6 +22,7 @@ pub mod probation;
 pub mod queue;
 pub mod shares;
 pub mod threads;
+pub mod trust_saver;
 pub mod turns;
 pub mod unread;
 pub mod waiters;
