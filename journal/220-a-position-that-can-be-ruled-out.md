@@ -14,6 +14,6 @@ is at least as far. It also frees a client after a recovery with loss. A positio
 stays.
 
 **Tests.** `a_mistyped_mark_does_not_stop_every_later_command` and its likes in Python and Java, and
-`a_position_that_only_retired_keys_vouched_for_stops_no_later_read` and its like for the command.
+`a_position_that_only_retired_keys_vouched_for_stops_no_later_read` and its likes in all the others.
 
 **Cost.** Each call of the Rust SDK takes two more uncontended locks. A client that was deceived recovers without saying so.

@@ -276,6 +276,10 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
         &h.receipt(commit(certify_by(h.vote_data(), &genesis, [0, 5, 6, 7, 8]))),
     );
     answer(h, "under a confirmation", commit(certify(h.confirmation(), &genesis)));
+    let mut beyond = h.vote_data();
+    beyond.commits.as_mut().unwrap().ledger_head.position = Position(1_000);
+    let beyond = h.balance(1, commit(certify(beyond, &genesis)));
+    h.keep("balance from beyond the end of epoch 1", &beyond);
     let supply = h.balance(state_tree::supply_account(0).0, commit_proof.clone());
     h.keep("currency 0", &supply);
     let dollars = json!({ "currency": h.net.ledger.currencies()[0] });
