@@ -6,7 +6,8 @@ a forged receipt, and paid one key twice.
 **Cause.** A poll for checkpoints ended 200 ms after its first answer, which was the forger's. The Rust SDK waited only for its first poll
 ever.
 
-**Fix.** In all three SDKs a poll ends when most of those asked have answered, or all have answered or timed out. Nothing is believed on a
+**Fix.** In all three SDKs a poll ends when most of those asked have answered and say that they have caught up,
+or all have answered or timed out. Nothing is believed on a
 poll that began over 30 s ago, by the system's clock, which unlike the monotonic one runs while a machine is suspended. `receipt verify`
 fails if its poll does, unless it is given `--offline`.
 

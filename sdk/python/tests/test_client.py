@@ -34,7 +34,11 @@ def validator(*answers: Any, history: tuple[str, ...] = ("checkpoint 0",)) -> Be
     def behave(method: str, fields: Json) -> Any:
         if method == "get_checkpoints":
             page = history[int(fields["from_epoch"]) :][:2]
-            return {"epoch": str(len(history)), "checkpoints": [text(name) for name in page]}
+            return {
+                "epoch": str(len(history)),
+                "caught_up": True,
+                "checkpoints": [text(name) for name in page],
+            }
         answer = queue.pop(0) if len(queue) > 1 else queue[0]
         return (
             dict.fromkeys(["receipt", "proof", "page"], text(answer)) if isinstance(answer, str) else answer

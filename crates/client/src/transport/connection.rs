@@ -39,6 +39,14 @@ impl Connection {
 
     /// A page of checkpoints, unverified, and the epoch that the validator says it is in.
     pub async fn checkpoints(&self, from: Epoch) -> Result<(Vec<CertifiedCheckpoint>, Epoch), AttemptError> {
+        self.latest_checkpoints(from).await.map(|(page, epoch, _)| (page, epoch))
+    }
+
+    /// The same, and whether it says that it has caught up. If not, it may not know of the latest close.
+    pub async fn latest_checkpoints(
+        &self,
+        from: Epoch,
+    ) -> Result<(Vec<CertifiedCheckpoint>, Epoch, bool), AttemptError> {
         let mut api = self.api()?;
         let call = timeout(
             limits::BACKGROUND_TIMEOUT,
@@ -52,7 +60,7 @@ impl Connection {
         if page.iter().zip(epochs).any(|(certified, epoch)| certified.checkpoint.epoch() != epoch) {
             return Err(AttemptError::Invalid("the checkpoints are not those asked for".into()));
         }
-        Ok((page, Epoch(answer.epoch)))
+        Ok((page, Epoch(answer.epoch), answer.caught_up))
     }
 
     /// Reinstates an ejected validator if it says that it is ready, or if it is up and rejects the token. Calls would

@@ -18,8 +18,8 @@ use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
 use crate::{Network, limits};
 
-/// Ends when most of the endpoints have answered, or all have answered or failed. A forger may well be the fastest, so
-/// the first answer shows nothing. Returns whether anyone answered. The slowest are compared in the background.
+/// Ends when most of the endpoints have answered and caught up, or all have answered or failed. A forger may well be the
+/// fastest, so the first answer shows nothing. Returns whether anyone answered. The slowest are compared in the background.
 pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> bool {
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
@@ -28,29 +28,37 @@ pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Acc
             if let Err(AttemptError::Invalid(_)) = compared {
                 connection.endpoint.health().eject(clock::now(), Fault::Byzantine);
             }
-            matches!(compared, Ok(()) | Err(AttemptError::Final(_)))
+            match compared {
+                Ok(is_caught_up) => Some(is_caught_up),
+                Err(AttemptError::Final(_)) => Some(true),
+                Err(_) => None,
+            }
         })
     };
     let (began, majority) = (crate::now(), endpoints.len() / 2 + 1);
     let mut comparisons: FuturesUnordered<_> = endpoints.into_iter().map(compare).collect();
-    let mut answers = 0;
-    while answers < majority
+    let (mut answered, mut caught_up) = (false, 0);
+    while caught_up < majority
         && let Some(compared) = comparisons.next().await
     {
-        answers += usize::from(compared.unwrap_or(false));
+        if let Ok(Some(is_caught_up)) = compared {
+            answered = true;
+            caught_up += usize::from(is_caught_up);
+        }
     }
     let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
     network.polls().ended(began);
-    answers > 0
+    answered
 }
 
-async fn compare(network: &Network, connection: &Connection) -> Result<(), AttemptError> {
+/// Returns whether the validator says that it has caught up.
+async fn compare(network: &Network, connection: &Connection) -> Result<bool, AttemptError> {
     let ours = network.current().latest().epoch();
-    let (mut page, theirs) = connection.checkpoints(ours).await?;
+    let (mut page, theirs, is_caught_up) = connection.latest_checkpoints(ours).await?;
     if page.is_empty() {
         // It is behind us, or else we were led down a rival history that is longer than the true one.
         let (last, _) = connection.checkpoints(Epoch(theirs.min(ours).0.saturating_sub(1))).await?;
-        return network.update_or_find_fork(last, connection).await;
+        return network.update_or_find_fork(last, connection).await.map(|()| is_caught_up);
     }
     while let Some(next) = page.last().map(|certified| certified.checkpoint.epoch().next()) {
         network.update_or_find_fork(page, connection).await?;
@@ -59,7 +67,7 @@ async fn compare(network: &Network, connection: &Connection) -> Result<(), Attem
         }
         (page, _) = connection.checkpoints(next).await?;
     }
-    Ok(())
+    Ok(is_caught_up)
 }
 
 /// The page of checkpoints from that epoch on, once it is known to be of the trusted history and truly signed.

@@ -58,7 +58,7 @@ class CrossCheck:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _run_poll(self) -> None:
-        """Ends when most have answered, or all have answered or failed: a forger may well be the fastest."""
+        """Ends when most have answered and caught up, or all have ended: a forger may be the fastest."""
         began, epoch, answers = time.time(), self.light_client.latest.epoch, 0
         for endpoint in itertools.islice(self._turns, self._width):
             if endpoint not in self._comparisons or self._comparisons[endpoint].done():
@@ -77,7 +77,7 @@ class CrossCheck:
     async def _try_to_compare(self, endpoint: Endpoint) -> bool:
         try:
             async with asyncio.timeout(limits.POLL_TIMEOUT):
-                await self._compare(endpoint)
+                return await self._compare(endpoint)
         except (Conflict, Expired):
             pass  # The light client itself now says so to every call.
         except ATTEMPT_ERRORS as error:
@@ -86,9 +86,10 @@ class CrossCheck:
             return False
         return True
 
-    async def _compare(self, endpoint: Endpoint) -> None:
+    async def _compare(self, endpoint: Endpoint) -> bool:
+        """Returns whether the validator says that it has caught up."""
         ours = self.light_client.latest.epoch
-        page, theirs = await endpoint.checkpoints(ours)
+        page, theirs, is_caught_up = await endpoint.latest_checkpoints(ours)
         if not page:
             # It is behind us, or else we were led down a rival history that is longer than the true one.
             page, _ = await endpoint.checkpoints(max(min(theirs, ours) - 1, 0))
@@ -98,6 +99,7 @@ class CrossCheck:
             if not ours < following < theirs:
                 break
             page, _ = await endpoint.checkpoints(following)
+        return is_caught_up
 
     async def _update_or_find_fork(self, page: list[CertifiedCheckpoint], sender: Endpoint) -> None:
         try:

@@ -111,13 +111,17 @@ class Endpoint:
 
     async def checkpoints(self, from_epoch: int) -> tuple[list[CertifiedCheckpoint], int]:
         """A page of checkpoints, and the epoch that the validator says it is in."""
+        return (await self.latest_checkpoints(from_epoch))[:2]
+
+    async def latest_checkpoints(self, from_epoch: int) -> tuple[list[CertifiedCheckpoint], int, bool]:
+        """The same, and whether it says that it has caught up. If not, it may not know of the last close."""
         answer = await self.call("get_checkpoints", {"from_epoch": str(from_epoch)})
         encoded = answer.get("checkpoints", [])
         require(isinstance(encoded, list), "the checkpoints are not a list")
         page = [decode(CertifiedCheckpoint, unbase64(text)) for text in encoded]
         in_order = all(each.checkpoint.epoch == epoch for epoch, each in enumerate(page, from_epoch))
         require(in_order, "the checkpoints are not those asked for")
-        return page, number(answer, "epoch")
+        return page, number(answer, "epoch"), answer.get("caught_up") is True
 
     async def close(self) -> None:
         await self._http.aclose()

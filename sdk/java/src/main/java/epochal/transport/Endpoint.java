@@ -32,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 /** The connection to one validator. Nothing that it says is believed here. */
 public final class Endpoint implements AutoCloseable {
     /** A page of checkpoints, and the epoch that the validator says it is in. */
-    record Checkpoints(List<CertifiedCheckpoint> page, long epoch) {}
+    record Checkpoints(List<CertifiedCheckpoint> page, long epoch, boolean isCaughtUp) {}
 
     final Health health = new Health();
 
@@ -94,7 +94,7 @@ public final class Endpoint implements AutoCloseable {
                     "the checkpoints are not those asked for");
             page.add(certified);
         }
-        return new Checkpoints(page, response.getEpoch());
+        return new Checkpoints(page, response.getEpoch(), response.getCaughtUp());
     }
 
     /** Finds the checkpoint with that digest. The digest is what is trusted, so any validator may supply it. */

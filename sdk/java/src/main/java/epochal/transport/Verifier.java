@@ -44,7 +44,7 @@ public final class Verifier {
 
     private final CompletableFuture<VerificationException> conflict = new CompletableFuture<>();
 
-    private final Map<Endpoint, CompletableFuture<Void>> comparisons = new HashMap<>();
+    private final Map<Endpoint, CompletableFuture<Boolean>> comparisons = new HashMap<>();
     private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
     private int nextToPoll;
     private volatile long pollDue;
@@ -130,7 +130,7 @@ public final class Verifier {
     }
 
     /**
-     * Returns the latest poll. It ends when most of those asked have answered, or all have answered or failed, since a
+     * Returns the latest poll. It ends when most of those asked have answered and caught up, or all have ended, since a
      * forger may well be the fastest. The slowest are compared in the background.
      */
     private synchronized CompletableFuture<Void> pollIfDue() {
@@ -139,7 +139,7 @@ public final class Verifier {
         }
         pollDue = Scheduling.now() + Limits.POLL_GAP;
         var ended = new CompletableFuture<Void>();
-        var running = new ArrayList<CompletableFuture<Void>>();
+        var running = new ArrayList<CompletableFuture<Boolean>>();
         long began = System.currentTimeMillis();
         int width = Math.min(endpoints.size(), Limits.POLL_WIDTH);
         var answers = new AtomicInteger();
@@ -147,11 +147,11 @@ public final class Verifier {
             Endpoint endpoint = endpoints.get(nextToPoll);
             nextToPoll = (nextToPoll + 1) % endpoints.size();
             if (!comparisons.containsKey(endpoint) || comparisons.get(endpoint).isDone()) {
-                comparisons.put(endpoint, CompletableFuture.runAsync(() -> compare(endpoint), Scheduling.WORKERS));
+                comparisons.put(endpoint, CompletableFuture.supplyAsync(() -> compare(endpoint), Scheduling.WORKERS));
             }
-            CompletableFuture<Void> comparison = comparisons.get(endpoint);
-            comparison.thenRun(() -> {
-                if (answers.incrementAndGet() > width / 2) {
+            CompletableFuture<Boolean> comparison = comparisons.get(endpoint);
+            comparison.thenAccept(isCaughtUp -> {
+                if (isCaughtUp && answers.incrementAndGet() > width / 2) {
                     ended.completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS);
                 }
             });
@@ -163,7 +163,8 @@ public final class Verifier {
         return poll;
     }
 
-    private void compare(Endpoint endpoint) {
+    /** Returns whether the validator says that it has caught up. If not, it may not know of the latest close. */
+    private boolean compare(Endpoint endpoint) {
         try {
             long ours = lightClient.latest().epoch();
             Endpoint.Checkpoints answer = endpoint.checkpoints(ours);
@@ -179,6 +180,7 @@ public final class Verifier {
                 long next = page.get(page.size() - 1).checkpoint().epoch() + 1;
                 page = ours < next && next < theirs ? endpoint.checkpoints(next).page() : List.of();
             }
+            return answer.isCaughtUp();
         } catch (RuntimeException e) {
             endpoint.health.eject(Scheduling.now(), AttemptError.of(e).ejection);
             throw e;
