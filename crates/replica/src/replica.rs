@@ -1447,7 +1447,11 @@ impl Replica {
                 }
             }
         }
-        CheckpointFetcher::ask_for_next_page(from, &page, &mut self.out);
+        // A page that ends before the pinned checkpoint was fetched for the backfill, which goes the other way.
+        let pinned = self.trust.light_client().pinned().epoch();
+        if page.last().is_some_and(|last| last.checkpoint.epoch() >= pinned) {
+            CheckpointFetcher::ask_for_next_page(from, &page, &mut self.out);
+        }
         Ok(())
     }
 
@@ -1659,9 +1663,16 @@ impl Replica {
             StateSyncMessage::Answer { .. } => return Ok(()),
         };
         // The sync can need a commit that only its first server had heard of. If the network is also waiting for our
-        // vote, the other servers will hear of it from nobody but us.
+        // vote, the other servers will hear of it from nobody but us. So any that refuses, or answers from before it, is told.
         if let Some(commit_proof) = answer.commit_proof() {
             self.learn_from_proof(commit_proof)?;
+            let known = ordering::committed_position(&self.cx, &self.safety);
+            if let Some(qc) = self.safety.commit_qc()
+                && commit_proof.ledger_head().is_some_and(|head| head.position < known)
+                && self.peers.take_hint(&from, self.cx.now)
+            {
+                self.out.send(from, Message::certificate(qc));
+            }
         } else if let (StateSyncAnswer::NotNow, Some(qc)) = (&answer, self.safety.commit_qc()) {
             self.out.send(from, Message::certificate(qc));
         }

@@ -131,9 +131,8 @@ impl BlockFetcher {
         if let Some((silent, since)) = fetch.asked.take() {
             peers.on_not_served(Service::Blocks, &silent, cx.now - since);
         }
-        for (silent, since) in
-            self.abandoned.extract_if(.., |_, since| cx.now - *since > SERVICE_TIME + cx.round_trip)
-        {
+        let patience = SERVICE_TIME + cx.round_trip + FIRST_ALLOWANCE;
+        for (silent, since) in self.abandoned.extract_if(.., |_, since| cx.now - *since > patience) {
             peers.on_not_served(Service::Blocks, &silent, cx.now - since);
         }
         fetch.certified = safety.high_qc().vote_data.block.height;

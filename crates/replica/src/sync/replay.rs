@@ -34,6 +34,8 @@ pub(crate) struct Replay {
     unordered_bytes: usize,
     /// The entries in the next range. Large entries make for short ranges, so that several still fit in memory.
     range_length: u64,
+    /// How many entries have been verified, and their bytes.
+    fetched: (u64, u64),
     /// The first position that is in no range yet.
     unassigned: Position,
     /// Peers that have served a range, and are free for another.
@@ -57,6 +59,7 @@ impl Replay {
             ordered_bytes: 0,
             unordered_bytes: 0,
             range_length: limits::REPLAY_RANGE,
+            fetched: (0, 0),
             unassigned: position.next(),
             idle_peers: Vec::new(),
         })
@@ -71,10 +74,14 @@ impl Replay {
     }
 
     /// Whether the entries would take longer than the pages that differ, or are not to be had. Byzantine peers alone
-    /// cannot make it seem so: the goal is certified, and a blocking set holds someone honest who has reached the goal
+    /// cannot make it seem so: the goal is certified, sizes are those of proved entries, and a blocking set holds someone honest who has reached the goal
     /// and still lacks them.
     pub fn prefers_state_sync(&self, cx: &Context, position: Position, state_bytes: u64) -> bool {
-        cx.tuning.copy.prefers_state_sync(self.goal.position.0 - position.0, state_bytes)
+        let (behind, (entries, bytes)) = (self.goal.position.0 - position.0, self.fetched);
+        // A few large entries say little about the rest.
+        let mean_bytes = if bytes < limits::REPLAY_AHEAD_BYTES as u64 { 0 } else { bytes / entries };
+        cx.tuning.copy.prefers_state_sync(behind, state_bytes)
+            || cx.tuning.copy.is_too_heavy_to_replay(behind.saturating_mul(mean_bytes), state_bytes)
             || self.ranges.front().is_some_and(|(range, _)| range.is_lost(cx, ENTRIES_LOST))
     }
 
@@ -161,6 +168,7 @@ impl Replay {
         let fitting = limits::REPLAY_AHEAD_BYTES / limits::REPLAY_RANGES * entries.len() / bytes;
         self.range_length = (fitting as u64).clamp(1, limits::REPLAY_RANGE);
         self.unordered_bytes += bytes;
+        self.fetched = (self.fetched.0 + entries.len() as u64, self.fetched.1 + bytes as u64);
         fetched.extend(entries);
     }
 }
@@ -215,6 +223,42 @@ mod tests {
             }
         }
         assert!(held < 128 << 20, "{} MiB of entries wait for the first range", held >> 20);
+    }
+
+    /// Whether a replay of 20,000 entries of so many transfers each gives way, before it ends, to the sync of a small state.
+    fn gives_way(transfers_each: usize) -> bool {
+        let mut fixture = Fixture::new();
+        fixture.connect_all();
+        let mut replay = Replay::new(&fixture.cx, &fixture.safety, Position(0)).unwrap();
+        replay.goal.position = Position(20_000);
+        let content = transfers(&fixture, transfers_each).1;
+        let entry =
+            |at| Entry { position: Position(at), epoch: Epoch(1), time: Time(at), content: content.clone() };
+        let mut position = Position(0);
+        while position < replay.goal.position {
+            if replay.prefers_state_sync(&fixture.cx, position, 32 << 20) {
+                return true;
+            }
+            fixture.advance(millis(1));
+            replay.shift();
+            position = replay.take_blocks().last().map_or(position, |block| block[0].position);
+            replay.poll(&fixture.cx, &mut fixture.peers, millis(1000), &mut fixture.out);
+            for (to, message) in fixture.sent() {
+                let Message::FetchEntries { from, through, under } = message else { continue };
+                let entries = (from.0..=through.0).take(25).map(entry).collect();
+                let page = ProvedEntries { entries, proof: RangeProof::default() };
+                let Fixture { cx, peers, out, .. } = &mut fixture;
+                let peer = *to.first().unwrap();
+                replay.range_at(from).unwrap().on_page(cx.now, peer, under, Some(page.clone()), peers, out);
+                replay.on_verified(cx, from, Some(page), peers);
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn a_replay_of_large_batches_gives_way_to_a_state_sync_and_one_of_as_many_transfers_does_not() {
+        assert_eq!([epochal_protocol::limits::MAX_TRANSFERS, 1].map(gives_way), [true, false]);
     }
 
     /// How long a replay of 60,000 transfers takes. Honest peers serve a full page in 80 ms. The Byzantine seats, which

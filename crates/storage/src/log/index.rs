@@ -91,17 +91,12 @@ impl OpenIndex {
             used.sort_unstable();
             used.into_iter().map(move |(sequence, leaf)| (RequestId { sender, sequence }, leaf))
         });
-        let senders = self.requests.iter().filter_map(|(&sender, used)| {
-            let sequences = || used.iter().map(|&(sequence, _)| sequence);
-            Some((sender, (sequences().min()?, sequences().max()?)))
-        });
         let mut writer = TableWriter::new();
         let head = IndexHead {
             start: self.start.clone(),
             records: writer.table(self.records.iter().copied()),
             nodes: writer.table(self.nodes.iter().copied()),
             requests: writer.table(requests),
-            senders: writer.table(senders),
         };
         writer.finish(&head, disk, name)
     }
@@ -114,9 +109,8 @@ pub struct IndexHead {
     /// Maps each record's first leaf to its offset in the segment.
     pub records: SortedTable<u64>,
     nodes: SortedTable<NodeKey>,
-    requests: SortedTable<RequestId>,
-    /// Maps each sender to its lowest and highest sequence in the segment.
-    pub senders: SortedTable<Sender>,
+    /// Maps each request to its place in the segment.
+    pub requests: SortedTable<RequestId>,
 }
 
 /// A segment's index, in memory or on disk.

@@ -123,7 +123,7 @@ impl<'a> Reader<'a> {
 
     /// Reads at least one entry from `from` on, and proves them in the log of length `under`.
     ///
-    /// Beyond its budget it reads at most three groups of entries: those at the two ends of the page, and the
+    /// The budget is at least twice what the first entry costs. Beyond that it reads at most three groups of entries: those at the two ends of the page, and the
     /// one at the end of the log, from all of which the proof's lowest levels are recomputed.
     pub fn proved_entries(
         &mut self,
@@ -138,13 +138,18 @@ impl<'a> Reader<'a> {
         let first = from.0 - 1;
         let (mut entries, mut bytes) = (Vec::new(), 0);
         let budget = (max_bytes as u64).saturating_mul(MAX_READ_AMPLIFICATION);
-        let spent_at = self.bytes_read().saturating_add(budget);
+        let before = self.bytes_read();
+        let mut spent_at = before.saturating_add(budget);
         for leaf in (first..under.0).take(limit.max(1)) {
             // To stop inside a group would save nothing, and the next page would read that group again.
             if leaf > first && leaf.is_multiple_of(GROUP_LEAVES) && self.bytes_read() >= spent_at {
                 break;
             }
             let Some(entry) = or_none(self.entry(leaf))? else { break };
+            // The next page would have to pay for a large record again, so this one may read as much once more.
+            if leaf == first {
+                spent_at = spent_at.max(2 * self.bytes_read() - before);
+            }
             bytes += borsh::object_length(&entry)?;
             if bytes > max_bytes && !entries.is_empty() {
                 break;

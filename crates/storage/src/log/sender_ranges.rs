@@ -1,18 +1,20 @@
 //! Summaries of who sent what, so that a search for an old request passes over nearly every segment.
 //!
-//! A summary gives each sender's lowest and highest sequence in sixteen segments, or in sixteen summaries of
-//! the tier below. Sequences rise with the log, so a search enters about one summary of each tier. A summary
+//! A summary gives the runs of sequences that each sender used in sixteen segments, or in sixteen summaries of
+//! the tier below. So a search enters one summary of each tier. The lowest and highest would not do, since a sender
+//! can use sequences on both sides of an old one for as long as it likes. A summary
 //! is about positions, not files, so it stays true when a segment is repaired or pruned.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_protocol::{RequestId, Sender, Sequence};
+use epochal_protocol::{RequestId, Sequence};
 
 use crate::data_dir::DataDir;
 use crate::disk::meter::Meter;
-use crate::disk::sorted_table::{self, SortedTable, TableWriter};
+use crate::disk::sorted_table::{self, Cursor, SortedTable, TableWriter};
 use crate::error::Result;
 use crate::file_names::SenderRanges;
 use crate::log::catalog::{Catalog, Segment};
@@ -20,6 +22,11 @@ use crate::log::index::IndexHead;
 use crate::{DiskFile, StoreError, archive};
 
 const FAN_OUT: usize = 16;
+/// The most runs in a summary, which bounds the memory to write one. Each run takes an entry of the log to make.
+const MAX_RUNS: usize = 1 << 20;
+
+/// A request, and the last of the consecutive sequences that its sender used from there on.
+type Run = (RequestId, Sequence);
 
 enum Part {
     Segment(Segment),
@@ -30,19 +37,21 @@ impl SenderRanges {
     /// Whether any of the ascending `ids` could be among the summarised entries. A damaged summary is deleted, and
     /// says yes.
     pub fn may_hold(&self, dir: &DataDir, ids: &[RequestId]) -> Result<bool> {
-        let mut senders: Vec<_> = ids.iter().map(|id| id.sender).collect();
-        senders.dedup();
-        let ranges = |file: Arc<dyn DiskFile>| {
-            sorted_table::read_head::<SortedTable<Sender>>(&*file)?.get_each(&*file, &senders)
+        let holds_any = |file: Arc<dyn DiskFile>| {
+            let (table, mut cursor) =
+                (sorted_table::read_head::<SortedTable<RequestId>>(&*file)?, Cursor::default());
+            for &id in ids {
+                let run: Option<Run> = table.floor(&*file, id, &mut cursor)?;
+                if run.is_some_and(|(first, last)| first.sender == id.sender && id.sequence <= last) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
         };
-        let ranges: BTreeMap<_, (Sequence, Sequence)> = match dir.open(&self.name()).and_then(ranges) {
-            Err(StoreError::Damaged(_)) => return self.forget(dir).map(|()| true),
-            ranges => ranges?.into_iter().collect(),
-        };
-        let within = |id: &RequestId| {
-            ranges.get(&id.sender).is_some_and(|&(low, high)| (low..=high).contains(&id.sequence))
-        };
-        Ok(ids.iter().any(within))
+        match dir.open(&self.name()).and_then(holds_any) {
+            Err(StoreError::Damaged(_)) => self.forget(dir).map(|()| true),
+            verdict => verdict,
+        }
     }
 
     fn forget(&self, dir: &DataDir) -> Result<()> {
@@ -59,15 +68,16 @@ impl Part {
         }
     }
 
-    fn senders(&self, dir: &DataDir) -> Result<Vec<(Sender, (Sequence, Sequence))>> {
+    fn runs(&self, dir: &DataDir) -> Result<Vec<Run>> {
         match self {
             Self::Segment(segment) => {
                 let file = archive::open(dir, segment, &segment.index_name(), &Meter::default())?;
-                sorted_table::read_head::<IndexHead>(&*file)?.senders.rows(&*file)
+                let requests = sorted_table::read_head::<IndexHead>(&*file)?.requests.rows::<u32>(&*file)?;
+                Ok(requests.into_iter().map(|(id, _)| (id, id.sequence)).collect())
             }
             Self::SenderRanges(summary) => {
                 let file = dir.open(&summary.name())?;
-                sorted_table::read_head::<SortedTable<Sender>>(&*file)?.rows(&*file)
+                sorted_table::read_head::<SortedTable<RequestId>>(&*file)?.rows(&*file)
             }
         }
     }
@@ -77,20 +87,18 @@ impl Part {
 pub fn summarise(dir: &DataDir) -> Result<()> {
     let due = (0..SenderRanges::TIERS).find_map(|tier| Some((tier, unsummarised(&dir.catalog(), tier)?)));
     let Some((tier, parts)) = due else { return Ok(()) };
-    let mut all = BTreeMap::new();
+    let mut all = Vec::new();
     for part in &parts {
-        let senders = match (part.senders(dir), part) {
+        let runs = match (part.runs(dir), part) {
             (Err(StoreError::Damaged(_)), Part::SenderRanges(summary)) => return summary.forget(dir),
             (Err(StoreError::Damaged(_)), Part::Segment(segment)) => {
                 dir.catalog().suspect(segment);
                 return Ok(());
             }
-            (senders, _) => senders?,
+            (runs, _) => runs?,
         };
-        for (sender, (lowest, highest)) in senders {
-            let range = all.entry(sender).or_insert((lowest, highest));
-            *range = (lowest.min(range.0), highest.max(range.1));
-        }
+        all.extend(runs);
+        merge(&mut all, MAX_RUNS);
     }
     let summary = SenderRanges { tier, leaves: parts[0].leaves().start..parts[FAN_OUT - 1].leaves().end };
     let mut writer = TableWriter::new();
@@ -98,6 +106,35 @@ pub fn summarise(dir: &DataDir) -> Result<()> {
     writer.finish(&table, dir.disk(), &summary.name())?;
     dir.catalog().add_summary(&summary);
     Ok(())
+}
+
+/// Sorts the runs, and joins those that touch. While there are more than `most`, the sender with the most is left
+/// with a single one that spans them all, which slows the search for its requests alone.
+fn merge(runs: &mut Vec<Run>, most: usize) {
+    let join = |runs: &mut Vec<Run>, are_joined: &dyn Fn(&Run, &Run) -> bool| {
+        runs.dedup_by(|later, earlier| {
+            let is_joined = later.0.sender == earlier.0.sender && are_joined(earlier, later);
+            if is_joined {
+                earlier.1 = earlier.1.max(later.1);
+            }
+            is_joined
+        })
+    };
+    runs.sort();
+    join(runs, &|earlier, later| later.0.sequence.0 <= earlier.1.0.saturating_add(1));
+
+    let by_sender = runs.chunk_by(|a, b| a.0.sender == b.0.sender);
+    let mut counts: Vec<_> = by_sender.map(|own| (Reverse(own.len()), own[0].0.sender)).collect();
+    counts.sort_unstable();
+    let (mut left, mut spanned) = (runs.len(), BTreeSet::new());
+    for (Reverse(count), sender) in counts {
+        if left <= most {
+            break;
+        }
+        left -= count - 1;
+        spanned.insert(sender);
+    }
+    join(runs, &|earlier, _| spanned.contains(&earlier.0.sender));
 }
 
 /// The first unbroken run of parts that is long enough, and has no summary of this tier or above.
@@ -119,4 +156,27 @@ fn unsummarised(catalog: &Catalog, tier: usize) -> Option<Vec<Part>> {
         run.extend(fits.then_some(part));
     }
     Some(run)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::{ClientId, Sender};
+
+    use super::*;
+
+    #[test]
+    fn runs_are_exact_until_there_are_too_many_and_then_only_the_most_scattered_sender_loses() {
+        let run = |(client, first, last)| {
+            (
+                RequestId { sender: Sender::Client(ClientId(client)), sequence: Sequence(first) },
+                Sequence(last),
+            )
+        };
+        let mut runs =
+            [(0, 9, 9), (1, 7, 7), (0, 1, 4), (0, 2, 3), (0, 5, 5), (1, 3, 3), (1, 5, 5)].map(run).to_vec();
+        merge(&mut runs, 5);
+        assert_eq!(runs, [(0, 1, 5), (0, 9, 9), (1, 3, 3), (1, 5, 5), (1, 7, 7)].map(run));
+        merge(&mut runs, 4);
+        assert_eq!(runs, [(0, 1, 5), (0, 9, 9), (1, 3, 7)].map(run));
+    }
 }

@@ -47,6 +47,12 @@ pub(super) struct ProvedRun {
     pub start: Option<EffectsMark>,
 }
 
+impl ProvedRun {
+    pub fn bytes(&self) -> usize {
+        self.effects.iter().map(Effects::bytes).sum()
+    }
+}
+
 impl StateSyncJob {
     /// Does the verifying.
     pub fn run(self) -> StateSyncJobResult {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_ledger::{CHUNK_BYTES, ChunkIndex, Effects, ProvedChunk};
+use epochal_ledger::{CHUNK_BYTES, ChunkIndex, ProvedChunk};
 use epochal_protocol::{LightClient, Position, PublicKey, Time, TrustError};
 use epochal_storage::{SyncBegun, SyncProgress, SyncStart};
 
@@ -183,7 +183,7 @@ impl StateSyncClient {
                 self.on_chunk(index, chunk, position);
             }
             (Ok(Proved::Effects(run, tip, commit_proof)), _) if tip.ledger_head.position >= tail_end => {
-                self.sources.close(now, id, Duration::ZERO);
+                self.sources.close_with_effects(now, id, run.bytes(), run.start.is_some());
                 let entries = tip.ledger_head.position.0 - tail_end.0;
                 if run.start.is_some() && prefers_pages(entries, self.progress.done_bytes) {
                     return self.begin_pass();
@@ -192,7 +192,7 @@ impl StateSyncClient {
                 self.on_effects(run);
             }
             (Ok(Proved::OlderEffects(run)), _) => {
-                self.sources.close(now, id, Duration::ZERO);
+                self.sources.close_with_effects(now, id, run.bytes(), run.start.is_some());
                 self.on_effects(run);
             }
             (Err(TrustError::Invalid(_)), _) => self.failed(now, id, BACKOFF_BYZANTINE),
@@ -268,9 +268,9 @@ impl StateSyncClient {
         self.finish_if_complete();
     }
 
-    fn on_effects(&mut self, ProvedRun { effects, start }: ProvedRun) {
+    fn on_effects(&mut self, run: ProvedRun) {
         let Some(pass) = &mut self.pass else { return };
-        let bytes = effects.iter().map(Effects::bytes).sum();
+        let (bytes, ProvedRun { effects, start }) = (run.bytes(), run);
         match pass.repair_allowance.map(|allowance| allowance.checked_sub(bytes)) {
             Some(None) => return self.begin_pass(),
             left => pass.repair_allowance = left.flatten(),

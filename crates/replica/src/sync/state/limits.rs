@@ -24,10 +24,14 @@ pub const MAX_READS: usize = 2;
 pub const LEAST_COST_BYTES: usize = 16 << 10;
 /// The most effects in one answer, whatever the setting, unless one block has more.
 pub const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// The most effects that fit in a message, beside a commit proof and a frontier.
+pub const MAX_RUN_BYTES: usize = crate::limits::MAX_MESSAGE_BYTES - (16 << 10);
 /// A committee of up to this many serves chunks at each member's full rate, and a larger one no faster in all.
 pub const FULL_RATE_SEATS: usize = 32;
 /// So few entries are always caught up on, as entries or as effects, however small the state.
 const FEW_ENTRIES: u64 = 500_000;
+/// So few bytes of entries are always replayed. It takes a few seconds.
+const FEW_BYTES: u64 = 128 << 20;
 /// About how many bytes of effects an entry has.
 const EFFECTS_BYTES_PER_ENTRY: u64 = 16;
 /// The least memory for changed words that wait, and the fraction of the fetched state that they may take beyond
@@ -67,7 +71,7 @@ pub struct StateSyncTuning {
     /// The memory for changed words that a syncing node has yet to write. By default it grows with the state.
     pub gathered_effects_bytes: Option<usize>,
     /// A node that is more entries behind than this syncs the state rather than replays. By default it grows with
-    /// the state.
+    /// the state, and a node also syncs if the entries are more bytes than the state.
     pub far_entries: Option<u64>,
 }
 
@@ -87,6 +91,11 @@ impl StateSyncTuning {
     /// Replaying an entry takes about as long as fetching a KiB of the state.
     pub(crate) fn prefers_state_sync(&self, entries_behind: u64, state_bytes: u64) -> bool {
         entries_behind > self.far_entries.unwrap_or(FEW_ENTRIES.max(state_bytes >> 10))
+    }
+
+    /// Whether a replay of so many bytes would take longer than the state. A batch is hundreds of times an ordinary entry.
+    pub(crate) fn is_too_heavy_to_replay(&self, bytes_behind: u64, state_bytes: u64) -> bool {
+        self.far_entries.is_none() && bytes_behind > FEW_BYTES.max(state_bytes)
     }
 
     /// The memory for changed words, once so much of the state has been fetched.

@@ -9,8 +9,8 @@ use epochal_storage::EffectsRun;
 
 use super::chunk_request::ChunkRequest;
 use super::limits::{
-    FULL_RATE_SEATS, LEAST_COST_BYTES, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_READS, REQUESTS_PER_PEER,
-    StateSyncTuning,
+    FULL_RATE_SEATS, LEAST_COST_BYTES, LONGEST_QUEUEING, MAX_ANSWER_BYTES, MAX_READS, MAX_RUN_BYTES,
+    REQUESTS_PER_PEER, StateSyncTuning,
 };
 use super::message::{StateSyncAnswer, StateSyncMessage, Want};
 use super::work::StateSyncAction;
@@ -179,6 +179,8 @@ impl StateSyncServer {
     ) -> StateSyncAction {
         self.reads[EFFECTS] -= 1;
         self.charge(now, EFFECTS, flow, bytes_read as usize);
+        // One block can have more effects than a message holds. The client must then begin a pass that starts after it.
+        let run = run.filter(|run| borsh::object_length(run).is_ok_and(|bytes| bytes <= MAX_RUN_BYTES));
         let reply = match (run, frontier) {
             (None, _) => StateSyncAnswer::Gone,
             (Some(run), None) => StateSyncAnswer::OlderEffects(run),

@@ -1,7 +1,11 @@
 //! The peers that a client asks, in rotation, and the requests that are open.
 //!
 //! Chunks are asked for at our own site first. From afar each would take several round trips, on links that
-//! votes need. Effects are always asked for in turn, so that no few peers can keep the tail short.
+//! votes need. Effects are asked for in turn, so that no few peers can keep the tail short.
+//!
+//! Turns alone would let slow peers take nearly all the time, while the log grows. So after a turn that was slow, or
+//! that left a gap, the peer that has lately supplied effects fastest is asked, until the gap is closed or it has had
+//! twice as long. To keep that place, a Byzantine peer must supply proved effects faster than any honest one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -10,7 +14,7 @@ use std::time::Duration;
 use epochal_ledger::ChunkIndex;
 use epochal_protocol::{PublicKey, Time};
 
-use super::limits::{BACKOFF_SILENT, FAR_CHUNK_ROUND_TRIPS, REQUESTS_PER_PEER, TIMEOUT};
+use super::limits::{BACKOFF_SILENT, FAR_CHUNK_ROUND_TRIPS, POLL, REQUESTS_PER_PEER, TIMEOUT};
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +42,10 @@ pub struct Sources {
     timeout: Duration,
     /// A moving average of how long a request for a chunk stays open, whatever becomes of it.
     mean_latency: Duration,
+    /// The least wait for effects. It grows while nobody supplies any, and no slow peer can keep it up.
+    effects_timeout: Duration,
+    /// The time that is owed to the fastest supplier of effects before the next turn.
+    owed_to_fastest: Duration,
 }
 
 #[derive(Default)]
@@ -48,6 +56,10 @@ struct Source {
     was_late: bool,
     /// It failed, or was no quicker than a far peer. It waits its turn with those, until it does better.
     is_demoted: bool,
+    /// The bytes a second of its last answer with effects, or zero if it has failed since.
+    effects_rate: u64,
+    /// How long it is given for effects, if longer than the least. Only its own lateness raises that.
+    effects_timeout: Duration,
 }
 
 impl Source {
@@ -60,6 +72,8 @@ struct Request {
     peer: PublicKey,
     subject: Subject,
     asked: Time,
+    /// The peer was chosen as the fastest, and not in its turn.
+    is_out_of_turn: bool,
     /// There is none once the answer has come and is being checked.
     expires: Option<Time>,
 }
@@ -79,6 +93,8 @@ impl Sources {
             next_id: now.0,
             timeout: TIMEOUT.0,
             mean_latency: Duration::ZERO,
+            effects_timeout: TIMEOUT.0,
+            owed_to_fastest: Duration::ZERO,
         }
     }
 
@@ -100,11 +116,29 @@ impl Sources {
 
     /// Chooses whom to ask, and numbers the request.
     pub fn ask(&mut self, now: Time, subject: Subject) -> Option<(PublicKey, u64)> {
-        let peer = self.next_near(now, subject).or_else(|| self.next_in_turn(now, subject))?;
+        let fastest = if subject == Subject::Effects { self.fastest(now) } else { None };
+        let owed = fastest.filter(|_| !self.owed_to_fastest.is_zero());
+        let peer =
+            owed.or_else(|| self.next_near(now, subject)).or_else(|| self.next_in_turn(now, subject))?;
+        let least = if subject == Subject::Effects { self.effects_timeout } else { self.timeout };
+        let timeout =
+            if subject == Subject::Effects { least.max(self.peers[&peer].effects_timeout) } else { least };
         self.next_id += 1;
-        let request = Request { peer, subject, asked: now, expires: Some(now + self.timeout) };
+        let request = Request {
+            peer,
+            subject,
+            asked: now,
+            is_out_of_turn: owed.is_some(),
+            expires: Some(now + timeout),
+        };
         self.requests.insert(self.next_id, request);
         Some((peer, self.next_id))
+    }
+
+    fn fastest(&self, now: Time) -> Option<PublicKey> {
+        let suppliers =
+            self.peers.iter().filter(|(_, source)| source.effects_rate > 0 && source.is_free(now));
+        suppliers.max_by_key(|(_, source)| source.effects_rate).map(|(&peer, _)| peer)
     }
 
     fn next_near(&mut self, now: Time, subject: Subject) -> Option<PublicKey> {
@@ -147,6 +181,18 @@ impl Sources {
         Some(request.subject)
     }
 
+    /// Ends a request that has brought so many bytes of proved effects, which may not reach back to the tail.
+    pub fn close_with_effects(&mut self, now: Time, id: u64, bytes: usize, leaves_gap: bool) {
+        let Some(&Request { peer, asked, is_out_of_turn, .. }) = self.requests.get(&id) else { return };
+        self.close(now, id, Duration::ZERO);
+        let (source, took) = (self.peers.entry(peer).or_default(), now - asked);
+        source.effects_rate = 1_000_000 * bytes as u64 / (took.as_micros() as u64).max(1);
+        self.effects_timeout = TIMEOUT.0;
+        if !leaves_gap && (is_out_of_turn || took < POLL) {
+            self.owed_to_fastest = Duration::ZERO;
+        }
+    }
+
     pub fn mean_latency(&self) -> Duration {
         self.mean_latency
     }
@@ -158,9 +204,15 @@ impl Sources {
 
     /// Ends a request, and leaves its peer alone for `backoff`, which is zero if the answer was good.
     pub fn close(&mut self, now: Time, id: u64, backoff: Duration) -> Option<Subject> {
-        let Request { peer, subject, asked, .. } = self.requests.remove(&id)?;
+        let Request { peer, subject, asked, is_out_of_turn, .. } = self.requests.remove(&id)?;
         let source = self.peers.entry(peer).or_default();
-        if subject != Subject::Effects {
+        if subject == Subject::Effects {
+            let took = now - asked;
+            self.owed_to_fastest =
+                if is_out_of_turn { self.owed_to_fastest.saturating_sub(took) } else { 2 * took };
+            source.effects_timeout = (took * 5 / 4).max(source.effects_timeout).min(TIMEOUT.1);
+            source.effects_rate = 0;
+        } else {
             self.mean_latency = (7 * self.mean_latency + (now - asked).min(TIMEOUT.1)) / 8;
             source.is_demoted =
                 !backoff.is_zero() || (self.near.contains(&peer) && now - asked > self.from_afar);
@@ -189,7 +241,12 @@ impl Sources {
         if may_be_slow {
             self.timeout = (self.timeout * 5 / 4).min(TIMEOUT.1);
         }
-        late.into_iter().filter_map(|id| self.close(now, id, BACKOFF_SILENT)).collect()
+        let subjects: Vec<_> =
+            late.into_iter().filter_map(|id| self.close(now, id, BACKOFF_SILENT)).collect();
+        if may_be_slow && subjects.contains(&Subject::Effects) {
+            self.effects_timeout = (self.effects_timeout * 5 / 4).min(TIMEOUT.1);
+        }
+        subjects
     }
 
     pub fn forget_requests(&mut self) {
