@@ -1,6 +1,7 @@
 //! `epochal account`, `epochal balance`, `epochal freeze` and `epochal unfreeze`.
 
 use anyhow::{Context, Result};
+use epochal_client::Listing;
 use epochal_client::VerifiedBalance;
 use epochal_protocol::{
     Account, AccountId, ClientId, Currency, CurrencyStatus, Freeze, GovernorId, MemberId, Motion, Operation,
@@ -60,8 +61,12 @@ impl Command {
 async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> {
     let (mut currencies, mut from) = (Vec::<CurrencyStatus>::new(), AccountId(0));
     loop {
-        let page = session.client.accounts(owner, from, session.timeout).await?;
-        let Some((last, _)) = page.last() else { return Ok(()) };
+        let Listing { items: page, epoch, position } =
+            session.client.accounts(owner, from, session.timeout).await?;
+        let Some((last, _)) = page.last() else {
+            output.remark(format_args!("That is all, as of epoch {epoch}, position {position}."));
+            return Ok(());
+        };
         from = last.next();
         session.save_progress()?;
         for (id, account) in page {
@@ -76,7 +81,7 @@ async fn list(session: &Session, owner: ClientId, output: Output) -> Result<()> 
                 account.currency,
                 notes(&account, &currency)
             );
-            output.show(fields(id, &account), text)?;
+            output.show(output::AsOf { value: fields(id, &account), epoch, position }, text)?;
         }
     }
 }

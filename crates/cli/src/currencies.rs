@@ -1,6 +1,7 @@
 //! `epochal currency`, `epochal issue` and `epochal redeem`.
 
 use anyhow::Result;
+use epochal_client::Listing;
 use epochal_protocol::{AccountId, ClientId, Currency, GovernorId, Motion, Operation, Reference, Sender};
 
 use crate::output::Output;
@@ -45,16 +46,17 @@ impl Command {
 }
 
 async fn list(session: &Session, output: Output) -> Result<()> {
-    let currencies = session.client.currencies(session.timeout).await?;
+    let Listing { items: currencies, epoch, position } = session.client.currencies(session.timeout).await?;
     session.save_progress()?;
     for status in currencies {
         let issuer = status.issuer.map_or("no issuer".into(), |client| format!("issued by client {client}"));
         let (currency, supply) = (status.currency, status.format(status.supply.try_into()?));
         output.show(
-            status,
+            crate::output::AsOf { value: status, epoch, position },
             format!("{currency:<4}  supply {supply:>24}  {} decimals, {issuer}", status.decimals),
         )?;
     }
+    output.remark(format_args!("As of epoch {epoch}, position {position}."));
     Ok(())
 }
 

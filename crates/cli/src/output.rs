@@ -208,3 +208,12 @@ fn name_transfer(transfers: &[Transfer], index: u32) -> String {
         None => format!("transfer {number}"),
     }
 }
+
+/// An item of a list, with the point of the log that it is no older than.
+#[derive(serde::Serialize)]
+pub struct AsOf<T> {
+    #[serde(flatten)]
+    pub value: T,
+    pub epoch: epochal_protocol::Epoch,
+    pub position: epochal_protocol::Position,
+}

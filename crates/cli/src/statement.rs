@@ -65,7 +65,7 @@ impl Args {
         let mut period =
             client.proved_statement(self.account, self.after.unwrap_or_default(), *timeout).await?;
         session.save_progress()?;
-        let now = period.time;
+        let (now, epoch, position) = (period.time, period.epoch, period.mark.position);
         // CSV has no place to say that a closing balance is only that of the day so far.
         let is_final = self.until.is_some_and(|until| until.0.saturating_sub(1) <= now.0);
         ensure!(is_final || self.until.is_none() || !self.csv, NotCovered::NotOver);
@@ -82,7 +82,7 @@ impl Args {
         lines.iter().try_for_each(|line| printer.line(line))?;
         let summary = json!({
             "opening_balance": opening, "closing_balance": closing, "currency": printer.currency.currency,
-            "lines": lines.len(), "mark": mark, "final": is_final,
+            "lines": lines.len(), "mark": mark, "final": is_final, "epoch": epoch, "position": position,
         });
         printer.close(closing, summary)?;
         let state = match self.until {
@@ -90,7 +90,7 @@ impl Args {
             _ => String::new(),
         };
         printer.output.remark(format_args!(
-            "{} line(s). Each is proved, as are the balances and that none is left out.{state} \
+            "{} line(s), as of epoch {epoch}, position {position}. Each is proved, as are the balances and that none is left out.{state} \
              To go on from here, give --after {mark}",
             lines.len()
         ));
@@ -117,13 +117,15 @@ impl Args {
             }
             next = after;
         }
-        let summary =
-            json!({ "closing_balance": balance, "currency": printer.currency.currency, "lines": count });
+        let summary = json!({
+            "closing_balance": balance, "currency": printer.currency.currency, "lines": count,
+            "epoch": reading.epoch, "position": reading.position,
+        });
         printer.close(balance, summary)?;
         printer.output.remark(format_args!(
-            "{count} line(s) through position {}. Each is proved, as is the closing balance. That none is left out, and \
+            "{count} line(s) through position {}, in epoch {}. Each is proved, as is the closing balance. That none is left out, and \
              the running balance, are one node's word.",
-            reading.position,
+            reading.position, reading.epoch,
         ));
         Ok(())
     }
@@ -245,7 +247,8 @@ impl FeedArgs {
         owner: ClientId,
         output: Output,
     ) -> Result<()> {
-        let head = client.balance(AccountId(0), *timeout).await?.position;
+        let reading = client.balance(AccountId(0), *timeout).await?;
+        let (epoch, head) = (reading.epoch, reading.position);
         let mut feed = client.feed(owner, self.from);
         while self.follow || feed.position() <= head {
             let items = if self.follow { feed.next().await? } else { feed.poll(*timeout).await? };
@@ -255,13 +258,16 @@ impl FeedArgs {
             session.save_progress()?;
             items.iter().try_for_each(|item| output.show(item, feed_line(item)))?;
         }
-        output.remark(format_args!("To go on from here, give --from {}", feed.position()));
+        output.remark(format_args!(
+            "As of epoch {epoch}, position {head}. To go on from here, give --from {}",
+            feed.position()
+        ));
         Ok(())
     }
 }
 
 fn feed_line(item: &FeedItem) -> String {
-    let FeedItem { position, time, account, movement, change, incoming_hold } = *item;
+    let FeedItem { position, time, account, movement, change, incoming_hold, .. } = *item;
     let offer = incoming_hold.map(|hold| {
         format!(
             ": {} is offered{}, until {}",

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use epochal_api::GetAccountsRequest;
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Invalid, Mark, state_tree,
+    Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Mark, Position,
+    state_tree,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -28,13 +29,24 @@ pub enum StatementError {
     Unproved(#[from] Invalid),
 }
 
+/// A list that takes several reads, and a proved point of the log that none of them is older than.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing<T> {
+    /// What is listed.
+    pub items: Vec<T>,
+    /// The epoch of that point.
+    pub epoch: Epoch,
+    /// Its position.
+    pub position: Position,
+}
+
 impl Client {
     /// Every currency, each with its proved supply.
-    pub async fn currencies(&self, deadline: Duration) -> Result<Vec<CurrencyStatus>, Error> {
-        let mut known = Vec::new();
+    pub async fn currencies(&self, deadline: Duration) -> Result<Listing<CurrencyStatus>, Error> {
+        let mut known = self.begin_listing(deadline).await?;
         for index in 0..=u8::MAX {
             let Some(status) = self.currency_at(index, deadline).await? else { break };
-            known.push(status);
+            known.items.push(status);
         }
         Ok(known)
     }
@@ -55,6 +67,12 @@ impl Client {
         Ok(None)
     }
 
+    /// No later read of this client is older than this one.
+    async fn begin_listing<T>(&self, deadline: Duration) -> Result<Listing<T>, Error> {
+        let first = self.balance(AccountId(0), deadline).await?;
+        Ok(Listing { items: Vec::new(), epoch: first.epoch, position: first.position })
+    }
+
     async fn currency_at(&self, index: u8, deadline: Duration) -> Result<Option<CurrencyStatus>, Error> {
         let read = self.balance(state_tree::supply_account(index), deadline).await?;
         Ok(read.account.and_then(|record| CurrencyStatus::from_record(&record.to_record())))
@@ -67,7 +85,8 @@ impl Client {
         owner: ClientId,
         from: AccountId,
         deadline: Duration,
-    ) -> Result<Vec<(AccountId, Account)>, Error> {
+    ) -> Result<Listing<(AccountId, Account)>, Error> {
+        let listing = self.begin_listing(deadline).await?;
         let call =
             GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: self.seen().0 };
         let listed = self.ask(deadline, |connection| async move {
@@ -80,9 +99,14 @@ impl Client {
             {
                 return Err(AttemptError::Invalid("the accounts are not those that were asked for".into()));
             }
+            if answer.position < call.min_position {
+                return Err(AttemptError::Invalid("the list is older than was asked".into()));
+            }
             Ok(answer.accounts)
         });
-        self.owned_by(owner, listed.await?.0.into_iter().map(AccountId).collect(), deadline).await
+        let items =
+            self.owned_by(owner, listed.await?.0.into_iter().map(AccountId).collect(), deadline).await?;
+        Ok(Listing { items, ..listing })
     }
 
     /// Those of the accounts that are proved to be the owner's.
@@ -137,6 +161,6 @@ impl Client {
             lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
             next = page.next;
         }
-        Ok(AccountStatement::prove(&account, reading.position, reading.time, since, lines)?)
+        Ok(AccountStatement::prove(&account, reading.epoch, reading.position, reading.time, since, lines)?)
     }
 }

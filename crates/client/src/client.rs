@@ -47,6 +47,8 @@ struct Shared {
 pub struct Lines {
     /// The oldest is first.
     pub lines: Vec<Line>,
+    /// The epoch that that node was in.
+    pub epoch: Epoch,
     /// How far that node had read the log.
     pub through: Position,
     /// Where the next page begins, unless this is the last.
@@ -270,7 +272,7 @@ impl Client {
                 ));
             }
             self.has_verified(last.unwrap_or_default());
-            Ok(Lines { lines, through, next })
+            Ok(Lines { lines, epoch: Epoch(answer.epoch), through, next })
         };
         Ok(self.ask(deadline, attempt).await?.0)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_api::GetFeedRequest;
-use epochal_protocol::{AccountId, ClientId, Entry, Hold, Movement, Notice, Position, Time, codec};
+use epochal_protocol::{AccountId, ClientId, Entry, Epoch, Hold, Movement, Notice, Position, Time, codec};
 use futures_util::future::join_all;
 
 use crate::transport::attempt::AttemptError;
@@ -22,6 +22,8 @@ const ATTEMPT: Duration = Duration::from_secs(30);
 pub struct FeedItem {
     /// The position of its entry, which several items may share.
     pub position: Position,
+    /// The entry's epoch.
+    pub epoch: Epoch,
     /// The entry's time.
     pub time: Time,
     /// The client's account.
@@ -149,7 +151,15 @@ impl Feed {
             for account in movement.accounts().filter(|account| self.own.contains(account)) {
                 let (position, time, change) = (entry.position, entry.time, movement.change(account));
                 let incoming_hold = placed.filter(|hold| hold.transfer.to == account);
-                items.push(FeedItem { position, time, account, movement, change, incoming_hold });
+                items.push(FeedItem {
+                    position,
+                    epoch: entry.epoch,
+                    time,
+                    account,
+                    movement,
+                    change,
+                    incoming_hold,
+                });
             }
         }
         items

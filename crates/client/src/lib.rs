@@ -61,7 +61,7 @@ mod verified;
 
 #[cfg(feature = "transport")]
 pub use {
-    books::StatementError,
+    books::{Listing, StatementError},
     client::{Client, Lines, status},
     epochal_api::StatusResponse,
     epochal_api::problem::Code,

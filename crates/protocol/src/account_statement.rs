@@ -7,7 +7,7 @@
 use serde::Serialize;
 
 use crate::verified::require;
-use crate::{Account, Invalid, Line, Position, Time};
+use crate::{Account, Epoch, Invalid, Line, Position, Time};
 
 /// A point in an account's history that the client knows to be true. The default is the beginning.
 ///
@@ -49,15 +49,18 @@ pub struct AccountStatement {
     pub start: Mark,
     /// No line after `mark` can have this time or an earlier one.
     pub time: Time,
+    /// The epoch in which it was read.
+    pub epoch: Epoch,
 }
 
 impl AccountStatement {
     /// Checks that `lines` are all that the account has after `since` and through `at`.
     ///
-    /// The caller must have verified `account` at position `at`, where the ledger's time is `time`, and the receipt of each line. It must have taken each
+    /// The caller must have verified `account` at position `at` of `epoch`, where the ledger's time is `time`, and the receipt of each line. It must have taken each
     /// entry's lines once, by [`lines_of`](crate::lines_of), from pages that do not overlap.
     pub fn prove(
         account: &Account,
+        epoch: Epoch,
         at: Position,
         time: Time,
         since: Mark,
@@ -77,7 +80,7 @@ impl AccountStatement {
         }
         let last_line = lines.last().map_or(since.last_line, |line| line.time);
         let mark = Mark { position: at, postings: account.postings, last_line };
-        Ok(Self { opening: balance, lines, closing: account.balance, mark, start: since, time })
+        Ok(Self { opening: balance, lines, closing: account.balance, mark, start: since, time, epoch })
     }
 
     /// The part from `since` and before `until`. Fails unless the statement covers all of that period.
@@ -180,7 +183,9 @@ mod tests {
     #[test]
     fn omissions_that_cancel_out_and_a_shifted_balance_are_caught() {
         let (account, lines) = history();
-        let prove = |lines| AccountStatement::prove(&account, Position(9), Time(90), Mark::default(), lines);
+        let prove = |lines| {
+            AccountStatement::prove(&account, Epoch(1), Position(9), Time(90), Mark::default(), lines)
+        };
         assert_eq!(prove(lines.clone()).unwrap().opening, 100);
         assert!(prove(vec![lines[0], lines[3]]).is_err());
         assert!(
@@ -192,7 +197,7 @@ mod tests {
     fn a_period_that_the_statement_does_not_span_is_refused() {
         let (account, lines) = history();
         let prove = |since, lines: &[Line]| {
-            AccountStatement::prove(&account, Position(9), Time(90), since, lines.into()).unwrap()
+            AccountStatement::prove(&account, Epoch(1), Position(9), Time(90), since, lines.into()).unwrap()
         };
         let mark = prove(Mark::default(), &lines).before(Time(50)).unwrap().mark;
         assert_eq!(mark.to_string().parse(), Ok(mark));
@@ -211,7 +216,7 @@ mod tests {
     fn one_days_mark_begins_the_next_days_statement() {
         let (account, lines) = history();
         let prove = |since, lines: &[Line]| {
-            AccountStatement::prove(&account, Position(9), Time(90), since, lines.into())
+            AccountStatement::prove(&account, Epoch(1), Position(9), Time(90), since, lines.into())
         };
         let day = prove(Mark::default(), &lines).unwrap().between(Time(21), Time(60)).unwrap();
         assert_eq!((day.opening, &day.lines[..], day.closing), (105, &lines[1..2], 102));

@@ -72,6 +72,9 @@ def test_a_two_phase_payment_settles_through_a_handover(localnet: Localnet, clie
         account: 250
     }
     assert client.currencies()["EUR"] == supply
+    for listing in client.currencies(), client.accounts(payee.sender.number):
+        assert listing.epoch >= accepted.epoch and listing.position >= accepted.position
+    assert client.proved_statement(account).epoch >= accepted.epoch
     before = client.proved_statement(account).between(0, accepted.time)
     after = client.proved_statement(account, before.mark)
     assert (len(before.lines), before.closing, len(after.lines), after.closing) == (3, 0, 1, 250)

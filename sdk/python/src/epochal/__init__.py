@@ -65,7 +65,7 @@ from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus, parse_account, printed_account
 from .request import Request, Role, SecretKey, Sender, Signer
-from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Mark
+from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
 from .trust import Conflict, Expired, LightClient, TrustError
 
 __all__ = [
@@ -108,6 +108,7 @@ __all__ = [
     "LightClient",
     "Line",
     "Lines",
+    "Listing",
     "MAX_TRANSFERS",
     "Malformed",
     "Mark",

@@ -16,7 +16,7 @@ from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus
 from .request import Request, Sender
-from .statement import AccountStatement, FeedPage, Lines, Mark
+from .statement import AccountStatement, FeedPage, Lines, Listing, Mark
 
 T = TypeVar("T")
 
@@ -92,10 +92,10 @@ class Client:
     ) -> AccountStatement:
         return self._wait(self._client.proved_statement(account, since, deadline))
 
-    def currencies(self, deadline: float = DEADLINE) -> dict[str, CurrencyStatus]:
+    def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
         return self._wait(self._client.currencies(deadline))
 
-    def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> dict[int, Account]:
+    def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> Listing[int, Account]:
         return self._wait(self._client.accounts(owner, start, deadline))
 
     def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:

@@ -41,6 +41,7 @@ from .statement import (
     FeedPage,
     Line,
     Lines,
+    Listing,
     Mark,
     Notice,
     Notices,
@@ -216,9 +217,10 @@ class AsyncClient:
         found, head = await self._read(account, LeafProof.account, deadline, at_least)
         return VerifiedBalance(head.epoch, head.position, found, head.time)
 
-    async def currencies(self, deadline: float = DEADLINE) -> dict[str, CurrencyStatus]:
+    async def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
         """Every currency by its code, each with its proved supply. Decimals never change, and may be kept."""
-        known = {}
+        first = await self.balance(0, deadline=deadline)
+        known: Listing[str, CurrencyStatus] = Listing({}, first.epoch, first.position)
         for index in range(MAX_CURRENCIES):
             status, _ = await self._read(FIRST_SUPPLY_ACCOUNT + index, LeafProof.currency, deadline)
             if status is None:
@@ -313,7 +315,7 @@ class AsyncClient:
             if through < seen or (following and (not lines or following <= lines[-1].position)):
                 raise Invalid("the statement is older than was asked, or does not go on")
             self._verified = max(self._verified, lines[-1].position if lines else 0)
-            return Lines(lines, through, following or None)
+            return Lines(lines, through, following or None, number(answer, "epoch"))
 
         return await self._ask(attempt, deadline, among=among)
 
@@ -347,26 +349,33 @@ class AsyncClient:
             page = await self._statement(account, start, 0, None, deadline, among)
             lines += (line for line in page.lines if line.position <= reading.position)
             start = page.next
-        return AccountStatement.prove(reading.account, reading.position, reading.time, since, lines)
+        return AccountStatement.prove(
+            reading.account, reading.epoch, reading.position, reading.time, since, lines
+        )
 
-    async def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> dict[int, Account]:
+    async def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> Listing[int, Account]:
         """A page of a client's accounts from that number on, which is empty if there are no more.
 
         Each is proved, but that none is left out is one node's word. Some endpoint must keep statements.
         """
-        fields: dict[str, str | int] = {"client": owner, "from": str(start), "min_position": str(self.seen)}
+        first, seen = await self.balance(0, deadline=deadline), self.seen
+        fields: dict[str, str | int] = {"client": owner, "from": str(start), "min_position": str(seen)}
 
         async def attempt(endpoint: Endpoint) -> list[int]:
-            listed = (await endpoint.call("get_accounts", fields)).get("accounts")
+            answer = await endpoint.call("get_accounts", fields)
+            listed = answer.get("accounts")
             if not isinstance(listed, list) or len(listed) > MAX_LISTED_ACCOUNTS:
                 raise Invalid("there is no list of accounts, or it is too long")
             numbers = sorted(number({"account": each}, "account") for each in listed)
             if not all(start <= each < MAX_ACCOUNTS for each in numbers):
                 raise Invalid("the accounts are not those that were asked for")
+            if number(answer, "position") < seen:
+                raise Invalid("the list is older than was asked")
             return numbers
 
         found = await self._read_all(await self._ask(attempt, deadline), deadline)
-        return {each: account for each, account in found.items() if account.owner == owner}
+        owned = {each: account for each, account in found.items() if account.owner == owner}
+        return Listing(owned, first.epoch, first.position)
 
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.

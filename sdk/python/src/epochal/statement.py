@@ -1,8 +1,8 @@
 """An account statement is made of postings: the entries whose movements name the account."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Self
+from typing import Self, TypeVar
 
 from .codec import U64, require
 from .entry import Entry, PlacedHold
@@ -10,6 +10,9 @@ from .errors import Invalid
 from .movement import Movement, movements
 from .proofs import Receipt
 from .records import Account
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,16 @@ class Lines:
     """How far that node had read the log."""
     next: int | None
     """Where the next page starts, unless this is the last."""
+    epoch: int
+    """The epoch that that node was in."""
+
+
+class Listing(dict[K, V]):
+    """A list that takes several reads, and a proved point of the log that none of them is older than."""
+
+    def __init__(self, items: Mapping[K, V], epoch: int, position: int) -> None:
+        super().__init__(items)
+        self.epoch, self.position = epoch, position
 
 
 @dataclass(frozen=True)
@@ -108,9 +121,13 @@ class AccountStatement:
     """No line that is missing here can have this time or an earlier one."""
     start: Mark
     """Where it begins."""
+    epoch: int
+    """The epoch in which it was read."""
 
     @classmethod
-    def prove(cls, account: Account, position: int, time: int, since: Mark, lines: list[Line]) -> Self:
+    def prove(
+        cls, account: Account, epoch: int, position: int, time: int, since: Mark, lines: list[Line]
+    ) -> Self:
         """`account` is verified at `position`, and `lines` are verified, different, and after `since`."""
         if len(lines) != account.postings - since.postings:
             raise Invalid("the lines are not as many as the account's postings; check the mark, or the node")
@@ -120,7 +137,7 @@ class AccountStatement:
                 raise Invalid("the running balance does not lead to the proved one")
             balance -= line.change
         mark = Mark(position, account.postings, lines[-1].time if lines else since.last_line)
-        return cls(balance, lines, account.balance, mark, time, since)
+        return cls(balance, lines, account.balance, mark, time, since, epoch)
 
     def between(self, since: int, until: int) -> Self:
         """The part from `since` and before `until`, in microseconds since 1970.
@@ -169,6 +186,7 @@ class FeedItem:
     """One movement that names one of a client's accounts. Both the movement and the ownership are proved."""
 
     position: int
+    epoch: int
     time: int
     account: int
     movement: Movement
@@ -196,6 +214,14 @@ def feed_items(entry: Entry, own: set[int]) -> list[FeedItem]:
         for account in filter(own.__contains__, accounts_named(movement)):
             incoming = placed if placed and placed.transfer.payee == account else None
             items.append(
-                FeedItem(entry.position, entry.time, account, movement, movement.change(account), incoming)
+                FeedItem(
+                    entry.position,
+                    entry.epoch,
+                    entry.time,
+                    account,
+                    movement,
+                    movement.change(account),
+                    incoming,
+                )
             )
     return items

@@ -45,7 +45,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +55,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -197,13 +195,15 @@ public final class Client implements AutoCloseable {
     }
 
     /** Returns every currency by its code, each with its proved supply. Decimals never change, and may be kept. */
-    public Map<String, CurrencyStatus> currencies() {
-        return LongStream.range(0, LeafProof.MAX_CURRENCIES)
+    public Listing<String, CurrencyStatus> currencies() {
+        var currencies = new Listing<String, CurrencyStatus>(balance(0));
+        LongStream.range(0, LeafProof.MAX_CURRENCIES)
                 .map(index -> LeafProof.FIRST_SUPPLY_ACCOUNT + index)
                 .mapToObj(account -> read(account, 0, (proof, head) -> proof.currency(account, head)))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get)
-                .collect(Collectors.toUnmodifiableMap(CurrencyStatus::currency, status -> status));
+                .forEach(status -> currencies.put(status.currency(), status));
+        return currencies;
     }
 
     /** Returns a page of at least one entry, from that position on. The first entry is at position 1. */
@@ -289,7 +289,8 @@ public final class Client implements AutoCloseable {
      * Returns a page of a client's accounts from that number on, which is empty if there are no more. Each is proved,
      * but that none is left out is one node's word. Some endpoint must keep statements.
      */
-    public SortedMap<Long, Account> accounts(int client, long from) {
+    public Listing<Long, Account> accounts(int client, long from) {
+        var accounts = new Listing<Long, Account>(balance(0));
         long seen = verifier.begin();
         var call = GetAccountsRequest.newBuilder()
                 .setClient(client)
@@ -305,9 +306,9 @@ public final class Client implements AutoCloseable {
                     listed.size() <= ACCOUNTS_PER_PAGE
                             && listed.stream().allMatch(each -> each >= from && each < LeafProof.MAX_ACCOUNTS),
                     "the accounts are not those that were asked for");
+            verifyThat(response.getPosition() >= seen, "the list is older than was asked");
             return listed;
         });
-        var accounts = new TreeMap<Long, Account>();
         for (long number : numbers) {
             balance(number)
                     .account()

@@ -17,8 +17,10 @@ import java.util.List;
  * @param mark where it ends; keep it, and the next statement has to read only what came after
  * @param time no line that is missing here can have this time or an earlier one
  * @param start where it begins
+ * @param epoch the epoch in which it was read
  */
-public record Statement(BigInteger opening, List<Line> lines, BigInteger closing, Mark mark, Instant time, Mark start) {
+public record Statement(
+        BigInteger opening, List<Line> lines, BigInteger closing, Mark mark, Instant time, Mark start, long epoch) {
     /** A position, how many lines the account is known to have had through it, and the time of the last of those. */
     public record Mark(long position, long postings, Instant lastLine) {
         /** The mark before any account's first line. */
@@ -49,7 +51,8 @@ public record Statement(BigInteger opening, List<Line> lines, BigInteger closing
                 "the lines are not as many as the account's postings; check the mark, or the node");
         var mark = new Mark(
                 reading.position(), account.postings(), lines.isEmpty() ? since.lastLine : lines.getLast().time);
-        return new Statement(balance, List.copyOf(lines), account.balance(), mark, reading.time(), since);
+        return new Statement(
+                balance, List.copyOf(lines), account.balance(), mark, reading.time(), since, reading.epoch());
     }
 
     /**
@@ -72,6 +75,6 @@ public record Statement(BigInteger opening, List<Line> lines, BigInteger closing
         Instant lastLine = kept.isEmpty() ? start.lastLine : kept.get(kept.size() - 1).time;
         Mark end = later == 0 ? mark : new Mark(lines.get(kept.size()).position - 1, mark.postings - later, lastLine);
         BigInteger balance = kept.isEmpty() ? opening : kept.get(kept.size() - 1).balance;
-        return new Statement(opening, kept, balance, end, last, start);
+        return new Statement(opening, kept, balance, end, last, start, epoch);
     }
 }

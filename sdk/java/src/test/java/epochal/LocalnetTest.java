@@ -104,6 +104,11 @@ class LocalnetTest {
         assertEquals(euro, client.currencies().get("EUR"));
 
         assertEquals(Set.of(account), client.accounts(owner, 0).keySet());
+        VerifiedBalance earlier = client.balance(account);
+        for (Listing<?, ?> listing : List.of(client.currencies(), client.accounts(owner, 0))) {
+            assertTrue(listing.epoch() >= earlier.epoch() && listing.position() >= earlier.position());
+        }
+        assertTrue(client.statement(account, Statement.Mark.START).epoch() >= earlier.epoch());
         assertEquals(List.of(placed, accepted.entry()), client.search(account, transfer.reference()));
         Feed feed = client.feed(owner, 1);
         assertEquals(
