@@ -86,19 +86,23 @@ REFUSALS = """insufficient_funds unknown_account not_owner currency_mismatch ove
 unknown_observer key_in_use stake_too_small not_seated evicted nothing_to_withdraw not_absent already_approved too_many
 unknown_governor stake_above_ceiling quota_exceeded version_too_old late unknown_currency not_issuer no_issuer
 decimals_fixed unknown_hold not_payee hold_resolved hold_expired terms_differ debits_frozen credits_frozen
-account_closed not_empty unknown_payment not_due disputed no_key_change invalid_rules""".split()
+account_closed not_empty unknown_payment not_due disputed no_key_change invalid_rules weak_key key_not_proved
+out_of_bounds not_accused bond_frozen""".split()
 
 TRANSFER = struct("Transfer", payer="u64", payee="u64", amount="u64", reference=16)
 COUNTER = Option(struct("Counter", payer="u64", payee="u64", amount="u64"))
+EXCHANGE = Option(struct("Exchange", payee="u64", amount="u64", counter=COUNTER.item))
 FREEZE = struct("Freeze", debits="bool", credits="bool")
 HOLD = struct("Terms", id="u64", transfer=TRANSFER, counter=COUNTER, expires="u64")
 MOTION = Choice([
-    struct("Admit", name="bytes", operator_key=32, node_key=32, address="bytes", ceiling=Option("u64")),
+    struct("Admit", name="bytes", operator_key=32, operator_proof=64, node_key=32, node_proof=64,
+           address="bytes", ceiling=Option("u64")),
     *(struct(name) for name in "Remove EarlyClose ReplaceGovernor SetCeiling SetQuota AllowVersion".split()),
     struct("SetCurrency", currency=4, decimals="u8", issuer=Option("u32")),
     struct("FreezeMember", member="u32", freeze=FREEZE),
     struct("SetRules", epoch=Option("u64"), trusting=Option("u64"), unbonding=Option("u64")),
     struct("UpholdKeyChange", member="u32", replaces="u8", key=32),
+    *(struct(name) for name in "AddArchive DropArchive WaiveHistory CancelJoin Evict Acquit".split()),
 ])  # fmt: skip
 # The fields of what moves no money are left undecoded.
 OPERATION = Choice([
@@ -118,14 +122,14 @@ OPERATION = Choice([
     struct("Issue", account="u64", amount="u64", reference=16),
     struct("Redeem", account="u64", amount="u64", reference=16),
     struct("Hold", transfer=TRANSFER, counter=COUNTER, seconds="u32"),
-    struct("Accept", hold="u64", counter=COUNTER),
+    struct("Accept", hold="u64", exchange=EXCHANGE),
     struct("Reject", hold="u64"),
     struct("Return", transfer=TRANSFER, position="u64", nth="u32"),
     struct("CloseAccount", account="u64"),
     struct("FreezeAccount", account="u64", freeze=FREEZE),
     struct("VouchArchives"),
-    struct("SetRecoveryKey", key=32),
-    struct("RecoverOperatorKey", key=32),
+    struct("SetRecoveryKey", key=32, proof=64),
+    struct("RecoverOperatorKey", key=32, proof=64),
     struct("CancelKeyChange"),
     struct("RequestRekey"),
 ])  # fmt: skip

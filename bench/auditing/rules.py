@@ -184,7 +184,8 @@ class Ledger:
 
     def on_Accept(self, client, operation, entry):
         hold = self.open_hold(client, operation.hold, entry)
-        refuse_if(operation.counter != hold.counter, "terms_differ")
+        terms = hold.counter and (hold.transfer.payee, hold.transfer.amount, hold.counter)
+        refuse_if(operation.exchange != terms, "terms_differ")
         refuse_if(self.account(hold.transfer.payee).closed, "account_closed")
         self.end_hold(hold, "accepted", hold.transfer.payee)
         try:

@@ -126,7 +126,11 @@ class Traders(Probes):
     def admit(self, number):
         key = SigningKey.generate()
         public = bytes(key.verify_key)
-        member = self.carry("Admit", f"traders-{number}".encode(), public, public, b"traders.invalid:1", None)
+        signing, applicant = (
+            key.sign(formats.frame(bytes(32), "possession", public + use)).signature for use in (b"\0", b"\3" + public)
+        )
+        name = f"traders-{number}".encode()
+        member = self.carry("Admit", name, public, signing, public, applicant, b"traders.invalid:1", None)
         return Signer(OPERATOR, member.number, key, itertools.count())
 
     def register(self, number):
@@ -201,10 +205,10 @@ class Traders(Probes):
             held = mine[nth], theirs[nth], draw.randint(1, 300), REFERENCE
             outcome = self.send(trader, "Hold", held, counter, draw.randint(1, 3), deadline=deadline)
             if outcome.kind == "Held":
-                self.holds.append((outcome.hold, self.traders[other], counter))
+                self.holds.append((outcome.hold, self.traders[other], counter and (*held[1:3], counter)))
         elif kind == "end" and self.holds:
-            hold, payee, counter = draw.choice(self.holds[-6:])
-            operation = draw.choice([("Accept", hold, counter)] * 3 + [("Accept", hold, None), ("Reject", hold)])
+            hold, payee, exchange = draw.choice(self.holds[-6:])
+            operation = draw.choice([("Accept", hold, exchange)] * 3 + [("Accept", hold, None), ("Reject", hold)])
             self.send(payee if draw.random() < 0.9 else trader, *operation, deadline=deadline)
         elif kind == "close":
             account = self.send(trader, "OpenAccount", CURRENCIES[nth]).number
