@@ -1,0 +1,175 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"outsider/api"
+	"outsider/cluster"
+	"outsider/proof"
+)
+
+// payment is a request that was sent around a disaster, with its entry if it got a receipt.
+type payment struct {
+	request []byte
+	entry   proof.Entry
+}
+
+// disaster loses three validators of seven under load, and follows docs/disaster.md, three times over. The model
+// does not follow this, so nothing is recorded: each receipt is held against the recovered log instead.
+func (s *script) disaster() {
+	s.auditor.Record, s.waiting = nil, context.Background()
+	payer := s.n.Clients[treasurers]
+	payee := s.do(payer, proof.Body{Op: proof.OpOpenAccount, Currency: eur}).Number
+	var payments []*payment
+	audit := []any{"audit", "genesis.json"}
+	for range 3 * s.rounds {
+		lost := s.blockingSet(nil)
+		survivors := s.others(lost...)
+		payments = append(payments, s.payUntilLost(payer, payee, lost, survivors)...)
+		digest, recovered := s.recoverFrom(survivors)
+		if recovered == nil {
+			return
+		}
+		uninformed := api.NewClient(0, s.n.Endpoints(), s.trust, nil)
+		if uninformed.Ask(s.waiting, survivors[0].Number, "get_balance", api.Question{}).Believed() {
+			s.note("recovery from a disaster", "a client that was not given the digest believes the recovered log")
+		}
+		if _, err := s.n.Try("balance", 0, "--timeout", "3s"); err == nil {
+			s.note("recovery from a disaster", "the command believes the recovered log, and was not given the digest")
+		}
+		s.n.Run("trust", "renew", digest)
+		s.trust = s.newTrust(recovered)
+		s.auditor = api.NewClient(auditor, s.n.Endpoints(), s.trust, nil)
+		s.paidOnce(payments, payee, survivors)
+
+		for i, n := range lost { // the first turns up whole, and the others are rebuilt
+			if i > 0 {
+				n.Wipe("data", "keys", "statements")
+				n.Disk = "empty data keys statements"
+			}
+			s.n.Run("trust", "renew", digest, "--home", n.Home)
+		}
+		cluster.Start(lost...)
+		if err := cluster.AwaitVoting(recovery, lost...); err != nil {
+			s.note("no recovery", err)
+			return
+		}
+		s.awaitWhole()
+		s.paidOnce(payments, payee, lost)
+		audit = append(audit, "--recovery", digest)
+		if _, err := s.n.Try(audit...); err != nil {
+			s.note("audit failed", err)
+		}
+	}
+}
+
+// payUntilLost pays 1 at a time at every node. Two survivors fall behind, and the others hear late, before the lost ones die.
+func (s *script) payUntilLost(payer proof.Signer, payee uint64, lost, survivors []*cluster.Node) (payments []*payment) {
+	ctx, stop := context.WithCancel(context.Background())
+	var all sync.WaitGroup
+	for i := range 5 * len(s.n.Nodes) {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				p := &payment{}
+				s.keep(func() {
+					p.request = payer.Sign(s.sequences[payer.Sender], proof.Pay(proof.Transfer{From: treasuries, To: payee, Amount: 1}))
+					s.sequences[payer.Sender]++
+					payments = append(payments, p)
+				})
+				if last, _ := s.auditor.Submit(ctx, i%len(s.n.Nodes), p.request); last.Believed() {
+					p.entry = last.Entry()
+				}
+			}
+		})
+	}
+	s.nap(500, 1500)
+	s.n.Links.Between(survivors[:2], s.n.Nodes, cluster.Link{Broken: true})
+	s.n.Links.Set(lost, survivors[2:], cluster.Link{Delay: 100 * time.Millisecond})
+	s.nap(1500, 3000)
+	s.atRollCall()
+	s.n.Links.Between(lost, survivors, cluster.Link{Broken: true})
+	s.nap(0, 500)
+	cluster.Kill(lost...)
+	s.say("%v are lost", numbers(lost))
+	s.mendLinks()
+	time.Sleep(time.Second)
+	stop()
+	all.Wait()
+	return payments
+}
+
+// recoverFrom takes steps 1 to 6, and gives the recovery checkpoint.
+func (s *script) recoverFrom(survivors []*cluster.Node) (digest any, recovered *proof.Checkpoint) {
+	if !cluster.Await(recovery, func() bool {
+		position := survivors[0].Status().Position
+		return !slices.ContainsFunc(survivors, func(n *cluster.Node) bool { return n.Status().Position != position })
+	}) {
+		s.note("no recovery", "the survivors never showed one position")
+	}
+	cluster.Stop(survivors...)
+	draft, adopt := []any{"disaster", "plan"}, []any{"disaster", "adopt", "recovery.plan"}
+	for _, n := range survivors {
+		draft = append(draft, n.Home+".report")
+		s.n.Run("disaster", "report", "--home", n.Home, "--erase-voting-keys", "--out", n.Home+".report")
+	}
+	plan := s.n.Run(append(draft, "--home", s.anyOf(survivors).Home, "--out", "recovery.plan")...)
+	digest = plan["digest"]
+	s.say("the plan ends epoch %v at position %v", plan["epoch"], plan["position"])
+	for i, n := range s.n.Nodes {
+		cluster.Must(os.WriteFile(n.Home+".operator", fmt.Appendf(nil, "%x", s.n.Operators[i].Key.Seed()), 0o600))
+		s.n.Run("disaster", "sign", "recovery.plan", "--digest", digest, "--key", n.Home+".operator", "--out", n.Home+".approval")
+		adopt = append(adopt, n.Home+".approval")
+	}
+	for _, n := range survivors {
+		if s.n.Run("disaster", "check", "recovery.plan", "--home", n.Home)["digest"] != digest {
+			s.note("recovery from a disaster", fmt.Sprintf("node %d works out another digest", n.Number))
+		}
+		s.n.Run(append(adopt, "--digest", digest, "--home", n.Home)...)
+	}
+	cluster.Start(survivors...)
+	if err := cluster.AwaitVoting(recovery, survivors...); err != nil {
+		s.note("no recovery", err)
+		return digest, nil
+	}
+	answer, _ := api.Dial(survivors[0].Endpoint).Call(s.waiting, api.Patience, "get_checkpoints", api.Question{FromEpoch: uint64(plan["epoch"].(float64))})
+	for _, raw := range answer.Checkpoints {
+		if c, err := proof.ParseCheckpoint(raw); err == nil && fmt.Sprintf("%x", c.Digest) == digest {
+			return digest, c
+		}
+	}
+	cluster.Must(errors.New("a survivor does not serve the recovery checkpoint"))
+	return digest, nil
+}
+
+// paidOnce sends every payment again. One that had a receipt must get the same entry, and the payee must have one unit for each.
+func (s *script) paidOnce(payments []*payment, payee uint64, nodes []*cluster.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*recovery)
+	defer cancel()
+	parallel(len(payments), func(i int) {
+		p := payments[i]
+		switch last, _ := s.auditor.Submit(ctx, nodes[i%len(nodes)].Number, p.request); {
+		case !last.Believed():
+			s.note("resend not answered", fmt.Sprintf("payment %d, after a disaster: %v %s", i, last.Answer.Problem, last.Verdict))
+		case p.entry.Position != 0 && p.entry.Hash != last.Entry().Hash:
+			s.note("recovery from a disaster", fmt.Sprintf("payment %d was saved at %d, and now has another entry, at %d", i, p.entry.Position, last.Entry().Position))
+		default:
+			p.entry = last.Entry()
+		}
+	})
+	for _, n := range nodes {
+		var call *api.Call
+		if !cluster.Await(recovery, func() bool {
+			call = s.auditor.Ask(ctx, n.Number, "get_balance", api.Question{Account: payee, MinPosition: s.auditor.Seen()})
+			return call.Believed()
+		}) || call.Answer.Balance != uint64(len(payments)) {
+			s.note("recovery from a disaster", fmt.Sprintf("%d payments of 1 made %d at node %d: %v", len(payments), call.Answer.Balance, n.Number, call.Answer.Problem))
+		}
+	}
+	s.say("%d payments were held against %v", len(payments), numbers(nodes))
+}
