@@ -11,7 +11,7 @@ tallied, and operators of both must approve. Adopting first takes the close off 
 **The transfer itself cannot be saved.** It has its receipt once the old committee commits it, when no newcomer need have it, and here every copy is destroyed. Holding the checkpoint back until the newcomers had the entries would
 lose the same transfer in the same disaster. So `docs/disaster.md` was wrong to say that a signed checkpoint frees the old committee from the bound: that takes the entries too. The loss is never silent.
 
-The model in `spec/handover` is of plans that accept no loss, and is unchanged.
+`spec/handover/src/given_up.rs` models the rule. [R2](241-a-signed-close-decides-its-blocks.md) covers survivors that hold blocks of that close, or of a rival.
 
 **Tests.** `survivors_that_have_a_checkpoint_but_not_its_last_blocks_can_go_on_by_accepting_loss` now also demands the refusal and the seats.
 `newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_accepting_loss` goes on to adopt, pay, close and audit, on real processes.

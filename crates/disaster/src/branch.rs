@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height};
+use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height, LedgerHead};
 
 use crate::{Error, Report};
 
@@ -53,6 +53,17 @@ pub fn highest<'a>(
         }
     }
     Ok(Vec::new())
+}
+
+/// Each reported branch from above `committed` that may give this head, since its last block has the head's time.
+pub fn ending_at<'a>(reports: &[&'a Report], committed: BlockRef, head: LedgerHead) -> Vec<Vec<&'a Block>> {
+    let blocks = reports.iter().flat_map(|report| &report.blocks);
+    let blocks =
+        blocks.filter(|block| block.header().epoch == head.epoch && block.header().time <= head.time);
+    let blocks: BTreeMap<_, _> = blocks.map(|block| (block.header().id(), block)).collect();
+    let tops = blocks.iter().filter(|(_, block)| block.header().time == head.time);
+    let tops = tops.map(|(&id, block)| BlockRef { height: block.header().height, id });
+    tops.filter_map(|top| path(&blocks, committed, top).ok()?).collect()
 }
 
 /// The blocks from above `base` up to `top`, or `None` if `top` does not extend `base`. Fails with the height of a block

@@ -41,8 +41,8 @@ pub enum Error {
     Behind(PublicKey),
     /// A signed checkpoint is in the reports, and the entries that lead to it are not.
     #[error(
-        "epoch {0} was closed, but no survivor here has its last entries; gather the reports of that epoch's validators; if \
-         none is left, the close and those entries can be given up with --accept-loss"
+        "epoch {0} was closed, but no survivor here has its last entries; gather the reports of that epoch's validators, \
+         with --entries-from for one whose state is damaged; if none is left, the close and those entries can be given up with --accept-loss"
     )]
     UnreachableClose(Epoch),
     /// A certified block is in no report.

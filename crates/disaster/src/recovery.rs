@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Safety, SigningRecord};
 use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
 use epochal_protocol::{
-    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Entry, Epoch, Invalid,
-    LedgerHead, PublicKey, QuorumSignature, Time,
+    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, Entry, Epoch,
+    Invalid, LedgerHead, PublicKey, QuorumSignature, Time,
 };
 use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task, TaskResult};
 
@@ -271,14 +271,23 @@ impl Rebuilt {
         loop {
             let committee = self.seating.next_committee()?;
             // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
+            let signed_head = signed_close(reports, &committee);
             if unsigned.is_empty() && self.closing_checkpoint().is_none() {
-                self.catch_up(reports, &committee)?;
+                self.catch_up(reports, &committee, signed_head)?;
+            }
+            if let Some(head) = signed_head.filter(|_| self.closing_checkpoint().is_none()) {
+                self.reach(reports, head)?;
             }
             if unsigned.is_empty() && self.closing_checkpoint().is_none() {
                 for block in branch::highest(reports, &committee, self.committed, loss)? {
                     let header = block.header();
                     let execution =
                         self.ledger.execute(header.epoch, header.time, block.payload.requests())?;
+                    // A closing block can be certified and then abandoned, and the signed close shows that it was.
+                    if is_close(&execution) && signed_head.is_some_and(|head| head != execution.ledger_head) {
+                        self.ledger.roll_back();
+                        break;
+                    }
                     self.keep(execution)?;
                 }
             }
@@ -321,12 +330,12 @@ impl Rebuilt {
 
     /// Executes the entries of this epoch that survivors without a state have reported. They count only as far as they
     /// lead from this ledger to a head that the committee has certified, so a false report adds nothing.
-    fn catch_up(&mut self, reports: &[&Report], committee: &Committee) -> Result<(), Error> {
-        let closes = reports.iter().map(|report| &report.checkpoint);
-        let close = closes
-            .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
-            .find(|&certified| certified.clone().verify(committee).is_ok())
-            .map(|certified| certified.checkpoint.ledger_head);
+    fn catch_up(
+        &mut self,
+        reports: &[&Report],
+        committee: &Committee,
+        close: Option<LedgerHead>,
+    ) -> Result<(), Error> {
         for report in reports.iter().filter(|report| !report.entries.is_empty()) {
             if let Some(head) = close
                 && self.replay(&report.entries, head)?
@@ -342,6 +351,26 @@ impl Rebuilt {
                     self.committed = commit.block;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Executes the reported blocks that lead to a signed close, if there are such. They need no QC, and no signature in
+    /// them is checked, since they count only if they give the very head that was signed.
+    fn reach(&mut self, reports: &[&Report], head: LedgerHead) -> Result<(), Error> {
+        for blocks in branch::ending_at(reports, self.committed, head) {
+            let mut executions = Vec::new();
+            let mut time = self.ledger.tip().ledger_head.time;
+            for block in blocks {
+                if std::mem::replace(&mut time, block.header().time) >= time {
+                    break;
+                }
+                executions.push(self.ledger.execute(head.epoch, time, block.payload.requests())?);
+            }
+            if executions.last().is_some_and(|last| last.ledger_head == head) {
+                return executions.into_iter().try_for_each(|execution| self.keep(execution));
+            }
+            executions.iter().for_each(|_| self.ledger.roll_back());
         }
         Ok(())
     }
@@ -407,6 +436,18 @@ impl Rebuilt {
         }
         Ok(())
     }
+}
+
+/// Where the checkpoint that this committee signed stands, if a report has it.
+fn signed_close(reports: &[&Report], committee: &Committee) -> Option<LedgerHead> {
+    (reports.iter().map(|report| &report.checkpoint))
+        .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
+        .find(|&certified| certified.clone().verify(committee).is_ok())
+        .map(|certified| certified.checkpoint.ledger_head)
+}
+
+fn is_close(execution: &Execution) -> bool {
+    execution.entries.last().is_some_and(|entry| matches!(entry.content, Content::Close { .. }))
 }
 
 fn check_distinct(reports: &[&Report]) -> Result<(), Error> {

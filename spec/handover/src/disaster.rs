@@ -7,6 +7,8 @@
 //! the reports so far. Those that have not reported go on voting, before the plan and after it, as lost validators that
 //! come back would. A plan that was accepted must keep every transfer that is ever saved.
 //!
+//! A member that records the checkpoint has its entries here. `given_up.rs` covers those that do not.
+//!
 //! Ordering is one step here, and everyone is honest. `ordering.py -d` covers views, timeouts and false reports.
 
 use std::ops::Range;

@@ -5,6 +5,7 @@
 mod closing;
 mod disaster;
 mod explore;
+mod given_up;
 mod history;
 mod keys;
 mod node_keys;
@@ -29,6 +30,7 @@ fn main() -> ExitCode {
     check_restart(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
+    check_given_up(&mut cases);
     check_trust(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -196,6 +198,20 @@ fn check_disaster(cases: &mut Cases) {
     cases.check("disaster", Disaster(None), None);
     for flaw in [ReportBeforeErasing, OfferedKeyIsKept, KeylessWitness, OnlyOldWitnesses, OnlyNewWitnesses] {
         cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
+    }
+}
+
+fn check_given_up(cases: &mut Cases) {
+    use given_up::{DILUTED, FORK, Flaw::*, GivenUp, NEEDLESS, NO_SEATS, SILENT};
+    cases.check("given_up", GivenUp(None), None);
+    for (flaw, failure) in [
+        (LossIsNotNamed, SILENT),
+        (OnlyOldApprovals, FORK),
+        (BlocksNeedAQc, NEEDLESS),
+        (NoNewcomers, NO_SEATS),
+        (NewcomersAlways, DILUTED),
+    ] {
+        cases.check(&format!("given_up/{flaw:?}"), GivenUp(Some(flaw)), Some(failure));
     }
 }
 
