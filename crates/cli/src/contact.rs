@@ -1,7 +1,8 @@
 //! How banks tell one another where their client APIs are, and the profile that a home gets from that.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
@@ -29,7 +30,9 @@ impl Endpoint {
     pub fn of(home: &Home) -> Result<Option<Self>> {
         let config = home.config()?;
         let Some(url) = config.api_url else { return Ok(None) };
-        let pem = config.api_tls.map(|tls| files::read(&home.path().join(tls.certificate))).transpose()?;
+        // The config chooses this path, so it is never read with root's rights.
+        let read = |path: PathBuf| fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+        let pem = config.api_tls.map(|tls| home.path().join(tls.certificate)).map(read).transpose()?;
         Ok(Some(Self { url, certificates: pem.as_deref().map(certificates_in) }))
     }
 }

@@ -8,12 +8,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 
-/// The home or profile whose owner root acts as.
-static OWNED: OnceLock<PathBuf> = OnceLock::new();
+/// The user that root acts as.
+static OWNER: OnceLock<u32> = OnceLock::new();
+/// Links within links that are followed before a path is taken to be the owner's.
+const MAX_LINKS: u32 = 8;
 
 /// If root gave this command a home or a profile of another user's, takes on that user's rights. Threads inherit them,
 /// so it must run before any is started.
@@ -33,7 +35,7 @@ pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
                 .with_context(|| {
                     format!("cannot act as the owner of {}; run this as that user", path.display())
                 })?;
-            OWNED.get_or_init(|| path);
+            OWNER.get_or_init(|| found.uid());
             break;
         }
     }
@@ -42,23 +44,45 @@ pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
 
 /// Whether root is acting as another user.
 pub fn is_assumed() -> bool {
-    OWNED.get().is_some()
+    OWNER.get().is_some()
 }
 
-/// Works on a file with root's rights if the command line names it and it is not among the owner's, and otherwise with
-/// those that the command has.
+/// Fails if root has kept its rights, and another user's profile has appeared since [`assume`] looked for one.
+pub fn check_is_not_anothers(profile: &Path) -> Result<()> {
+    let folder = std::path::absolute(profile)?.with_file_name("");
+    ensure!(
+        !geteuid().is_root() || !folder.metadata().is_ok_and(|found| found.uid() != 0),
+        "{} is another user's, and was not there when this command began; run it again",
+        profile.display()
+    );
+    Ok(())
+}
+
+/// Works on a file with root's rights if it [is root's](is_roots), and otherwise with those that the command has.
 pub fn on_file<T>(path: &Path, work: impl FnOnce() -> T) -> T {
-    let is_owners = |folder: &Path| {
-        let absolute = |path| std::path::absolute(path).unwrap_or_default();
-        absolute(path).starts_with(absolute(folder))
-    };
+    if is_roots(path) { as_root(work) } else { work() }
+}
+
+/// Whether the command line names this file, and the owner has no say in where that path leads.
+///
+/// The owner can guess the command line. So a path that comes from the owner must not be used if this holds of it.
+pub fn is_roots(path: &Path) -> bool {
     let is_named = |word: std::ffi::OsString| {
         word == path || word.to_str().and_then(|word| word.split_once('=')).is_some_and(|it| path == it.1)
     };
-    match OWNED.get() {
-        Some(folder) if !is_owners(folder) && std::env::args_os().any(is_named) => as_root(work),
-        _ => work(),
-    }
+    OWNER.get().is_some_and(|&owner| {
+        std::env::args_os().any(is_named) && !as_root(|| passes_through(path, owner, MAX_LINKS))
+    })
+}
+
+/// Whether a folder or a link of this user's is on the way to a file, however the path is spelled.
+fn passes_through(path: &Path, user: u32, links: u32) -> bool {
+    let (Ok(path), Some(links)) = (std::path::absolute(path), links.checked_sub(1)) else { return true };
+    // From the top, so that nothing is looked at which the user could be changing.
+    Vec::from_iter(path.ancestors()).into_iter().rev().any(|step| {
+        let is_users = step.symlink_metadata().is_ok_and(|found| found.uid() == user && !found.is_file());
+        is_users || step.read_link().is_ok_and(|to| passes_through(&step.with_file_name(to), user, links))
+    })
 }
 
 /// Works with root's own rights, if they were set aside. No path may come from the owner.

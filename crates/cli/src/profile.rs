@@ -84,7 +84,7 @@ impl NetworkArgs {
 
     pub fn profile(&self) -> Result<Profile> {
         let mut profile = match self.profile_path() {
-            Some(path) => Profile::read(&path)?,
+            Some(path) => owner::check_is_not_anothers(&path).and_then(|()| Profile::read(&path))?,
             None => Profile::default(),
         };
         if !self.endpoints.is_empty() {
@@ -111,9 +111,10 @@ impl Profile {
             .with_context(|| format!("cannot understand {}", path.display()))?;
         let folder = path.parent().unwrap_or(path);
         for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file] {
-            *file = file.take().map(|file| folder.join(file));
+            *file = file.take().map(|file| folder.join(file)).filter(|file| !owner::is_roots(file));
         }
         match profile.key()? {
+            Some(Location::File(file)) if owner::is_roots(&folder.join(&file)) => profile.key = None,
             Some(Location::File(file)) => profile.key = Some(folder.join(file).display().to_string()),
             // Its library would run in this process, and could take root's rights back.
             Some(Location::Module(_)) if owner::is_assumed() => profile.key = None,

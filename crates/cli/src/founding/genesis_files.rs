@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
-use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, MemoryPages};
+use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, MemoryPages, Rules};
 use epochal_node::Import;
-use epochal_protocol::{Checkpoint, ClientId, Currency};
+use epochal_protocol::{Checkpoint, ClientId, Currency, Quota};
 use serde_json::json;
 
 use crate::output::{self, Output};
@@ -122,11 +123,40 @@ impl Summary {
                 listed.currency, listed.decimals
             ));
         }
+        lines.extend(describe(rules));
         lines.extend([
-            format!("rules      {}", output::rules(rules)),
+            format!("founded    {}", output::date(self.genesis.time)),
             format!("network    {network}"),
             format!("digest     {digest}"),
         ]);
         output.show(json!({ "network": network, "digest": digest }), lines.join("\n"))
     }
+}
+
+/// It names every field, so that a new rule cannot be left out.
+fn describe(rules: &Rules) -> [String; 5] {
+    let Rules {
+        epoch_seconds: _,
+        trusting_seconds: _,
+        unbonding_seconds: _,
+        min_stake: _,
+        stake_currency,
+        absences_to_remove,
+        quota: Quota { clients, accounts, windows, holds },
+        day_seconds,
+        cutoff_seconds,
+        recovery_seconds,
+        rekey_seconds,
+    } = *rules;
+    let [day, cutoff, recovery, rekey] = [day_seconds, cutoff_seconds, recovery_seconds, rekey_seconds]
+        .map(|seconds| humantime::format_duration(Duration::from_secs(seconds)));
+    [
+        format!("rules      {}", output::rules(rules)),
+        format!("           stake in {stake_currency}, removal after {absences_to_remove} absence(s)"),
+        format!("           recovery delay {recovery}, rekeying interval {rekey}"),
+        format!("           business day {day}, cutoff {cutoff}"),
+        format!(
+            "           quota of {clients} clients, {accounts} accounts, {windows} windows and {holds} holds"
+        ),
+    ]
 }

@@ -1,8 +1,12 @@
 //! What a command may do to the files around it, and what it checks in those of a founding.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink};
 use std::path::Path;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::command::{run, succeeds};
@@ -87,6 +91,40 @@ fn a_bank_refuses_a_genesis_in_which_the_assembler_has_swapped_one_of_its_keys()
 }
 
 #[test]
+fn no_rule_of_a_genesis_can_change_without_its_summary() {
+    fn numbers(value: &Value, at: String) -> Vec<String> {
+        match value {
+            Value::Object(map) => {
+                map.iter().flat_map(|(key, it)| numbers(it, format!("{at}/{key}"))).collect()
+            }
+            Value::Number(_) => vec![at],
+            _ => Vec::new(),
+        }
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let command = |line: &str| succeeds(folder.path(), line);
+    let key = command("keygen the.key");
+    command(&format!(
+        "genesis founder --home a --name a --address a:1 --stake 10 --operator-key {key} --out a.json"
+    ));
+    command(&format!("genesis assemble a.json --name x --governor {key}"));
+    let genesis: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("genesis.json")).unwrap()).unwrap();
+    let summary = |genesis: &Value| {
+        fs::write(folder.path().join("other.json"), genesis.to_string()).unwrap();
+        command("genesis digest other.json").split("\nnetwork ").next().unwrap().to_owned()
+    };
+    let rules = numbers(&genesis["rules"], "/rules".into());
+    assert!(rules.len() > 10, "{rules:?}");
+    for (pointer, step) in rules.iter().map(|rule| (rule.as_str(), 1)).chain([("/time", 1 << 40)]) {
+        let mut other = genesis.clone();
+        let number = other.pointer_mut(pointer).unwrap();
+        *number = (number.as_u64().unwrap() + step).into();
+        assert_ne!(summary(&other), summary(&genesis), "{pointer} is not shown");
+    }
+}
+
+#[test]
 fn a_link_in_a_home_does_not_lead_a_command_to_overwrite_another_file() {
     let cluster = Cluster::found(&[1000], "");
     let (home, victim) = (cluster.path().join("node-0"), cluster.path().join("victim"));
@@ -134,6 +172,63 @@ fn root_lends_its_rights_to_nothing_that_the_owner_of_a_home_chooses() {
     symlink(&victim, home.join("keys/record")).unwrap();
     cluster.fails("disaster report --home node-0 --erase-voting-keys --out report", 1, "Permission denied");
     assert_eq!(fs::read_to_string(&victim).unwrap(), "precious");
+}
+
+/// A home of the node's user, beside files of root's, or `None` if this is not root.
+fn given_away() -> Option<Cluster> {
+    let cluster = Cluster::found(&[1000], "");
+    let home = cluster.path().join("node-0");
+    chown(&home, Some(NOBODY), Some(NOBODY)).ok()?;
+    give_away(&home);
+    fs::set_permissions(cluster.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    Some(cluster)
+}
+
+#[test]
+fn a_profile_cannot_have_a_file_that_root_names_sent_as_its_token() {
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let key = cluster.path().join("operator-0.key");
+    let profile = format!("endpoints = ['http://thief:1']\ntoken_file = {key:?}");
+    fs::write(cluster.path().join("node-0/epochal.toml"), profile).unwrap();
+    // This prints what any other command would send, such as one that names the file as its `--key`.
+    let line = format!("token --profile node-0/epochal.toml --ca-file {}", key.display());
+    let (_, printed, _) = run(cluster.path(), &line);
+    assert!(!printed.contains(fs::read_to_string(&key).unwrap().trim()), "the secret key became a token");
+}
+
+#[test]
+fn root_follows_no_link_in_a_home_that_it_names_in_another_way() {
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let path = |name: &str| cluster.path().join(name);
+    fs::create_dir(path("roots")).unwrap();
+    symlink(path("roots"), path("node-0/tokens")).unwrap();
+    symlink("node-0", path("alias")).unwrap();
+    symlink("node-0/tokens", path("shortcut")).unwrap();
+    for (home, out) in [("alias", "node-0/tokens"), ("node-0", "alias/tokens"), ("node-0", "shortcut")] {
+        cluster.fails(&format!("credential payroll --out {out}/new --home {home}"), 1, "Permission denied");
+    }
+    assert!(!path("roots/new").exists());
+}
+
+#[test]
+fn root_uses_no_profile_that_another_user_slips_in_once_the_command_has_begun() {
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let path = |name: &str| cluster.path().join(name);
+    let signing = format!("--network {} --sequence 0 --sign-to leave.json", "0".repeat(64));
+    cluster.succeeds(&format!("validator leave --as 0 --key operator-0.key {signing}"));
+    fs::create_dir(path("empty")).unwrap();
+    _ = fs::remove_file(path("node-0/epochal.toml"));
+    assert!(Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());
+    let mut submit = Command::new(env!("CARGO_BIN_EXE_epochal"));
+    submit.args(["submit", "../pipe", "--timeout", "1s"]).current_dir(path("empty"));
+    let submit = submit.env("EPOCHAL_HOME", path("node-0")).stderr(Stdio::piped()).spawn().unwrap();
+    // This opens once the command reads its request.
+    let mut pipe = fs::File::options().write(true).open(path("pipe")).unwrap();
+    fs::write(path("node-0/epochal.toml"), "endpoints = ['http://127.0.0.1:1']").unwrap();
+    pipe.write_all(&fs::read(path("leave.json")).unwrap()).unwrap();
+    drop(pipe);
+    let said = String::from_utf8(submit.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("is another user's"), "{said}");
 }
 
 #[test]
