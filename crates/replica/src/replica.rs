@@ -1868,14 +1868,14 @@ impl Replica {
         self.hear_strangers();
     }
 
-    /// A node is alone if no quorum is connected, or none has answered its challenge. One in doubt waits for a digest.
+    /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One in doubt
+    /// waits for a digest.
     fn hear_strangers(&mut self) {
         let committee = &self.cx.committee;
         let linked = self.peers.connected_seats(&self.cx).into_iter().chain([self.cx.me]);
         let has_quorum =
             committee.weigh(linked.filter_map(|key| committee.seat_of(&key))) >= committee.quorum();
-        let is_alone =
-            (!has_quorum || self.readiness() == Readiness::Asking) && self.trust.conflict().is_none();
+        let is_alone = (!has_quorum || self.is_stalled()) && self.trust.conflict().is_none();
         for certified in self.strangers.poll(self.cx.now, is_alone, &mut self.out) {
             if let Err(error) = self.take_checkpoint(Arc::unwrap_or_clone(certified)) {
                 return self.epoch.checkpoints.on_rejected(&error);
