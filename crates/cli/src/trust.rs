@@ -54,7 +54,10 @@ impl Command {
                 let renewal =
                     fetch(recent, home.epoch_in_question(), endpoints, options, network.timeout).await?;
                 let light_client = renewal.descendants.clone();
-                if let Some(folder) = home.renew_trust(renewal, now())? {
+                // The store blocks, and its archives have runtimes of their own.
+                let set_aside =
+                    tokio::task::spawn_blocking(move || home.renew_trust(renewal, now())).await??;
+                if let Some(folder) = set_aside {
                     output.remark(format_args!(
                         "The node's data was not of that history, and is now in {}. It will sync the state again.",
                         folder.display()
