@@ -106,11 +106,14 @@ func (s *script) payUntilLost(payer proof.Signer, payee uint64, lost, survivors 
 
 // recoverFrom takes steps 1 to 6, and gives the recovery checkpoint.
 func (s *script) recoverFrom(survivors []*cluster.Node) (digest any, recovered *proof.Checkpoint) {
+	positions := make([]uint64, len(survivors))
 	if !cluster.Await(recovery, func() bool {
-		position := survivors[0].Status().Position
-		return !slices.ContainsFunc(survivors, func(n *cluster.Node) bool { return n.Status().Position != position })
+		for i, n := range survivors {
+			positions[i] = n.Status().Position
+		}
+		return slices.Min(positions) == slices.Max(positions)
 	}) {
-		s.note("no recovery", "the survivors never showed one position")
+		s.note("no recovery", fmt.Sprintf("the survivors %v never showed one position, but %v", numbers(survivors), positions))
 	}
 	cluster.Stop(survivors...)
 	draft, adopt := []any{"disaster", "plan"}, []any{"disaster", "adopt", "recovery.plan"}
