@@ -9,5 +9,4 @@ uploads as for reads.
 
 **Test.** `an_archive_whose_disk_is_not_mounted_is_not_made_anew_…`, on real processes.
 
-**Cost.** To begin an empty archive after a loss, an operator makes the folder. An archive that is itself the mount point still looks empty, and
-is filled again from peers.
+**Cost.** To begin an empty archive after a loss, an operator makes the folder. [Journal 236](236-an-empty-mount-point.md) covers an archive that is itself the mount point.

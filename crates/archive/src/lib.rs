@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
@@ -25,6 +27,9 @@ const S3_PART_BYTES: u64 = 5 << 20;
 /// breaker fails the next ones at once for [`REST_AFTER_TIMEOUT`].
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest that a folder may take over one step of an upload or a listing. On a network file system that has gone,
+/// a call never returns, and the node would go on vouching for the archive. The client for S3 has timeouts of its own.
+const FOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The size of the runtime's blocking pool: one thread to write and one to read. Without a limit the pool grows,
 /// and each thread keeps some memory.
 const THREADS: usize = 2;
@@ -35,10 +40,41 @@ pub struct Bucket {
     store: Box<dyn ObjectStore>,
     prefix: Path,
     /// The folder, unless this is S3.
-    folder: Option<PathBuf>,
+    folder: Option<Arc<Folder>>,
     part_bytes: u64,
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
+}
+
+/// A local archive's place, which its disk can leave.
+struct Folder {
+    path: PathBuf,
+    /// The device and the inode of the directory that was last known to be the archive.
+    known: Mutex<Option<(u64, u64)>>,
+}
+
+impl Folder {
+    fn identity(&self) -> io::Result<(u64, u64)> {
+        self.path.metadata().map(|found| (found.dev(), found.ino()))
+    }
+
+    /// Fails if the folder is missing, or is an empty one that was never known to be the archive, as a mount point is
+    /// without its disk. An upload would go to the wrong disk, and a listing would show everything lost.
+    fn confirm(&self) -> io::Result<()> {
+        let has_entry = || self.path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        match self.identity() {
+            Ok(found) if *self.known.lock() == Some(found) => Ok(()),
+            Ok(found) if has_entry() => {
+                *self.known.lock() = Some(found);
+                Ok(())
+            }
+            _ => Err(io::Error::other(format!(
+                "the folder {} is missing or empty; mount its disk, or make the folder and put any file in it to begin \
+                 a new archive",
+                self.path.display()
+            ))),
+        }
+    }
 }
 
 impl Bucket {
@@ -48,10 +84,14 @@ impl Bucket {
         if !location.contains("://") {
             std::fs::create_dir_all(location)?;
         }
-        Self::open_existing(location, settings)
+        let bucket = Self::open_existing(location, settings)?;
+        if let Some(folder) = &bucket.folder {
+            *folder.known.lock() = Some(folder.identity()?);
+        }
+        Ok(bucket)
     }
 
-    /// Like [`Self::open`], but a folder that is missing is out of reach until it appears.
+    /// Like [`Self::open`], but a folder that is missing or empty is out of reach until it holds something.
     pub fn open_existing(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
@@ -76,7 +116,8 @@ impl Bucket {
             location: location.to_owned(),
             store,
             prefix,
-            folder: (!location.contains("://")).then(|| location.into()),
+            folder: (!location.contains("://"))
+                .then(|| Arc::new(Folder { path: location.into(), known: Mutex::default() })),
             part_bytes,
             runtime,
             timed_out: Mutex::new(None),
@@ -93,10 +134,8 @@ impl Bucket {
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<Option<T>> {
-        let timed_out =
-            || io::Error::new(io::ErrorKind::TimedOut, format!("{} is not answering", self.location));
         if self.timed_out.lock().is_some_and(|at| at.elapsed() < REST_AFTER_TIMEOUT) {
-            return Err(timed_out());
+            return Err(self.silence());
         }
         let read = async {
             match request.await {
@@ -107,7 +146,7 @@ impl Bucket {
         };
         self.runtime.block_on(async { tokio::time::timeout(READ_TIMEOUT, read).await }).unwrap_or_else(|_| {
             *self.timed_out.lock() = Some(Instant::now());
-            Err(timed_out())
+            Err(self.silence())
         })
     }
 
@@ -115,7 +154,7 @@ impl Bucket {
     /// every object, but has lost none of them.
     async fn confirm_exists(&self, name: &str) -> io::Result<()> {
         match &self.folder {
-            Some(_) => self.confirm_folder(),
+            Some(_) => self.confirm_folder().await,
             // Nothing lies under an object's name, so this listing is empty and cheap.
             None => self
                 .store
@@ -126,13 +165,23 @@ impl Bucket {
         }
     }
 
-    /// Fails if the archive is a folder, and that is missing. An upload would make it anew, and a listing would be empty.
-    fn confirm_folder(&self) -> io::Result<()> {
-        if self.folder.as_ref().is_some_and(|folder| !folder.is_dir()) {
-            let advice = "mount its disk, or make the folder to begin an empty archive";
-            return Err(io::Error::other(format!("the folder {} is missing; {advice}", self.location)));
-        }
-        Ok(())
+    /// Fails if the archive is a folder whose disk is not there. It looks on another thread, so that a timeout can end the wait.
+    async fn confirm_folder(&self) -> io::Result<()> {
+        let Some(folder) = self.folder.clone() else { return Ok(()) };
+        tokio::task::spawn_blocking(move || folder.confirm()).await?
+    }
+
+    /// Takes one step of an upload or a listing, within [`FOLDER_TIMEOUT`] if the archive is a folder.
+    async fn step<T, E: Into<io::Error>>(&self, step: impl Future<Output = Result<T, E>>) -> io::Result<T> {
+        let outcome = match self.folder {
+            Some(_) => tokio::time::timeout(FOLDER_TIMEOUT, step).await.map_err(|_| self.silence())?,
+            None => step.await,
+        };
+        outcome.map_err(Into::into)
+    }
+
+    fn silence(&self) -> io::Error {
+        io::Error::new(io::ErrorKind::TimedOut, format!("{} is not answering", self.location))
     }
 }
 
@@ -147,28 +196,28 @@ fn resolve(path: &std::path::Path) -> io::Result<PathBuf> {
 
 impl Archive for Bucket {
     fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
-        self.confirm_folder()?;
         let (path, size) = (self.path(name), file.size()?);
         let part = |offset: u64| {
             let mut bytes = vec![0; self.part_bytes.min(size - offset) as usize];
             file.read_at(offset, &mut bytes).map(|()| bytes.into())
         };
         self.runtime.block_on(async {
+            self.step(self.confirm_folder()).await?;
             if size <= self.part_bytes {
-                self.store.put(&path, part(0)?).await?;
+                self.step(self.store.put(&path, part(0)?)).await?;
                 return Ok(());
             }
-            let mut upload = self.store.put_multipart(&path).await?;
+            let mut upload = self.step(self.store.put_multipart(&path)).await?;
             let sent: io::Result<_> = async {
                 for offset in (0..size).step_by(self.part_bytes as usize) {
-                    upload.put_part(part(offset)?).await?;
+                    self.step(upload.put_part(part(offset)?)).await?;
                 }
-                Ok(upload.complete().await?)
+                self.step(upload.complete()).await
             }
             .await;
             if sent.is_err() {
                 // Parts that are left behind cost money, but the first error is the one to tell.
-                let _ = upload.abort().await;
+                let _ = self.step(upload.abort()).await;
             }
             sent.map(drop)
         })
@@ -186,8 +235,14 @@ impl Archive for Bucket {
     }
 
     fn objects(&self) -> io::Result<Vec<(String, u64)>> {
-        self.confirm_folder()?;
-        let objects: Vec<_> = self.runtime.block_on(self.store.list(Some(&self.prefix)).try_collect())?;
+        let objects = self.runtime.block_on(async {
+            self.step(self.confirm_folder()).await?;
+            let (mut listing, mut objects) = (self.store.list(Some(&self.prefix)), Vec::new());
+            while let Some(object) = self.step(listing.try_next()).await? {
+                objects.push(object);
+            }
+            io::Result::Ok(objects)
+        })?;
         let named = objects.into_iter().filter_map(|object| {
             let name = object.location.filename()?;
             (object.location == self.path(name)).then(|| (name.to_owned(), object.size))

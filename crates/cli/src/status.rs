@@ -151,7 +151,7 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
         let release = build["software"]
             .as_str()
             .map_or("-".into(), |software| format!("{software}, wire {}", build["wire"]));
-        let notes = notes(member, seat).join("; ");
+        let notes = notes(member, seat, status.ready).join("; ");
         lines.push(
             format!(
                 "{id:>6}  {name:name_width$}  {stake:>12}  {ceiling:>12}  {address:22}  {voted:>10}  {release:26}  {notes}"
@@ -204,7 +204,7 @@ fn last_voted(seat: &SeatStatus) -> String {
     }
 }
 
-fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
+fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Vec<String> {
     let mut notes = Vec::new();
     match seat.map(|seat| (seat.connected, seat.activity)) {
         Some((false, _)) => notes.push("not connected".into()),
@@ -247,6 +247,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>) -> Vec<String> {
     }));
     notes.extend(member.left_at.map(|(epoch, _)| match member.safe_to_switch_off {
         true => format!("left after epoch {epoch}, and is safe to switch off"),
+        false if !is_ready => format!("left after epoch {epoch}; only a ready node can say if it may stop"),
         false => format!("left after epoch {epoch}, and must run until its successors hold the history"),
     }));
     notes.extend(

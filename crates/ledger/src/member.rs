@@ -262,6 +262,11 @@ impl Member {
         self.left.filter(|left| !left.relieved).map(|left| left.position)
     }
 
+    /// Whether it was evicted or removed, and so is shut out once it is released.
+    pub fn is_expelled(&self) -> bool {
+        self.evicted || self.sanction == Some(Sanction::Removed)
+    }
+
     pub fn uses_node_key(&self, key: PublicKey) -> bool {
         self.node_key == key || self.next_node_key == Some(key) || self.observers.contains(&key)
     }

@@ -7,7 +7,6 @@ use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey};
 
 use crate::epoch::{history, roll_call};
-use crate::member::Sanction;
 use crate::operations::motions;
 use crate::registry::Registry;
 use crate::{Contact, Governance, HistoryPolicy, MemberStatus, RollCall};
@@ -43,8 +42,7 @@ impl Snapshot {
     /// an evicted or removed member whose seat has ended and whose history others hold.
     pub fn contacts(&self) -> Vec<Contact> {
         let welcome = self.registry.members().filter(|(_, member)| {
-            let is_expelled = member.evicted || member.sanction == Some(Sanction::Removed);
-            !is_expelled || member.seat.is_some() || member.awaits_relief().is_some()
+            !member.is_expelled() || member.seat.is_some() || member.awaits_relief().is_some()
         });
         welcome.flat_map(|(id, member)| member.contacts(id)).collect()
     }

@@ -43,6 +43,9 @@ impl StatusSources<'_> {
             SeatStatus::new(seat, connected, whole, self.participation, cx.now)
         });
         let ledger = self.mode.executor().map(ExecutorHandle::committed);
+        let mut members = ledger.map(|ledger| ledger.members()).unwrap_or_default();
+        // A release can be taken back, so an old ledger's is not repeated.
+        members.iter_mut().for_each(|member| member.safe_to_switch_off &= self.is_serving);
         Status {
             network: cx.committee.network(),
             epoch: cx.epoch(),
@@ -69,7 +72,7 @@ impl StatusSources<'_> {
             round_trip_us: cx.round_trip.as_micros() as u64,
             term_us: self.epoch.view_timer.timeouts(cx, self.timing).term.as_micros() as u64,
             roll_call: self.epoch.governance.roll_call.open().cloned(),
-            members: ledger.map(|ledger| ledger.members()).unwrap_or_default(),
+            members,
             governance: ledger.map(|ledger| ledger.governance()),
             copy: self.state_sync(),
             history_gap: self.backfill.gap(),

@@ -238,9 +238,9 @@ impl Store {
 
     /// Does one round of the archive's work, and says whether to call again at once; otherwise call in a second.
     ///
-    /// A round prunes, looks for and uploads at most one segment each. If there is nothing of that to do, it checks
-    /// that one more is still in the archive. It waits on the network, so it wants a thread of its own. After
-    /// [`StoreError::Archive`] the store carries on.
+    /// A round prunes, looks for and uploads at most one segment each. If there is nothing of that to do, or the last
+    /// round failed, it checks that one more is still in the archive. It waits on the network, so it wants a thread of its
+    /// own. After [`StoreError::Archive`] the store carries on.
     pub fn archive(&self) -> Result<bool, StoreError> {
         let Some(archive) = self.dir.options().archive.as_ref() else { return Ok(false) };
         let outcome = self.tend_archive(archive);
@@ -260,11 +260,13 @@ impl Store {
         let pruned = self.prune(archiver, archive)?;
         let searched = archiver.search(&self.dir, archive)?;
         let uploaded = archiver.upload(&self.dir, archive)?;
-        if pruned || searched || uploaded {
+        let is_busy = pruned || searched || uploaded;
+        // Only the scrub shows that old objects can be read. It stays at one that cannot.
+        if is_busy && self.public.lock().is_own_within_reach {
             return Ok(true);
         }
         self.dir.archive_cache().age();
-        archiver.scrub(&self.dir, archive)
+        Ok(archiver.scrub(&self.dir, archive)? || is_busy)
     }
 
     /// Reads a few more megabytes of the history, to find rot. Call it about once a second. It may wait on the archive, so

@@ -49,6 +49,54 @@ fn a_missing_bucket_or_folder_is_not_taken_for_a_missing_object() {
     }
 }
 
+/// A mount point is another folder, and an empty one, while its disk is not mounted.
+#[test]
+fn an_empty_mount_point_is_not_taken_for_an_archive_that_has_lost_everything() {
+    let root = tempfile::tempdir().unwrap();
+    let [folder, disk] = ["archive", "disk"].map(|name| root.path().join(name));
+    let (location, file) = (folder.to_str().unwrap(), FaultyDisk::new(0).create("object").unwrap());
+    let running = Bucket::open(location, &BTreeMap::new()).unwrap();
+    running.put("object", &*file).unwrap();
+
+    std::fs::rename(&folder, &disk).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    let restarted = Bucket::open_existing(location, &BTreeMap::new()).unwrap();
+    for bucket in [&running, &restarted] {
+        assert!(bucket.size_of("object").is_err() && bucket.objects().is_err());
+        assert_ne!(bucket.get("object", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
+        assert!(bucket.put("other", &*file).is_err());
+    }
+
+    // This fails if anything was written to the wrong disk.
+    std::fs::rename(&disk, &folder).unwrap();
+    for bucket in [&running, &restarted] {
+        assert_eq!(bucket.objects().unwrap(), [("object".into(), 0)]);
+    }
+    std::fs::remove_file(folder.join("object")).unwrap();
+    assert_eq!(restarted.size_of("object").unwrap(), None, "the same folder, emptied, is a loss");
+}
+
+/// Opening a named pipe blocks, as every call does on a network file system whose server has gone.
+#[test]
+fn a_folder_that_hangs_fails_an_upload_and_does_not_hold_it_for_ever() {
+    let folder = tempfile::tempdir().unwrap();
+    let pipe = folder.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let bucket = Bucket::open(folder.path().to_str().unwrap(), &BTreeMap::new()).unwrap();
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        // These take up every thread that the bucket has.
+        let reads = [(); 8].map(|()| scope.spawn(|| bucket.get("pipe", 0..1)));
+        reads.into_iter().for_each(|read| assert!(read.join().unwrap().is_err()));
+        scope.spawn(|| done.send(bucket.put("object", &*FaultyDisk::new(0).create("object").unwrap())));
+        let outcome = outcome.recv_timeout(std::time::Duration::from_secs(60));
+        let writer = std::fs::File::options().read(true).write(true).open(&pipe).unwrap();
+        std::fs::remove_file(&pipe).unwrap();
+        assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
+        writer
+    });
+}
+
 #[test]
 fn a_folder_gives_back_what_was_put() {
     let folder = tempfile::tempdir().unwrap();

@@ -15,14 +15,19 @@ use epochal_protocol::{Epoch, MemberId, Outcome, Position, Refusal};
 
 use crate::context::{Verdict, require};
 use crate::limits::{MAX_ARCHIVES, MAX_LOCATION_BYTES, MAX_WAIVED_RANGES};
-use crate::member::Member;
+use crate::member::{Departure, Member};
 use crate::registry::Registry;
 use crate::{LeastHeld, NamedArchive};
 
 /// The positions through which departed members are waiting for this seated member to hold the log.
+///
+/// An expelled member stays released with less than a quorum, and the quorum is made up again meanwhile.
 pub fn awaited(registry: &Registry, id: MemberId) -> impl Iterator<Item = Position> {
     let holds = registry.member(id).filter(|member| member.seat.is_some()).map(|member| member.holds);
-    let ends = registry.members().filter_map(|(_, member)| member.awaits_relief());
+    let ends = registry.members().filter_map(|(_, member)| {
+        let Departure { position, relieved, .. } = member.left?;
+        (!relieved || (member.is_expelled() && !is_held(registry, position))).then_some(position)
+    });
     ends.filter(move |&end| holds.is_some_and(|holds| holds < end))
 }
 
@@ -63,17 +68,28 @@ pub fn forget_claims(registry: &mut Registry) {
 }
 
 /// Takes back the release of each member that left at or before this position. One that is still running may be needed.
+///
+/// That lets an expelled member connect again, which Byzantine members must not be able to bring about. So it stays
+/// released while those who do not vouch are no quorum: some honest member then holds its history.
 fn recall_leavers(registry: &mut Registry, through: Position) {
-    for id in
-        registry.select(|member| member.left.is_some_and(|left| left.relieved && left.position <= through))
-    {
+    let is_recalled = |member: &Member, Departure { position, relieved, .. }| {
+        relieved
+            && position <= through
+            && (!member.is_expelled() || registry.is_quorum(|holder| holder.holds < position))
+    };
+    for id in registry.select(|member| member.left.is_some_and(|left| is_recalled(member, left))) {
         registry[id].left.iter_mut().for_each(|left| left.relieved = false);
     }
 }
 
+/// Whether a quorum of the current committee holds the log through this position.
+fn is_held(registry: &Registry, end: Position) -> bool {
+    registry.is_quorum(|member| member.holds >= end)
+}
+
 /// Releases each departed member whose history a quorum of the current committee holds.
 pub fn relieve_leavers(registry: &mut Registry) {
-    let is_held = |end| registry.is_quorum(|member| member.holds >= end);
+    let is_held = |end| is_held(registry, end);
     for id in registry.select(|member: &Member| member.awaits_relief().is_some_and(is_held)) {
         registry[id].left.iter_mut().for_each(|left| left.relieved = true);
     }

@@ -92,7 +92,7 @@ impl Home {
 
     /// Opens the archive that the settings name, if any.
     ///
-    /// A folder is made only while `data/` records no upload. After that, a missing one is a disk that is not mounted.
+    /// A folder is made only while `data/` records no upload. After that, a missing or empty one is a disk that is not mounted.
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
         let Some(location) = &history.archive else { return Ok(None) };
         let may_create = !self.data().is_dir() || !epochal_storage::has_archived(&existing(&self.data())?)?;

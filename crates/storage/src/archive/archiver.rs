@@ -111,6 +111,8 @@ impl Archiver {
         let mut found_loss = false;
         let segment = dir.catalog().next_in_archive(self.next_leaf);
         if let Some(segment) = segment {
+            // After an error it is this one again, whatever has been uploaded meanwhile.
+            self.next_leaf = segment.leaves.start;
             found_loss |= !check_segment(dir, archive, &segment, Check::Sizes)?;
             self.next_leaf = segment.leaves.start + 1;
         }

@@ -34,7 +34,8 @@ pub struct Digest {
 /// How closely the archive is compared with a manifest.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Check {
-    /// Each object exists and has the right size. This takes two small requests.
+    /// Each object has the right size, and can be read: an archive may give the size of one whose bytes it refuses. This
+    /// takes four small requests.
     Sizes,
     /// Every byte is read back too.
     Contents,
@@ -74,8 +75,10 @@ impl Manifest {
             if archive.size_of(&digest.name).map_err(StoreError::Archive)? != Some(digest.size) {
                 return Ok(false);
             }
-            if check == Check::Contents && !digest.is_readable(archive)? {
-                return Ok(false);
+            match check {
+                Check::Sizes => _ = archive.get(&digest.name, 0..1).map_err(StoreError::Archive)?,
+                Check::Contents if !digest.is_readable(archive)? => return Ok(false),
+                Check::Contents => {}
             }
         }
         Ok(true)

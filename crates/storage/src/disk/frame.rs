@@ -20,6 +20,8 @@ pub const HEADER_BYTES: usize = 32;
 const CHECKED_FROM: usize = 16;
 /// A greater length may be corrupt, so it is checked against the file's size before memory is allocated for it.
 const PLAUSIBLE_BYTES: u32 = 1 << 20;
+/// No file is this long. An offset can come from an archive that lies, and no sum with it may overflow.
+const MAX_OFFSET: u64 = 1 << 62;
 /// The most that a writer keeps allocated between writes, and that a search reads at once.
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -111,6 +113,9 @@ pub struct Frame {
 impl Frame {
     /// Reads the frame at `offset`. Gives `None` unless an intact frame is there.
     pub fn read(file: &dyn DiskFile, offset: u64) -> Result<Option<Self>> {
+        if offset > MAX_OFFSET {
+            return Ok(None);
+        }
         let mut header = [0; HEADER_BYTES];
         file.read_at(offset, &mut header)?;
         let (marker, expected, synced, length, format): (u64, u64, u64, u32, u32) =

@@ -20,11 +20,18 @@ pub struct Flaky {
     pub is_down: AtomicBool,
     /// How many of the next reads come back changed.
     bad_reads: AtomicU32,
+    /// It lists the oldest segment and gives its size, but refuses its bytes, as S3 does with an object in cold storage.
+    is_frozen: AtomicBool,
 }
 
 impl Flaky {
     pub fn new(archive: &FaultyDisk) -> Arc<Self> {
-        Arc::new(Self { archive: archive.clone(), is_down: false.into(), bad_reads: 0.into() })
+        Arc::new(Self {
+            archive: archive.clone(),
+            is_down: false.into(),
+            bad_reads: 0.into(),
+            is_frozen: false.into(),
+        })
     }
 
     fn options(self: &Arc<Self>) -> Options {
@@ -44,6 +51,9 @@ impl Archive for Flaky {
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         if self.connect()?.size_of(name)?.is_some_and(|size| size <= range.start) {
             return Err(io::Error::other("416 Range Not Satisfiable"));
+        }
+        if self.is_frozen.load(Relaxed) && name == segment(&self.archive, 0) {
+            return Err(io::Error::other("403 InvalidObjectState"));
         }
         let mut bytes = self.archive.get(name, range)?;
         if self.bad_reads.load(Relaxed) > 0 {
@@ -209,6 +219,37 @@ fn an_archive_out_of_reach_costs_old_reads_and_the_claim_to_them_but_makes_no_ga
     assert!(!vouches(&mut node) && node.gap.is_none());
     flaky.is_down.store(false, Relaxed);
     node.store.archive().unwrap();
+    assert!(vouches(&mut node) && node.serves_all(BLOCKS));
+}
+
+#[test]
+fn an_archive_that_lists_a_segment_but_refuses_its_bytes_is_not_vouched_for() {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    let flaky = Flaky::new(&archive);
+    Node::open_with(&disk, flaky.options()).unwrap().run_to(BLOCKS - 8).unwrap();
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    maintain(&mut node);
+    assert!(vouches(&mut node));
+    flaky.is_frozen.store(true, Relaxed);
+    assert!(node.read(1, CHAIN.ledger_head(BLOCKS - 8).position, 1).is_none());
+    (0..archive.list().unwrap().len()).for_each(|_| _ = node.store.archive());
+    assert!(!vouches(&mut node), "it vouches for entries that it cannot read");
+
+    // Neither an upload that succeeds nor a restart makes up for it.
+    let objects = archive.list().unwrap().len();
+    node.run_to(BLOCKS).unwrap();
+    for is_restarted in [false, true] {
+        if is_restarted {
+            node = Node::open_with(&disk, flaky.options()).unwrap();
+        }
+        for _ in 0..20 {
+            _ = node.store.archive();
+            assert!(!vouches(&mut node) && node.gap.is_none());
+        }
+        assert!(archive.list().unwrap().len() > objects, "uploads must go on");
+    }
+    flaky.is_frozen.store(false, Relaxed);
+    maintain(&mut node);
     assert!(vouches(&mut node) && node.serves_all(BLOCKS));
 }
 

@@ -389,3 +389,23 @@ fn a_forgotten_receipt_is_found_by_its_request_though_one_archives_indexes_are_l
     tend(&mut publisher, end, 5);
     assert!(finds_every_receipt(&mut node));
 }
+
+/// An index begins with a frame of 40 bytes, whose last eight are the offset of its head. A checksum keeps out no liar.
+#[test]
+fn an_index_that_points_far_beyond_its_end_stops_no_node() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, options, end) = forgetful(&archives);
+    let mut node = Node::open_with(&disk, options).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
+    for offset in [1 << 40, u64::MAX - 32, u64::MAX] {
+        for name in archives[0].list().unwrap().iter().filter(|name| name.ends_with(".requests")) {
+            let mut frame = archives[0].get(name, 0..40).unwrap();
+            frame[32..].copy_from_slice(&offset.to_le_bytes());
+            let marker = u64::from_le_bytes(*frame.first_chunk().unwrap());
+            let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&frame[16..], marker);
+            frame[8..16].copy_from_slice(&checksum.to_le_bytes());
+            archives[0].open(name).unwrap().unwrap().write_at(0, &frame).unwrap();
+        }
+        assert!(finds_every_receipt(&mut node));
+    }
+}
