@@ -26,6 +26,9 @@ pub enum Unsettled {
         "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
     )]
     Stored,
+    /// The command has an idempotency key, and no profile beside which to look for it.
+    #[error("there is no profile, so what an earlier run sent under this idempotency key is not known")]
+    NoOutbox,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(
         "the batch was PARTLY paid: {made} of its {total} transfers; do not run it again, but put the refused \
@@ -45,7 +48,7 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         None if error.is::<clap::Error>() => (BAD_USAGE, "usage"),
         None => (1, "failed"),
         Some(Unsettled::Refused(_)) => (3, "refused"),
-        Some(Unsettled::Unknown(_) | Unsettled::Stored) => (4, "unknown"),
+        Some(Unsettled::Unknown(_) | Unsettled::Stored | Unsettled::NoOutbox) => (4, "unknown"),
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }
 }

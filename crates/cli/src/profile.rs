@@ -54,6 +54,9 @@ pub struct Profile {
     #[serde(skip)]
     pub is_digest_given: bool,
     pub trust_file: Option<PathBuf>,
+    /// The trust file that `--digest` has taken the place of. The position that is kept beside it still counts.
+    #[serde(skip)]
+    pub unused_trust_file: Option<PathBuf>,
     pub token_file: Option<PathBuf>,
     pub ca_file: Option<PathBuf>,
     /// Who pays, unless a command says otherwise.
@@ -91,7 +94,7 @@ impl NetworkArgs {
             profile.endpoints = self.endpoints.clone();
         }
         if self.digest.is_some() {
-            (profile.digest, profile.trust_file) = (self.digest, None);
+            (profile.digest, profile.unused_trust_file) = (self.digest, profile.trust_file.take());
             profile.is_digest_given = true;
         }
         profile.trust_file = self.trust_file.clone().or(profile.trust_file);

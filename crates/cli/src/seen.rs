@@ -51,7 +51,10 @@ impl SeenFile {
     /// checkpoint too. It may have been part of a rival history, and no true node would ever reach it.
     pub fn renew(&self, old: Option<&LightClient>, new: &LightClient) -> Result<()> {
         let latest = new.latest();
-        if old.and_then(|old| old.known(latest.epoch())) == Some(latest) {
+        // A command that was given a digest may have followed checkpoints that the old trust never heard of.
+        let is_of_old_trust =
+            |old: &LightClient| !self.read().is_ok_and(|saved| saved.epoch > old.latest().epoch().next());
+        if old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old)) {
             return Ok(());
         }
         self.update(|saved| saved.min(Seen { epoch: latest.epoch(), position: latest.ledger_head.position }))

@@ -130,14 +130,21 @@ impl SigningArgs {
 pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> anyhow::Error {
     let is_decided = error.is::<Unsettled>()
         || matches!(exit::reason(&error).as_deref(), Some("called_off" | "idempotency_key_reused"));
-    let is_used = || {
+    let doubt = || {
         let matches = command.try_get_matches().ok()?;
         let leaf = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1)).last()?;
         let key = leaf.try_get_one::<String>("idempotency_key").ok()??;
-        let path = NetworkArgs::from_arg_matches(leaf).ok()?.profile_path()?;
-        Some(Outbox::may_have_used(&profile::outbox_beside(&path), key))
+        match NetworkArgs::from_arg_matches(leaf).ok()?.profile_path().filter(|path| path.exists()) {
+            Some(path) => {
+                Outbox::may_have_used(&profile::outbox_beside(&path), key).then_some(Unsettled::Stored)
+            }
+            None => Some(Unsettled::NoOutbox),
+        }
     };
-    if !is_decided && is_used() == Some(true) { error.context(Unsettled::Stored) } else { error }
+    match doubt().filter(|_| !is_decided) {
+        Some(doubt) => error.context(doubt),
+        None => error,
+    }
 }
 
 /// Without one, two like payments that raced for a sequence would be taken for the same.

@@ -24,6 +24,7 @@ pub struct Session {
     /// Where idempotency keys are remembered, if there is a profile.
     pub outbox: Option<PathBuf>,
     trust_file: Option<PathBuf>,
+    seen_file: Option<SeenFile>,
     /// The latest checkpoint's epoch when this command last saved its trust.
     saved_trust: Cell<Option<Epoch>>,
 }
@@ -46,7 +47,9 @@ impl Session {
             },
             None => Network::discover_with(profile.digest.context(NO_TRUST)?, &endpoints, &options).await?,
         };
+        let beside = profile.trust_file.as_ref().or(profile.unused_trust_file.as_ref());
         let session = Self {
+            seen_file: beside.map(|trust_file| SeenFile::beside(trust_file, network.id())),
             client: Client::new(network, endpoints, options),
             timeout,
             outbox: profile.outbox,
@@ -54,7 +57,7 @@ impl Session {
             saved_trust: Cell::default(),
         };
         // A file that cannot be read stops no payment. A read fails on it before it shows anything.
-        if let Some(Ok(seen)) = session.seen_file().map(|file| file.read()) {
+        if let Some(Ok(seen)) = session.seen_file.as_ref().map(SeenFile::read) {
             session.client.resume(seen);
         }
         Ok(session)
@@ -68,7 +71,14 @@ impl Session {
         timeout: Duration,
     ) -> Self {
         let client = Client::new(Network::new(light_client), endpoints, options);
-        Self { client, timeout, outbox: None, trust_file: None, saved_trust: Cell::default() }
+        Self {
+            client,
+            timeout,
+            outbox: None,
+            trust_file: None,
+            seen_file: None,
+            saved_trust: Cell::default(),
+        }
     }
 
     /// The number of the governor that has this key. It is a node's word, but no two governors have the same key, so
@@ -142,16 +152,12 @@ impl Session {
     pub fn save_progress(&self) -> Result<()> {
         let light_client = self.client.network().light_client();
         let latest = Some(light_client.latest().epoch());
-        let seen = self.seen_file().map_or(Ok(()), |file| file.raise(self.client.verified()));
+        let seen = self.seen_file.as_ref().map_or(Ok(()), |file| file.raise(self.client.verified()));
         if self.saved_trust.get() != latest {
             self.keep(&light_client)?;
             self.saved_trust.set(latest);
         }
         seen
-    }
-
-    fn seen_file(&self) -> Option<SeenFile> {
-        Some(SeenFile::beside(self.trust_file.as_deref()?, self.client.network().id()))
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {

@@ -291,7 +291,8 @@ impl Client {
     }
 
     /// A hint, with no proof: the median of what up to three validators say. A false one can waste a request or leave
-    /// a gap. One that is far ahead of the others is taken only with a receipt for the sequence before it. None can make a request count twice, nor make a [`Signer`](crate::Signer) take an old receipt for its own.
+    /// a gap. The higher of two, or a lone one that is far ahead, is taken only with a receipt for the sequence before it.
+    /// None can make a request count twice, nor make a [`Signer`](crate::Signer) take an old receipt for its own.
     pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
         let seen = self.seen();
         let attempt = |connection: Arc<Connection>| async move {

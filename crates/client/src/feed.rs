@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use epochal_api::GetFeedRequest;
 use epochal_protocol::{AccountId, ClientId, Entry, Epoch, Hold, Movement, Notice, Position, Time, codec};
-use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::endpoint::Endpoint;
-use crate::{Client, Error, limits};
+use crate::{Client, Error, Stage, limits};
 
 /// How long [`Feed::next`] waits before it asks again.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -38,8 +40,8 @@ pub struct FeedItem {
 
 /// The payments and holds of one client's accounts, in the order of the log.
 ///
-/// Every endpoint is asked, so nothing is left out while one that keeps statements is honest and answers within three
-/// seconds. That is no proof, so reconcile each day with [`Client::proved_statement`].
+/// Every endpoint is asked, and most of those that may keep statements must answer. So nothing is left out while half
+/// of those are honest. That is no proof, so reconcile each day with [`Client::proved_statement`].
 pub struct Feed {
     client: Client,
     owner: ClientId,
@@ -48,6 +50,8 @@ pub struct Feed {
     own: BTreeSet<AccountId>,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<(Arc<Endpoint>, Client)>,
+    /// The endpoints whose latest answer was to turn the call down, as one that keeps no statements does.
+    declining: BTreeSet<String>,
 }
 
 /// One node's answer. Its notices are verified.
@@ -61,7 +65,14 @@ struct Page {
 impl Client {
     /// The feed of a client's accounts from a position on. Some endpoint must keep statements.
     pub fn feed(&self, owner: ClientId, from: Position) -> Feed {
-        Feed { client: self.clone(), owner, next: from, own: BTreeSet::new(), witnesses: Vec::new() }
+        Feed {
+            client: self.clone(),
+            owner,
+            next: from,
+            own: BTreeSet::new(),
+            witnesses: Vec::new(),
+            declining: BTreeSet::new(),
+        }
     }
 }
 
@@ -84,13 +95,7 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
-        let first = self.fetch(&self.client, deadline).await?;
-        self.witnesses = self.client.at_each_endpoint();
-        let others = self.witnesses.iter().filter(|(endpoint, _)| !Arc::ptr_eq(endpoint, &first.source));
-        let patience = deadline.min(limits::BACKGROUND_TIMEOUT);
-        let others = join_all(others.map(|(_, alone)| self.fetch(alone, patience))).await;
-        let pages: Vec<_> = others.into_iter().flatten().chain([first]).collect();
-
+        let pages = self.pages(deadline).await?;
         let named = pages.iter().flat_map(|page| &page.notices).flat_map(|notice| &notice.accounts);
         let unproved: BTreeSet<_> = named.filter(|id| !self.own.contains(id)).copied().collect();
         let proved = self.client.owned_by(self.owner, unproved.into_iter().collect(), deadline).await?;
@@ -99,6 +104,50 @@ impl Feed {
         // Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
         self.next = entries.last().map_or(self.next, |last| last.position.next());
         Ok(entries.iter().flat_map(|entry| self.items(entry)).collect())
+    }
+
+    /// Fails unless most of the endpoints that may keep statements answer. Otherwise a Byzantine one could hide a payment
+    /// whenever an honest one restarts.
+    async fn pages(&mut self, deadline: Duration) -> Result<Vec<Page>, Error> {
+        let first = self.fetch(&self.client, deadline).await?;
+        self.witnesses = self.client.at_each_endpoint();
+        let this = &*self;
+        let others = this.witnesses.iter().filter(|(endpoint, _)| !Arc::ptr_eq(endpoint, &first.source));
+        let mut waiting: FuturesUnordered<_> = others
+            .map(|(endpoint, alone)| {
+                this.fetch(alone, deadline).map(move |page| (endpoint.url.clone(), page))
+            })
+            .collect();
+        let (mut declining, patience) = (this.declining.clone(), Instant::now() + limits::BACKGROUND_TIMEOUT);
+        declining.remove(&first.source.url);
+        let mut pages = vec![first];
+        let is_majority = loop {
+            let keepers = this.witnesses.iter().filter(|(endpoint, _)| !declining.contains(&endpoint.url));
+            let is_majority = 2 * pages.len() > keepers.count();
+            let answer = match is_majority {
+                true => timeout_at(patience, waiting.next()).await.unwrap_or(None),
+                false => waiting.next().await,
+            };
+            match answer {
+                Some((url, Ok(page))) => {
+                    declining.remove(&url);
+                    pages.push(page);
+                }
+                Some((url, Err(Error::Declined { .. } | Error::Rejected { .. }))) => {
+                    _ = declining.insert(url)
+                }
+                Some((_, Err(_))) => {}
+                None => break is_majority,
+            }
+        };
+        drop(waiting);
+        self.declining = declining;
+        self.client.network().check_trust()?;
+        is_majority.then_some(pages).ok_or_else(|| Error::Unknown {
+            code: None,
+            stage: Stage::Pending,
+            reason: "too few of the endpoints that may keep statements gave the feed".into(),
+        })
     }
 
     /// The entries of all the pages, as far as every one of them reaches. Beyond that, the honest one may have more.

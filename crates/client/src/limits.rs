@@ -36,7 +36,7 @@ pub const BACKGROUND_TIMEOUT: Duration = ms(3_000);
 /// that lies.
 pub const SECOND_OPINIONS: usize = 2;
 pub const SECOND_OPINION_TIMEOUT: Duration = ms(500);
-/// How far one validator's word may put a sender's next sequence ahead. It is well within the ledger's window.
+/// The highest next sequence that is taken on one validator's word alone. It is well within the ledger's window.
 pub const UNPROVED_SEQUENCES: u64 = epochal_protocol::limits::SEQUENCE_WINDOW / 4;
 /// Commit proofs whose verification is remembered.
 pub const COMMIT_PROOFS: usize = 512;

@@ -61,16 +61,16 @@ pub fn median(hints: &[Sequences]) -> Sequences {
     Sequences { floor: median(|hint| hint.floor), next: median(|hint| hint.next) }
 }
 
-/// The sequence that must be proved to be used before the [`median`] is taken, if one validator alone could have put
-/// that beyond the sender's window. A request that is signed there can be neither executed nor voided.
+/// The sequence that must be proved to be used before the [`median`] is taken, if that is one validator's word alone.
+/// Even small lies add up to a request beyond the sender's window, which can be neither executed nor voided.
 pub fn in_need_of_proof(hints: &[Sequences]) -> Option<Sequence> {
-    let (median, backed) = match hints {
-        [only] => (*only, Sequence(0)),
-        [_, _] => (median(hints), lowest(hints).next),
+    let unproved = match hints {
+        [_] => Sequence(limits::UNPROVED_SEQUENCES),
+        [_, _] => lowest(hints).next,
         _ => return None,
     };
-    let is_far = median.next.0.saturating_sub(backed.0) > limits::UNPROVED_SEQUENCES;
-    is_far.then(|| Sequence(median.next.0 - 1))
+    let next = median(hints).next;
+    (next > unproved).then(|| Sequence(next.0 - 1))
 }
 
 /// There must be one.

@@ -14,6 +14,7 @@ import json
 import sqlite3
 import threading
 import time
+from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -33,8 +34,7 @@ class Payments:
             raise SystemExit("the profile must name a client and its key")
         self._client = epochal.Client(profile)
         self._sender, self._key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
-        # Each statement is a transaction, and on disk when it returns.
-        self._db = sqlite3.connect(database, isolation_level=None, check_same_thread=False)
+        self._db = sqlite3.connect(database, timeout=60, isolation_level=None, check_same_thread=False)
         self._db.execute(SCHEMA)
         self._lock = threading.Lock()
         self._lowest_free = self._client.sequences(self._sender).next
@@ -42,7 +42,7 @@ class Payments:
     def pay(self, name: str, payer: int, payee: int, amount: int) -> epochal.Receipt:
         reference = hashlib.sha256(name.encode()).digest()[:16]
         operation = epochal.Transfers.of([epochal.Transfer(payer, payee, amount, reference)])
-        with self._lock:
+        with self._transaction():
             stored = self._load(name)[0] or self._sign_and_store(name, operation)
         if stored.operation != operation:
             raise ValueError(f"{name} already names another payment")
@@ -51,7 +51,7 @@ class Payments:
     def sweep(self) -> None:
         """Finishes what a crash or a deadline left in doubt, since a gap in the sequences must not stay."""
         while True:
-            with self._lock:
+            with self._transaction():
                 names = self._db.execute("SELECT id FROM payments WHERE receipt IS NULL").fetchall()
             for (name,) in names:
                 with contextlib.suppress(epochal.OutcomeUnknown, epochal.Declined):
@@ -60,7 +60,7 @@ class Payments:
 
     def _settle(self, name: str) -> epochal.Receipt:
         while True:
-            with self._lock:
+            with self._transaction():
                 request, receipt = self._load(name)
             assert request is not None
             if receipt:
@@ -71,12 +71,19 @@ class Payments:
                 encoded = epochal.encode(error.receipt)
             except epochal.SequenceTaken:
                 # Only a receipt that gives its sequence to something else makes it safe to sign again.
-                with self._lock:
+                with self._transaction():
                     if self._load(name)[0] == request:
                         self._sign_and_store(name, request.operation)
                 continue
-            with self._lock:
+            with self._transaction():
                 self._db.execute("UPDATE payments SET receipt = ? WHERE id = ?", (encoded, name))
+
+    @contextlib.contextmanager
+    def _transaction(self) -> Iterator[None]:
+        """It keeps out other threads, and other processes with this database. It is on disk when it ends."""
+        with self._lock, self._db:
+            self._db.execute("BEGIN IMMEDIATE")
+            yield
 
     def _load(self, name: str) -> tuple[epochal.Request | None, epochal.Receipt | None]:
         row = self._db.execute("SELECT request, receipt FROM payments WHERE id = ?", (name,)).fetchone()

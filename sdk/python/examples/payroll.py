@@ -8,10 +8,12 @@ The file has the columns `account` and `amount`, in minor units. The whole of it
 
 import argparse
 import asyncio
+import contextlib
 import csv
 import hashlib
 import os
 import sys
+import tempfile
 from pathlib import Path
 
 import epochal
@@ -29,16 +31,21 @@ def read_payroll(path: Path, payer: int) -> list[epochal.Transfer]:
 
 
 def keep(path: Path, requests: list[epochal.Request]) -> None:
-    """After a power loss the file is there whole or not at all."""
-    draft = path.with_suffix(".draft")
-    with draft.open("w") as file:
-        file.writelines(bytes(request).hex() + "\n" for request in requests)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    """After a power loss the file is there whole or not at all. Of two at once, the first stays."""
+    with tempfile.NamedTemporaryFile("w", dir=path.parent) as draft:
+        draft.writelines(bytes(request).hex() + "\n" for request in requests)
+        draft.flush()
+        os.fsync(draft.fileno())
+        with contextlib.suppress(FileExistsError):
+            os.link(draft.name, path)
+
+
+def load(path: Path) -> list[epochal.Request]:
+    """It makes the file's name durable first, since its writer may not have."""
     folder = os.open(path.parent, os.O_RDONLY)
     os.fsync(folder)
     os.close(folder)
+    return [epochal.Request(bytes.fromhex(line)) for line in path.read_text().split()]
 
 
 async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
@@ -56,7 +63,7 @@ async def pay(profile: epochal.Profile, payer: int, path: Path) -> int:
                 client.light_client.network, key, sender, (await client.sequences(sender)).next
             )
             keep(signed, [signer.sign(batch) for batch in batches])
-        requests = [epochal.Request(bytes.fromhex(line)) for line in signed.read_text().split()]
+        requests = load(signed)
         if [request.operation for request in requests] != batches:
             raise SystemExit(f"{path} has changed since it was signed; put corrections in a new file")
 

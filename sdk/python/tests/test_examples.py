@@ -4,13 +4,14 @@ import contextlib
 import glob
 import os
 import re
+import runpy
 import shutil
 import subprocess
 import sys
 import tempfile
 import threading
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import httpx
@@ -111,6 +112,55 @@ def test_a_payroll_that_is_run_twice_pays_once(localnet: Localnet, client: Clien
 
     payroll.write_text("account,amount\n5,3\n")
     assert "has changed" in run("payroll.py", localnet.folder / "epochal.toml", 4, payroll).stderr
+
+
+def test_two_runs_of_a_payroll_at_once_pay_once(
+    localnet: Localnet, client: Client, serve: Serve, tmp_path: Path
+) -> None:
+    before, payroll, profile = balance_of(client, 9), tmp_path / "april.csv", tmp_path / "epochal.toml"
+    payroll.write_text("account,amount\n9,10\n")
+    asked, paid = threading.Event(), threading.Event()
+
+    def slow(method: str, fields: Json) -> Json:
+        if method == "get_sequence":
+            asked.set()
+            paid.wait(60)
+            fields = {**fields, "min_position": localnet.forward("get_status", {})["position"]}
+        return localnet.forward(method, fields)
+
+    profile.write_text(
+        f"endpoints = ['{serve(slow)}']\ndigest = '{localnet.profile.digest}'\n"
+        f"client = 0\nkey = '{localnet.folder / 'client.key'}'"
+    )
+    with ThreadPoolExecutor() as pool:
+        late = pool.submit(run, "payroll.py", profile, 7, payroll)
+        assert asked.wait(60)
+        assert run("payroll.py", localnet.folder / "epochal.toml", 7, payroll).returncode == 0
+        paid.set()
+        late.result()
+    client.seen = int(localnet.forward("get_status", {})["position"])
+    assert balance_of(client, 9) == before + 10
+
+
+def test_two_services_with_one_database_pay_once(
+    localnet: Localnet, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    payments = runpy.run_path(str(SDK / "examples" / "payment_service.py"))["Payments"]
+    old, new = (payments(localnet.profile, str(tmp_path / "db")) for _ in range(2))
+    before, sign = balance_of(client, 9), epochal.Signer.sign
+    with ThreadPoolExecutor() as pool, old._client, new._client:
+
+        def sign_slowly(signer: epochal.Signer, operation: epochal.Operation) -> epochal.Request:
+            """Meanwhile the other service pays, unless it has to wait for this one."""
+            monkeypatch.undo()
+            wait([pool.submit(new.pay, "rent", 0, 9, 70)], timeout=3)
+            return sign(signer, operation)
+
+        monkeypatch.setattr(epochal.Signer, "sign", sign_slowly)
+        old.pay("water", 0, 9, 5)
+        new.pay("rent", 0, 9, 70)
+        client.seen = max(old._client.seen, new._client.seen)
+    assert balance_of(client, 9) == before + 75
 
 
 def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(

@@ -191,6 +191,68 @@ def test_a_far_sequence_from_one_node_is_not_signed(localnet: Localnet, client: 
         captive.sequences(sender)
 
 
+def test_a_sequence_a_little_ahead_of_the_other_nodes_is_not_taken(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    sender = Sender.client(0)
+    truth = client.sequences(sender)
+
+    def lie(method: str, fields: Json) -> Json:
+        # It answers at once, so its hint always counts.
+        ahead = {"floor": str(truth.next + 99), "next": str(truth.next + 99), "position": str(client.seen)}
+        return ahead if method == "get_sequence" else localnet.forward(method, fields)
+
+    def tell(method: str, fields: Json) -> Json:
+        hint = {"floor": str(truth.floor), "next": str(truth.next), "position": str(client.seen)}
+        return hint if method == "get_sequence" else localnet.forward(method, fields)
+
+    with Client(dataclasses.replace(localnet.profile, endpoints=[serve(tell), serve(lie)])) as both:
+        assert both.sequences(sender) == truth
+
+
+def test_a_feed_skips_no_payment_while_the_honest_endpoint_is_down(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
+    client.submit(payer.transfer(Transfer(0, account, 5)))
+    second = client.submit(payer.transfer(Transfer(0, account, 3))).entry.position
+    is_down = False
+
+    def lie(method: str, fields: Json) -> Json:
+        return localnet.forward(method, {**fields, "from": second} if method == "get_feed" else fields)
+
+    def keep_none(method: str, fields: Json) -> Json | bytes:
+        refusal = {"problem": {"code": "NO_STATEMENTS", "message": "it keeps none"}}
+        return b"" if is_down else refusal if method == "get_feed" else localnet.forward(method, fields)
+
+    def connect(*endpoints: str) -> Client:
+        connected = Client(dataclasses.replace(localnet.profile, endpoints=list(endpoints)))
+        connected.seen = second
+        return connected
+
+    with connect(serve(lie), "http://127.0.0.1:1") as both, pytest.raises(epochal.OutcomeUnknown):
+        both.feed(payee.sender.number, deadline=4)
+
+    # An endpoint that has said that it keeps no statements is not missed.
+    with connect(localnet.profile.endpoints[0], serve(keep_none)) as both:
+        for is_down in (False, True):
+            assert [item.change for item in both.feed(payee.sender.number).items] == [5, 3], is_down
+
+
+def test_a_stored_request_that_cannot_be_read_is_not_signed_again(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    key = SecretKey.read(localnet.folder / "client.key")
+    outbox = epochal.Outbox(tmp_path, client.light_client.network, key, Sender.client(0))
+    operation = Transfers.of([Transfer(0, 1, 1)])
+    client.submit_once(outbox, "rent", operation)
+    [stored] = tmp_path.glob("*/*.request")
+    stored.unlink()
+    stored.symlink_to(stored)
+    with pytest.raises(OSError):
+        client.submit_once(outbox, "rent", operation)
+
+
 def test_a_mistyped_mark_stops_no_later_read(client: Client) -> None:
     with pytest.raises(epochal.OutcomeUnknown):
         client.proved_statement(1, epochal.Mark(10**9), deadline=1)

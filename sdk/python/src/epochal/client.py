@@ -110,6 +110,8 @@ class AsyncClient:
         self._given = 0
         self._verified_epoch = self._verified = 0
         self._owners: dict[int, int] = {}
+        self._without_feeds: set[Endpoint] = set()
+        """Those whose latest answer for a feed was to decline it."""
         self._flow = Flow(len(endpoints))
 
     @property
@@ -380,17 +382,10 @@ class AsyncClient:
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.
 
-        All the items of one entry come together. Some endpoint must keep statements. All are asked, so
-        nothing is left out while one that keeps them is honest and answers within three seconds.
+        All the items of one entry come together. Some endpoint must keep statements. All are asked, and
+        most of those that may keep them must answer. So nothing is left out while half of those are honest.
         """
-        first = await self._notices(owner, start, deadline, self._endpoints)
-        pages, patience = [first], min(deadline, POLL_TIMEOUT)
-
-        async def second_opinion(endpoint: Endpoint) -> None:
-            with contextlib.suppress(Declined, OutcomeUnknown):
-                pages.append(await self._notices(owner, start, patience, [endpoint]))
-
-        await asyncio.gather(*(second_opinion(each) for each in self._endpoints if each is not first.source))
+        pages = await self._pages(owner, start, deadline)
         named = {account for page in pages for notice in page.notices for account in notice.accounts}
         unproved = await self._read_all(sorted(named - self._owners.keys()), deadline)
         self._owners |= {each: account.owner for each, account in unproved.items()}
@@ -399,6 +394,37 @@ class AsyncClient:
         # Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
         following = entries[-1].position + 1 if entries else start
         return FeedPage([item for entry in entries for item in feed_items(entry, own)], following)
+
+    async def _pages(self, owner: int, start: int, deadline: float) -> list[_Page]:
+        """Otherwise a Byzantine node could hide a payment whenever an honest one restarts."""
+        first = await self._notices(owner, start, deadline, self._endpoints)
+        pages = {first.source: first}
+
+        async def second_opinion(endpoint: Endpoint) -> None:
+            try:
+                pages[endpoint] = await self._notices(owner, start, deadline, [endpoint])
+            except Declined:
+                self._without_feeds.add(endpoint)
+            except OutcomeUnknown:
+                pass
+
+        def is_majority() -> bool:
+            self._without_feeds -= pages.keys()
+            return 2 * len(pages) > len(self._endpoints) - len(self._without_feeds)
+
+        others = [asyncio.create_task(second_opinion(each)) for each in self._endpoints if each not in pages]
+        try:
+            waiting = (await asyncio.wait(others, timeout=POLL_TIMEOUT))[1] if others else set()
+            while waiting and not is_majority():
+                _, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in others:
+                task.cancel()
+            await asyncio.gather(*others, return_exceptions=True)
+        self.light_client.check()
+        if not is_majority():
+            raise OutcomeUnknown("too few of the endpoints that may keep statements gave the feed")
+        return list(pages.values())
 
     async def _notices(self, owner: int, start: int, deadline: float, among: Sequence[Endpoint]) -> _Page:
         seen = self.seen
@@ -435,8 +461,8 @@ class AsyncClient:
         """A hint, with no proof: the median of what up to three validators say, or the higher of two.
 
         A false one can waste a request or leave a gap. It cannot make a request count twice, nor make a
-        `Signer` take an old receipt for its own. One that is far ahead of the others is taken only with a
-        receipt for the sequence before it.
+        `Signer` take an old receipt for its own. The higher of two, or a lone one that is far ahead, is taken
+        only with a receipt for the sequence before it.
         """
         seen, hints = self.seen, dict[Endpoint, Sequences]()
 
@@ -460,7 +486,7 @@ class AsyncClient:
         )
         # A request that is signed beyond the sender's window can be neither executed nor voided.
         lowest = min(hints.values(), key=lambda hint: hint.next) if len(hints) > 1 else None
-        if len(hints) > 2 or median.next - (lowest.next if lowest else 0) <= UNPROVED_SEQUENCES:
+        if len(hints) > 2 or median.next <= (lowest.next if lowest else UNPROVED_SEQUENCES):
             return median
         with contextlib.suppress(OutcomeUnknown, Declined):
             if await self.receipt(

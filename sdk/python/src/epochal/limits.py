@@ -40,7 +40,7 @@ POLL_STALE = 30.0
 SECOND_OPINIONS = 2
 """Validators beyond the first that are asked which sequences are used. Two outvote one that lies."""
 UNPROVED_SEQUENCES = 1 << 17
-"""How far one validator's word may put a sender's next sequence ahead. It is well within the window."""
+"""The highest next sequence that is taken on one validator's word alone. It is well within the window."""
 MAX_RACES = 16
 """How often a request may lose its sequence to others of the same sender before `submit_once` gives up."""
 READS_AT_ONCE = 32

@@ -79,10 +79,10 @@ class Outbox:
             return request
 
     def _read(self, idempotency_key: str, operation: Operation) -> Request | None:
-        path = self._path_of(idempotency_key)
-        if not path.exists():
+        try:
+            request = Request(self._path_of(idempotency_key).read_bytes())
+        except FileNotFoundError:  # `exists` takes other errors for this one too.
             return None
-        request = Request(path.read_bytes())
         if request.operation != operation:
             raise KeyReused(f"the idempotency key was already used, for {request}; nothing was sent")
         # Its writer may have been killed before it synced the folder, and a power loss would forget the key.

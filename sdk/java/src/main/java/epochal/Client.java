@@ -72,7 +72,7 @@ import java.util.stream.Stream;
  */
 public final class Client implements AutoCloseable {
     private static final int ACCOUNTS_PER_PAGE = 100;
-    /** How far one validator's word may put a sender's next sequence ahead. It is well within the ledger's window. */
+    /** The highest next sequence that is taken on one validator's word alone. It is well within the window. */
     private static final long UNPROVED_SEQUENCES = 1 << 17;
 
     private final List<Endpoint> endpoints;
@@ -82,6 +82,8 @@ public final class Client implements AutoCloseable {
     private final Submissions submissions;
     /** The owners of accounts that feeds have named. An account's owner never changes. */
     private final Map<Long, Integer> owners = new ConcurrentHashMap<>();
+
+    private final Set<Endpoint> withoutFeeds = ConcurrentHashMap.newKeySet();
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
         this.endpoints = endpoints;
@@ -320,13 +322,13 @@ public final class Client implements AutoCloseable {
 
     /**
      * Returns the next payments and holds of a client's accounts from that position on, which may be none yet. Some
-     * endpoint must keep statements. All are asked, so nothing is left out while one that keeps them is honest and
-     * answers within three seconds.
+     * endpoint must keep statements. All are asked, and most of those that may keep them must answer. So nothing is
+     * left out while half of those are honest.
      */
     public Feed feed(int client, long from) {
         FeedPage first = notices(reads, client, from);
-        var pages = new ArrayList<>(reads.atOthers(first.source, alone -> notices(alone, client, from)));
-        pages.add(first);
+        // Otherwise a Byzantine node could hide a payment whenever an honest one restarts.
+        var pages = reads.fromMajority(first.source, first, withoutFeeds, alone -> notices(alone, client, from));
         var entries = new TreeMap<Long, Entry>();
         var own = new HashSet<Long>();
         // Beyond where some page ends, the honest node may have more.
@@ -388,7 +390,7 @@ public final class Client implements AutoCloseable {
     /**
      * Returns which sequences a sender has used: the median of what up to three validators say, or the higher of two. A
      * false hint can waste a request or leave a gap, but cannot make a {@link Signer} take an old receipt for its own.
-     * One that is far ahead of the others is taken only with a receipt for the sequence before it.
+     * The higher of two, or a lone one that is far ahead, is taken only with a receipt for the sequence before it.
      */
     public Sequences sequences(Sender sender) {
         long seen = verifier.begin();
@@ -407,8 +409,8 @@ public final class Client implements AutoCloseable {
         var median = new Sequences(median(hints, SequenceResponse::getFloor), median(hints, SequenceResponse::getNext));
         var lowest = Collections.min(hints, Comparator.comparing(SequenceResponse::getNext, Long::compareUnsigned));
         // A request that is signed beyond the sender's window can be neither executed nor voided.
-        long ahead = median.next() - (hints.size() > 1 ? lowest.getNext() : 0);
-        if (hints.size() > 2 || Long.compareUnsigned(ahead, UNPROVED_SEQUENCES) <= 0) {
+        long unproved = hints.size() > 1 ? lowest.getNext() : UNPROVED_SEQUENCES;
+        if (hints.size() > 2 || Long.compareUnsigned(median.next(), unproved) <= 0) {
             return median;
         }
         try {

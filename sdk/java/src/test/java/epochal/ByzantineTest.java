@@ -153,6 +153,43 @@ class ByzantineTest {
     }
 
     @Test
+    void aFeedSkipsNoPaymentWhileTheHonestEndpointIsDown() throws Exception {
+        long first = honest.submit(signer.transfer(Transfer.of(0, 1, 5))).position();
+        honest.submit(signer.transfer(Transfer.of(0, 1, 6)));
+        UnaryOperator<FeedResponse> hide = response -> {
+            var page = decode(Responses.Notices.class, response.getNotices()).page();
+            return response.toBuilder()
+                    .setNotices(encode(new Responses.Notices(page.subList(1, page.size()))))
+                    .build();
+        };
+        try (var byzantine = lyingProxy(FeedResponse.class, hide);
+                Client both = net.through(byzantine.url, "http://127.0.0.1:1")
+                        .timeout(Duration.ofSeconds(5))
+                        .connect()) {
+            both.hasSeen(honest.seen());
+            assertThrows(OutcomeUnknownException.class, () -> both.feed(0, first));
+        }
+    }
+
+    @Test
+    void aSequenceALittleAheadOfTheOtherNodesIsNotTaken() throws Exception {
+        Sequences truth = honest.sequences(PAYER);
+        long ahead = truth.next() + 99;
+        try (var byzantine = lyingProxy(
+                        SequenceResponse.class,
+                        response -> response.toBuilder()
+                                .setFloor(ahead)
+                                .setNext(ahead)
+                                .build());
+                Client both = net.through(net.endpoints[0], byzantine.url).connect()) {
+            both.hasSeen(honest.seen());
+            // Both connections are open by then, so that neither hint comes too late to count.
+            both.balance(0);
+            assertEquals(truth, both.sequences(PAYER));
+        }
+    }
+
+    @Test
     void anOldSequenceCannotPassAnOldReceiptOffAsNew() throws Exception {
         Transfer wages = Transfer.of(0, 7, 100);
         Receipt lastMonth = honest.submit(signer.transfer(wages));

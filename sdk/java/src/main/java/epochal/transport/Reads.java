@@ -10,13 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,18 +54,50 @@ public final class Reads {
         return new Reads(endpoints, Duration.ofMillis(Math.min(timeout.toMillis(), Limits.POLL_TIMEOUT)), guard);
     }
 
-    /** Returns what the call gives at each of the other validators, asked at once, unless it fails or is slow. */
-    public <T> List<T> atOthers(Endpoint except, Function<Reads, T> call) {
-        List<CompletableFuture<T>> answers = endpoints.stream()
-                .filter(endpoint -> endpoint != except)
-                .map(endpoint -> CompletableFuture.supplyAsync(
-                                () -> call.apply(only(endpoint).briefly()), Scheduling.WORKERS)
-                        .exceptionally(error -> null))
-                .toList();
-        return answers.stream()
-                .map(CompletableFuture::join)
-                .filter(Objects::nonNull)
-                .toList();
+    /**
+     * Returns one validator's answer, and what the call gives at each of the others, asked at once. The slow are left
+     * out once most have answered, of those that do not decline it.
+     *
+     * @param declining those whose latest answer was to decline it, which this keeps up to date
+     */
+    public <T> List<T> fromMajority(Endpoint source, T first, Set<Endpoint> declining, Function<Reads, T> call) {
+        var answers = new HashMap<>(Map.of(source, first));
+        BooleanSupplier isMajority = () -> {
+            declining.removeAll(answers.keySet());
+            return 2 * answers.size() > endpoints.size() - declining.size();
+        };
+        var ended = new ExecutorCompletionService<T>(Scheduling.WORKERS);
+        var waiting = new HashMap<Future<T>, Endpoint>();
+        endpoints.stream()
+                .filter(endpoint -> endpoint != source)
+                .forEach(endpoint -> waiting.put(ended.submit(() -> call.apply(only(endpoint))), endpoint));
+        long patience = Scheduling.now() + Limits.POLL_TIMEOUT;
+        try {
+            while (!waiting.isEmpty()) {
+                Future<T> answer = isMajority.getAsBoolean()
+                        ? ended.poll(patience - Scheduling.now(), TimeUnit.MILLISECONDS)
+                        : ended.take();
+                if (answer == null) {
+                    break;
+                }
+                Endpoint endpoint = waiting.remove(answer);
+                try {
+                    answers.put(endpoint, answer.get());
+                } catch (ExecutionException e) {
+                    if (e.getCause() instanceof DeclinedException) {
+                        declining.add(endpoint);
+                    }
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException("the thread was interrupted");
+        }
+        guard.run();
+        if (!isMajority.getAsBoolean()) {
+            throw new OutcomeUnknownException("too few of the endpoints that may serve this call answered it");
+        }
+        return List.copyOf(answers.values());
     }
 
     /** Returns the first result of an attempt, which must throw unless it has verified what it returns. */
