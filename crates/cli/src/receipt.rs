@@ -90,19 +90,20 @@ fn verify(receipt: Receipt, light_client: &LightClient) -> Result<Receipt> {
 
 async fn verify_online(receipt: Receipt, session: &Session) -> Result<Receipt> {
     let unheard = "a later close would go unnoticed; to judge by the trust file as it stands, give --offline";
-    session.client.refresh(session.timeout).await.map_err(|error| match error {
+    let is_caught_up = session.client.refresh(session.timeout).await.map_err(|error| match error {
         Error::Unknown { .. } => anyhow::Error::from(error).context(unheard),
         _ => error.into(),
     })?;
     let light_client = session.client.network().light_client();
-    let Err(TrustError::Retired { proven }) = light_client.verify(&receipt.commit_proof, now()) else {
-        return verify(receipt, &light_client);
+    let why = match light_client.verify(&receipt.commit_proof, now()) {
+        Err(TrustError::Retired { proven }) => format!("epoch {proven} has closed"),
+        Ok(_) if !is_caught_up => "no node has caught up, so its epoch may have closed".into(),
+        _ => return verify(receipt, &light_client),
     };
     let position = receipt.entry.position;
     let Some((request, _)) = receipt.entry.request() else { bail!("its entry is not a request's") };
     let renewed = session.client.receipt(request.id(), session.timeout).await?;
-    let renewed = renewed
-        .with_context(|| format!("epoch {proven} has closed, and no entry for that request was found"))?;
+    let renewed = renewed.with_context(|| format!("{why}, and no entry for that request was found"))?;
     ensure!(
         renewed.entry == receipt.entry,
         "it is forged: the log does not hold that entry at position {position}"

@@ -328,13 +328,15 @@ impl Client {
     }
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
-    pub async fn refresh(&self, deadline: Duration) -> Result<(), Error> {
+    ///
+    /// Returns whether any says that it has caught up. If none does, an epoch may have closed that they have all missed.
+    pub async fn refresh(&self, deadline: Duration) -> Result<bool, Error> {
         let endpoints = self.0.pool.endpoints();
         let answered =
             timeout(deadline, cross_check::poll(self.network(), endpoints, self.0.pool.access())).await;
         self.network().check_trust()?;
         match answered {
-            Ok(true) => Ok(()),
+            Ok(Some(is_caught_up)) => Ok(is_caught_up),
             _ => Err(Error::Unknown {
                 code: None,
                 stage: Stage::Pending,

@@ -19,8 +19,10 @@ use crate::transport::endpoint::Endpoint;
 use crate::{Network, limits};
 
 /// Ends when most of the endpoints have answered and caught up, or all have answered or failed. A forger may well be the
-/// fastest, so the first answer shows nothing. Returns whether anyone answered. The slowest are compared in the background.
-pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> bool {
+/// fastest, so the first answer shows nothing. The slowest are compared in the background.
+///
+/// Returns nothing if nobody answered, and otherwise whether any that did had caught up.
+pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> Option<bool> {
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
         tokio::spawn(async move {
@@ -48,7 +50,7 @@ pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Acc
     }
     let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
     network.polls().ended(began);
-    answered
+    answered.then_some(caught_up > 0)
 }
 
 /// Returns whether the validator says that it has caught up.
