@@ -40,8 +40,8 @@ pub struct FeedItem {
 
 /// The payments and holds of one client's accounts, in the order of the log.
 ///
-/// Every endpoint is asked, and most of those that may keep statements must answer. So nothing is left out while half
-/// of those are honest. That is no proof, so reconcile each day with [`Client::proved_statement`].
+/// Every endpoint is asked, and nothing is left out if one that answers is honest and keeps statements. Most must
+/// answer, and so must most of those that have served this feed before. That is no proof, so reconcile each day with [`Client::proved_statement`].
 pub struct Feed {
     client: Client,
     owner: ClientId,
@@ -50,8 +50,8 @@ pub struct Feed {
     own: BTreeSet<AccountId>,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<(Arc<Endpoint>, Client)>,
-    /// The endpoints whose latest answer was to turn the call down, as one that keeps no statements does.
-    declining: BTreeSet<String>,
+    /// Whether each endpoint's latest answer was a page, or to turn the call down as one that keeps no statements does.
+    keeps: BTreeMap<String, bool>,
 }
 
 /// One node's answer. Its notices are verified.
@@ -71,7 +71,7 @@ impl Client {
             next: from,
             own: BTreeSet::new(),
             witnesses: Vec::new(),
-            declining: BTreeSet::new(),
+            keeps: BTreeMap::new(),
         }
     }
 }
@@ -106,8 +106,8 @@ impl Feed {
         Ok(entries.iter().flat_map(|entry| self.items(entry)).collect())
     }
 
-    /// Fails unless most of the endpoints that may keep statements answer. Otherwise a Byzantine one could hide a payment
-    /// whenever an honest one restarts.
+    /// Fails unless most of the endpoints answer, and most of the known keepers. Otherwise a Byzantine one could hide a
+    /// payment whenever an honest one restarts.
     async fn pages(&mut self, deadline: Duration) -> Result<Vec<Page>, Error> {
         let first = self.fetch(&self.client, deadline).await?;
         self.witnesses = self.client.at_each_endpoint();
@@ -118,30 +118,26 @@ impl Feed {
                 this.fetch(alone, deadline).map(move |page| (endpoint.url.clone(), page))
             })
             .collect();
-        let (mut declining, patience) = (this.declining.clone(), Instant::now() + limits::BACKGROUND_TIMEOUT);
-        declining.remove(&first.source.url);
+        let (mut keeps, patience) = (this.keeps.clone(), Instant::now() + limits::BACKGROUND_TIMEOUT);
+        keeps.insert(first.source.url.clone(), true);
         let mut pages = vec![first];
         let is_majority = loop {
-            let keepers = this.witnesses.iter().filter(|(endpoint, _)| !declining.contains(&endpoint.url));
-            let is_majority = 2 * pages.len() > keepers.count();
+            let count =
+                |said| this.witnesses.iter().filter(|(each, _)| keeps.get(&each.url) == Some(&said)).count();
+            let is_majority =
+                2 * pages.len() > count(true) && 2 * (pages.len() + count(false)) > this.witnesses.len();
             let answer = match is_majority {
                 true => timeout_at(patience, waiting.next()).await.unwrap_or(None),
                 false => waiting.next().await,
             };
-            match answer {
-                Some((url, Ok(page))) => {
-                    declining.remove(&url);
-                    pages.push(page);
-                }
-                Some((url, Err(Error::Declined { .. } | Error::Rejected { .. }))) => {
-                    _ = declining.insert(url)
-                }
-                Some((_, Err(_))) => {}
-                None => break is_majority,
+            let Some((url, page)) = answer else { break is_majority };
+            if matches!(page, Ok(_) | Err(Error::Declined { .. } | Error::Rejected { .. })) {
+                keeps.insert(url, page.is_ok());
+                pages.extend(page.ok());
             }
         };
         drop(waiting);
-        self.declining = declining;
+        self.keeps = keeps;
         self.client.network().check_trust()?;
         is_majority.then_some(pages).ok_or_else(|| Error::Unknown {
             code: None,

@@ -233,6 +233,16 @@ def test_a_feed_skips_no_payment_while_the_honest_endpoint_is_down(
     with connect(serve(lie), "http://127.0.0.1:1") as both, pytest.raises(epochal.OutcomeUnknown):
         both.feed(payee.sender.number, deadline=4)
 
+    def keep(method: str, fields: Json) -> Json | bytes:
+        return b"" if is_down else localnet.forward(method, fields)
+
+    # Nor do endpoints without statements make up for a keeper that has gone.
+    with connect(serve(lie), serve(keep), *localnet.profile.endpoints[1:]) as five:
+        wait_until(lambda: len(five.feed(payee.sender.number).items) == 2, "both keepers")
+        is_down = True
+        with pytest.raises(epochal.OutcomeUnknown):
+            five.feed(payee.sender.number, deadline=4)
+
     # An endpoint that has said that it keeps no statements is not missed.
     with connect(localnet.profile.endpoints[0], serve(keep_none)) as both:
         for is_down in (False, True):

@@ -110,8 +110,8 @@ class AsyncClient:
         self._given = 0
         self._verified_epoch = self._verified = 0
         self._owners: dict[int, int] = {}
-        self._without_feeds: set[Endpoint] = set()
-        """Those whose latest answer for a feed was to decline it."""
+        self._serves_feeds: dict[Endpoint, bool] = {}
+        """Whether each one's latest answer for a feed was a page, or to decline it."""
         self._flow = Flow(len(endpoints))
 
     @property
@@ -383,7 +383,8 @@ class AsyncClient:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.
 
         All the items of one entry come together. Some endpoint must keep statements. All are asked, and
-        most of those that may keep them must answer. So nothing is left out while half of those are honest.
+        nothing is left out if one that answers is honest and keeps them. Most must answer, and so must most
+        of those that have served this client a feed before.
         """
         pages = await self._pages(owner, start, deadline)
         named = {account for page in pages for notice in page.notices for account in notice.accounts}
@@ -404,13 +405,15 @@ class AsyncClient:
             try:
                 pages[endpoint] = await self._notices(owner, start, deadline, [endpoint])
             except Declined:
-                self._without_feeds.add(endpoint)
+                self._serves_feeds[endpoint] = False
             except OutcomeUnknown:
                 pass
 
         def is_majority() -> bool:
-            self._without_feeds -= pages.keys()
-            return 2 * len(pages) > len(self._endpoints) - len(self._without_feeds)
+            self._serves_feeds |= dict.fromkeys(pages, True)
+            keepers = sum(self._serves_feeds.values())
+            heard = len(pages) + len(self._serves_feeds) - keepers
+            return 2 * len(pages) > keepers and 2 * heard > len(self._endpoints)
 
         others = [asyncio.create_task(second_opinion(each)) for each in self._endpoints if each not in pages]
         try:

@@ -83,7 +83,7 @@ public final class Client implements AutoCloseable {
     /** The owners of accounts that feeds have named. An account's owner never changes. */
     private final Map<Long, Integer> owners = new ConcurrentHashMap<>();
 
-    private final Set<Endpoint> withoutFeeds = ConcurrentHashMap.newKeySet();
+    private final Map<Endpoint, Boolean> servesFeeds = new ConcurrentHashMap<>();
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
         this.endpoints = endpoints;
@@ -322,13 +322,13 @@ public final class Client implements AutoCloseable {
 
     /**
      * Returns the next payments and holds of a client's accounts from that position on, which may be none yet. Some
-     * endpoint must keep statements. All are asked, and most of those that may keep them must answer. So nothing is
-     * left out while half of those are honest.
+     * endpoint must keep statements. All are asked, and nothing is left out if one that answers is honest and keeps
+     * them. Most must answer, and so must most of those that have served this client a feed before.
      */
     public Feed feed(int client, long from) {
         FeedPage first = notices(reads, client, from);
         // Otherwise a Byzantine node could hide a payment whenever an honest one restarts.
-        var pages = reads.fromMajority(first.source, first, withoutFeeds, alone -> notices(alone, client, from));
+        var pages = reads.fromMajority(first.source, first, servesFeeds, alone -> notices(alone, client, from));
         var entries = new TreeMap<Long, Entry>();
         var own = new HashSet<Long>();
         // Beyond where some page ends, the honest node may have more.

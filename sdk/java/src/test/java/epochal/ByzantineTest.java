@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import epochal.codec.Borsh;
 import epochal.ledger.Entry;
+import epochal.ledger.Operation;
 import epochal.ledger.Outcome;
 import epochal.ledger.Request;
 import epochal.ledger.Transfer;
@@ -118,19 +119,23 @@ class ByzantineTest {
 
     @Test
     void aStatementCannotLoseLinesThatCancel() throws Exception {
-        honest.submit(signer.transfer(Transfer.of(0, 6, 5)));
-        honest.submit(signer.transfer(Transfer.of(6, 0, 5)));
-        assertEquals(2, honest.statement(6, Statement.Mark.START).lines().size());
+        // The network is shared, so only a new account is sure to have no other lines.
+        Receipt opened = honest.submit(signer.sign(new Operation.OpenAccount("EUR")));
+        long account = assertInstanceOf(Outcome.Created.class, opened.outcome()).number();
+        honest.submit(signer.transfer(Transfer.of(0, account, 5)));
+        honest.submit(signer.transfer(Transfer.of(account, 0, 5)));
+        assertEquals(2, honest.statement(account, Statement.Mark.START).lines().size());
         ByteString none = encode(new Responses.Postings(List.of()));
         try (var byzantine = lyingProxy(
                         StatementResponse.class,
                         response -> response.toBuilder().setPostings(none).build());
                 Client captive = net.through(byzantine.url).connect()) {
             captive.hasSeen(honest.seen());
-            assertThrows(VerificationException.class, () -> captive.statement(6, Statement.Mark.START));
+            assertThrows(VerificationException.class, () -> captive.statement(account, Statement.Mark.START));
             try (Client both = net.through(byzantine.url, net.endpoints[0]).connect()) {
                 both.hasSeen(honest.seen());
-                assertEquals(2, both.statement(6, Statement.Mark.START).lines().size());
+                assertEquals(
+                        2, both.statement(account, Statement.Mark.START).lines().size());
             }
         }
     }

@@ -4,13 +4,13 @@ import epochal.DeclinedException;
 import epochal.OutcomeUnknownException;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -56,15 +56,16 @@ public final class Reads {
 
     /**
      * Returns one validator's answer, and what the call gives at each of the others, asked at once. The slow are left
-     * out once most have answered, of those that do not decline it.
+     * out once most have answered or declined, and most of those that are known to serve the call have answered.
      *
-     * @param declining those whose latest answer was to decline it, which this keeps up to date
+     * @param serves whether each has served the call or declined it, when last heard; this keeps it up to date
      */
-    public <T> List<T> fromMajority(Endpoint source, T first, Set<Endpoint> declining, Function<Reads, T> call) {
+    public <T> List<T> fromMajority(Endpoint source, T first, Map<Endpoint, Boolean> serves, Function<Reads, T> call) {
         var answers = new HashMap<>(Map.of(source, first));
         BooleanSupplier isMajority = () -> {
-            declining.removeAll(answers.keySet());
-            return 2 * answers.size() > endpoints.size() - declining.size();
+            answers.keySet().forEach(endpoint -> serves.put(endpoint, true));
+            return 2 * answers.size() > Collections.frequency(serves.values(), true)
+                    && 2 * (answers.size() + Collections.frequency(serves.values(), false)) > endpoints.size();
         };
         var ended = new ExecutorCompletionService<T>(Scheduling.WORKERS);
         var waiting = new HashMap<Future<T>, Endpoint>();
@@ -85,7 +86,7 @@ public final class Reads {
                     answers.put(endpoint, answer.get());
                 } catch (ExecutionException e) {
                     if (e.getCause() instanceof DeclinedException) {
-                        declining.add(endpoint);
+                        serves.put(endpoint, false);
                     }
                 }
             }
