@@ -20,7 +20,7 @@ The sieges also pass without the second test for a backlog, and without building
 The second keeps views from failing, which the lists do not. So both stay.
 
 **Tests.** `shelf_life.rs` has both attacks. The tests in `overdue.rs` and the pool's hold the order and the bounds, and the planted bug `nothing_overdue_is_listed` switches the lists off.
-Scenarios that lost forwarded requests now lose the lists too. So do the scenarios of what remains in forwarding, or the lists would hide its faults.
+Scenarios that lost forwarded requests now lose the lists too. The scenarios of what remains in forwarding run both with the lists and without, since those would hide its faults.
 
 **Cost.** One more kind of message. A node with overdue requests sends up to 1 MiB/s, and each validator then checks up to 640 more signatures a second. It keeps up to 96 KiB for each connected peer.
 Up to a quarter of a block is outside the shares by stake.

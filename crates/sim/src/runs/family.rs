@@ -25,6 +25,8 @@ pub enum Family {
     /// As the small family, with validators that ask for rekeying closes, governors who change the rules, and a member
     /// whose two keys fight over it.
     Administration,
+    /// The same, but each new key is used at once, and at a node that is behind.
+    NewKeys,
 }
 
 impl Family {
@@ -35,7 +37,9 @@ impl Family {
             Self::Forty => large_plan(seed, 40),
             Self::HundredAndFifty => large_plan(seed, 150),
             Self::Settlement => Plan { day_seconds: 2, ..Plan::draw(seed) },
-            Self::Administration => Plan { recovery_seconds: 1, rekey_seconds: 1, ..Plan::draw(seed) },
+            Self::Administration | Self::NewKeys => {
+                Plan { recovery_seconds: 1, rekey_seconds: 1, ..Plan::draw(seed) }
+            }
         }
     }
 
@@ -45,6 +49,10 @@ impl Family {
         match self {
             Self::Settlement => world.open_market()?,
             Self::Administration => world.begin_administration()?,
+            Self::NewKeys => {
+                world.begin_administration()?;
+                world.hurry_new_keys();
+            }
             _ => {}
         }
         FaultPhase::new(&world).run(&mut world)?;

@@ -22,6 +22,8 @@ pub(crate) struct Administration {
     operator: Holder,
     recovery: Holder,
     in_flight: Option<RequestId>,
+    /// Whether a new key is used at once, and at a node that is behind.
+    hurries_new_keys: bool,
     /// Whether the operator is to speak next, if one of the keys is new. That key is used at once.
     operator_is_next: Option<bool>,
 }
@@ -49,8 +51,15 @@ impl World {
         let member = MemberId(self.arrange(GOVERNOR, &governor, Operation::Approve(admit))? as u32);
         self.arrange(Sender::Operator(member), &operator, Operation::set_recovery_key(&recovery))?;
         let (operator, recovery) = (Holder::new(operator, &mut rng), Holder::new(recovery, &mut rng));
-        self.administration =
-            Some(Administration { rng, member, operator, recovery, in_flight: None, operator_is_next: None });
+        self.administration = Some(Administration {
+            rng,
+            member,
+            operator,
+            recovery,
+            in_flight: None,
+            hurries_new_keys: false,
+            operator_is_next: None,
+        });
         Ok(())
     }
 
@@ -63,8 +72,10 @@ impl World {
         }
         if !matches!(last, Some(None)) {
             // So that some node is behind when a new key is first used.
-            let first = &mut self.machines[0];
-            first.link_delay = first.link_delay.max(ms(20));
+            if administration.hurries_new_keys {
+                let first = &mut self.machines[0];
+                first.link_delay = first.link_delay.max(ms(20));
+            }
             let (sender, operation) = administration.draw();
             let key = match sender {
                 Sender::Operator(_) => administration.operator.key.clone(),
@@ -76,10 +87,19 @@ impl World {
         self.administration = Some(administration);
     }
 
+    /// From now on each new key is used at once, and at a node that is behind. Chance would seldom do that.
+    pub fn hurry_new_keys(&mut self) {
+        self.administration.as_mut().expect("it has begun").hurries_new_keys = true;
+    }
+
+    fn hurried_administration(&self) -> Option<&Administration> {
+        self.administration.as_ref().filter(|administration| administration.hurries_new_keys)
+    }
+
     /// Begins the next request at once if the last has just changed a key.
     pub(crate) fn use_a_new_key(&mut self) {
         let last =
-            self.administration.as_ref().and_then(|administration| self.saved(administration.in_flight?));
+            self.hurried_administration().and_then(|administration| self.saved(administration.in_flight?));
         if let Some((request, Outcome::Done)) = last.and_then(Entry::request)
             && matches!(
                 request.operation(),
@@ -90,9 +110,9 @@ impl World {
         }
     }
 
-    /// A node that has yet to learn of the key with which the contested member signed this call. Chance would seldom pick one.
+    /// A node that has yet to learn of the key with which the contested member signed this call.
     pub(crate) fn unaware_of_the_key(&self, call: &Call) -> Option<MachineId> {
-        let (Call::Submit(signed), member) = (call, self.administration.as_ref()?.member) else {
+        let (Call::Submit(signed), member) = (call, self.hurried_administration()?.member) else {
             return None;
         };
         if ![Sender::Operator(member), Sender::Recovery(member)].contains(&signed.id().sender) {
@@ -144,7 +164,8 @@ impl Administration {
             Operation::RecoverOperatorKey { .. } => (&mut self.recovery, &mut self.operator),
             _ => return,
         };
-        self.operator_is_next = Some(matches!(operation, Operation::RecoverOperatorKey { .. }));
+        self.operator_is_next =
+            self.hurries_new_keys.then_some(matches!(operation, Operation::RecoverOperatorKey { .. }));
         let fresh = SecretKey::generate(&mut self.rng.fork());
         *loser = Holder::new(std::mem::replace(&mut winner.candidate, fresh), &mut self.rng);
     }

@@ -75,6 +75,20 @@ pub fn newcomers(world: &mut World, stakes: &[u64]) -> Verdict<Vec<MachineId>> {
     Ok(ids)
 }
 
+/// Runs a scenario of forwarding as the node ships, and again with every overdue list lost, since those would hide a fault.
+pub fn with_and_without_lists(scenario: impl Fn(bool) -> Verdict) -> Verdict {
+    [false, true].into_iter().try_for_each(scenario)
+}
+
+/// Makes a validator answer pings and sign timeouts, and take no other part.
+pub fn withhold_votes_and_blocks(world: &mut World, id: MachineId) {
+    world.lose_messages(Box::new(move |from, to, message| match message {
+        Message::Vote(_) => from == id || to == id,
+        Message::Block(_) | Message::Shard(_) => from == id,
+        _ => false,
+    }));
+}
+
 /// Keeps a backlog from lengthening terms.
 pub fn lose_backlog_reports(world: &mut World) {
     world.lose_messages(Box::new(|_, _, message| matches!(message, Message::Backlog { .. })));

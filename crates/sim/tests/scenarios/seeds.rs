@@ -93,7 +93,8 @@ fn a_few_seeds_with_changes_of_keys_and_rules_pass() {
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn seeds_with_changes_of_keys_and_rules_pass_and_reach_every_outcome() {
-    let coverage = campaign(Family::Administration, 0..100).coverage;
+    let [by_chance, hurried] =
+        [Family::Administration, Family::NewKeys].map(|family| campaign(family, 0..100).coverage);
     let of_keys = ["operator key", "recovery key"].into_iter().flat_map(|key| {
         ["scheduled", "done", "NotDue", "Disputed"].map(|outcome| format!("{key}: {outcome}"))
     });
@@ -104,9 +105,9 @@ fn seeds_with_changes_of_keys_and_rules_pass_and_reach_every_outcome() {
         "rules: done",
         "rules: InvalidRules",
         "rekeying: done",
-        "client told WrongKey by a node that is behind",
     ];
     let missing: Vec<_> =
-        of_keys.chain(others.map(String::from)).filter(|what| coverage.count(what) == 0).collect();
+        of_keys.chain(others.map(String::from)).filter(|what| by_chance.count(what) == 0).collect();
     assert!(missing.is_empty(), "never reached: {missing:?}");
+    assert!(hurried.count("client told WrongKey by a node that is behind") > 0);
 }

@@ -159,47 +159,53 @@ fn a_distant_peer_cannot_seem_near_by_answering_pings_before_they_come() -> Verd
 /// handed over, and perhaps the next has too.
 #[test]
 fn a_node_whose_round_trip_outlasts_a_term_has_all_its_requests_placed() -> Verdict {
-    for round_trip in [ms(240), ms(300), ms(600)] {
-        let mut world = running(quiet(&[10; 20]))?;
-        world.lose_overdue_lists(true);
-        let observer = world.add_observer(0);
-        world.delay_link(observer, round_trip / 2);
-        world.start(observer)?;
-        wait_for_role(&mut world, observer, Role::Observing)?;
-        world.run_for(seconds(2))?;
-        let all = world.history.position().0 + 50;
-        for _ in 0..50 {
-            world.pay(Some(observer));
-            world.run_for(ms(10))?;
+    with_and_without_lists(|loses_lists| {
+        for round_trip in [ms(240), ms(300), ms(600)] {
+            let mut world = running(quiet(&[10; 20]))?;
+            world.lose_overdue_lists(loses_lists);
+            let observer = world.add_observer(0);
+            world.delay_link(observer, round_trip / 2);
+            world.start(observer)?;
+            wait_for_role(&mut world, observer, Role::Observing)?;
+            world.run_for(seconds(2))?;
+            let all = world.history.position().0 + 50;
+            for _ in 0..50 {
+                world.pay(Some(observer));
+                world.run_for(ms(10))?;
+            }
+            let what = format!("every transfer from {round_trip:?} away is placed");
+            world.run_until(&what, seconds(3), |world| world.history.position().0 >= all)?;
         }
-        let what = format!("every transfer from {round_trip:?} away is placed");
-        world.run_until(&what, seconds(3), |world| world.history.position().0 >= all)?;
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// The attackers vote, so rounds are short, but they neither answer the roll call nor say `close`. A quorum therefore needs
 /// the `close` of a distant validator that seldom leads.
 #[test]
 fn the_close_of_a_validator_whose_round_trip_outlasts_a_term_reaches_the_log() -> Verdict {
-    const DISTANT: MachineId = 0;
-    const ATTACKERS: Range<MachineId> = 1..11;
-    let mut world = World::new(quiet(&[&[1][..], &[30; 30]].concat()))?;
-    world.lose_overdue_lists(true);
-    world.delay_link(DISTANT, ms(200));
-    world.run_for(seconds(3))?;
-    let epoch = world.history.epoch();
-    world.call_close();
-    wait(&mut world, "the roll call opens", |world| world.coverage.count("RollCallOpened") > 0)?;
-    // Nor do they place anything when they lead.
-    world.lose_messages(Box::new(|from, _, message| {
-        ATTACKERS.contains(&from)
-            && match message {
-                Message::Block(block) => block.header().payload_len > 0,
-                _ => matches!(message, Message::Answer(_) | Message::Forward { .. } | Message::Overdue(_)),
-            }
-    }));
-    world.run_until("the epoch closes", seconds(10), |world| world.history.epoch() > epoch)
+    with_and_without_lists(|loses_lists| {
+        const DISTANT: MachineId = 0;
+        const ATTACKERS: Range<MachineId> = 1..11;
+        let mut world = World::new(quiet(&[&[1][..], &[30; 30]].concat()))?;
+        world.lose_overdue_lists(loses_lists);
+        world.delay_link(DISTANT, ms(200));
+        world.run_for(seconds(3))?;
+        let epoch = world.history.epoch();
+        world.call_close();
+        wait(&mut world, "the roll call opens", |world| world.coverage.count("RollCallOpened") > 0)?;
+        // Nor do they place anything when they lead.
+        world.lose_messages(Box::new(|from, _, message| {
+            ATTACKERS.contains(&from)
+                && match message {
+                    Message::Block(block) => block.header().payload_len > 0,
+                    _ => {
+                        matches!(message, Message::Answer(_) | Message::Forward { .. } | Message::Overdue(_))
+                    }
+                }
+        }));
+        world.run_until("the epoch closes", seconds(10), |world| world.history.epoch() > epoch)
+    })
 }
 
 /// Each leader leaves these requests out, and each change of leader has them sent afresh. If they were held for ever they

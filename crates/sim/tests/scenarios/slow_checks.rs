@@ -60,31 +60,33 @@ fn a_validator_that_is_slow_at_signatures_never_replays_and_votes_soon_once_it_i
 /// A full batch takes longer than a term to check, so a leader that handed over on time would have placed none of it. The
 /// backlog is held by a node that seldom leads, and the network is disturbed every 20 ms.
 fn clear_a_backlog(disturb: impl Fn(&mut World)) -> Verdict {
-    const HOLDER: MachineId = 0;
-    const BACKLOG: u64 = 2000;
-    let stakes = [vec![1], vec![100; 12]].concat();
-    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
-    world.lose_overdue_lists(true);
+    with_and_without_lists(|loses_lists| {
+        const HOLDER: MachineId = 0;
+        const BACKLOG: u64 = 2000;
+        let stakes = [vec![1], vec![100; 12]].concat();
+        let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+        world.lose_overdue_lists(loses_lists);
 
-    // The backlog reaches no leader until the machines have turned slow.
-    let all = world.history.position().0 + BACKLOG;
-    (0..BACKLOG).for_each(|_| _ = world.pay(Some(HOLDER)));
-    world.stop_retrying();
-    world.lose_messages(Box::new(|_, _, message| message.forwarded().is_some()));
-    world.run_for(ms(50))?;
-    world.heal_network();
-    world.machines().for_each(|id| world.delay_checking(id, Duration::from_micros(4)));
+        // The backlog reaches no leader until the machines have turned slow.
+        let all = world.history.position().0 + BACKLOG;
+        (0..BACKLOG).for_each(|_| _ = world.pay(Some(HOLDER)));
+        world.stop_retrying();
+        world.lose_messages(Box::new(|_, _, message| message.forwarded().is_some()));
+        world.run_for(ms(50))?;
+        world.heal_network();
+        world.machines().for_each(|id| world.delay_checking(id, Duration::from_micros(4)));
 
-    let (mut position, mut moved) = (world.history.position(), world.elapsed());
-    while position.0 < all {
-        disturb(&mut world);
-        world.run_for(ms(20))?;
-        if world.history.position() > position {
-            (position, moved) = (world.history.position(), world.elapsed());
+        let (mut position, mut moved) = (world.history.position(), world.elapsed());
+        while position.0 < all {
+            disturb(&mut world);
+            world.run_for(ms(20))?;
+            if world.history.position() > position {
+                (position, moved) = (world.history.position(), world.elapsed());
+            }
+            assert!(world.elapsed() - moved < seconds(5), "nothing commits after {position:?}");
         }
-        assert!(world.elapsed() - moved < seconds(5), "nothing commits after {position:?}");
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// A Byzantine peer makes sure that each leader's first batch is one worthless request, which is checked at once.
@@ -111,34 +113,37 @@ fn a_backlog_is_cleared_though_no_report_of_it_arrives() -> Verdict {
 /// Before each term a Byzantine peer sends its leader enough forgeries to fill every job. The first of those jobs takes most
 /// of the term, and the last ends before anyone would time out, so no honest request has its turn until the term is over.
 fn pay_behind_forgeries(terms_attacked_before: usize) -> Verdict {
-    const HOLDER: MachineId = 0;
-    const BYZANTINE: MachineId = 12;
-    const JOB: usize = 1024;
-    let stakes = [vec![1], vec![100; 12]].concat();
-    let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
-    world.lose_overdue_lists(true);
-    let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
-    let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
-    let forgery = forgery.expect("a client may void a sequence");
-    let requests = Payload::new(std::iter::repeat_n(&forgery, 2 * JOB + JOB / 4));
-    let delay = ms(245) / (JOB * forgery.bytes().len()) as u32;
-    world.machines().for_each(|id| world.delay_checking(id, delay));
-    world.lose_messages(Box::new(|_, to, message| to == BYZANTINE && message.forwarded().is_some()));
+    with_and_without_lists(|loses_lists| {
+        const HOLDER: MachineId = 0;
+        const BYZANTINE: MachineId = 12;
+        const JOB: usize = 1024;
+        let stakes = [vec![1], vec![100; 12]].concat();
+        let mut world = running(Plan { tuning: Tuning::default(), load: None, ..Plan::calm(&stakes) })?;
+        world.lose_overdue_lists(loses_lists);
+        let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+        let forgery = Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void);
+        let forgery = forgery.expect("a client may void a sequence");
+        let requests = Payload::new(std::iter::repeat_n(&forgery, 2 * JOB + JOB / 4));
+        let delay = ms(245) / (JOB * forgery.bytes().len()) as u32;
+        world.machines().for_each(|id| world.delay_checking(id, delay));
+        world.lose_messages(Box::new(|_, to, message| to == BYZANTINE && message.forwarded().is_some()));
 
-    let attack = |world: &mut World| {
-        let (present, next) = (leader(world, HOLDER), world.next_leaders(HOLDER).next().expect("endless"));
-        world.run_for(ms(200))?;
-        world.slip(BYZANTINE, next, Message::Forward { requests: requests.clone(), light: 0 });
-        wait(world, "the view ends", |world| leader(world, HOLDER) != present)
-    };
-    (0..=terms_attacked_before).try_for_each(|_| attack(&mut world))?;
-    world.run_for(ms(5))?;
-    let (began, payment) = (world.elapsed(), world.pay(Some(HOLDER)));
-    while world.saved(payment).is_none() {
-        assert!(world.elapsed() - began < seconds(5), "the transfer is passed over");
-        attack(&mut world)?;
-    }
-    Ok(())
+        let attack = |world: &mut World| {
+            let (present, next) =
+                (leader(world, HOLDER), world.next_leaders(HOLDER).next().expect("endless"));
+            world.run_for(ms(200))?;
+            world.slip(BYZANTINE, next, Message::Forward { requests: requests.clone(), light: 0 });
+            wait(world, "the view ends", |world| leader(world, HOLDER) != present)
+        };
+        (0..=terms_attacked_before).try_for_each(|_| attack(&mut world))?;
+        world.run_for(ms(5))?;
+        let (began, payment) = (world.elapsed(), world.pay(Some(HOLDER)));
+        while world.saved(payment).is_none() {
+            assert!(world.elapsed() - began < seconds(5), "the transfer is passed over");
+            attack(&mut world)?;
+        }
+        Ok(())
+    })
 }
 
 #[test]
