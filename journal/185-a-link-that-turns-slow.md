@@ -4,7 +4,7 @@
 
 **Cause.** A node sends copies ahead by the shortest round trip that it has ever seen. Progress rested on that guess being right.
 
-**Fix.** It no longer does: [overdue lists](184-overdue-lists.md) need no estimate of distance. The guess is unchanged, so until such a node restarts it places about eight requests a second, and its clients do better elsewhere.
+**Fix.** It no longer does: [overdue lists](184-overdue-lists.md) need no estimate of distance. They place only about eight requests a second, so [the guess now follows the link](292-a-distance-that-follows-the-link.md) too.
 
 **Tests.** `slow_link.rs`. A quarter of the simulator's seeds now turn links slow.
 

@@ -19,3 +19,7 @@ trip that the connection took (`p2p/patience.rs`). The kernel's own limit of abo
 **Tests.** `slow_network.rs` and the last scenario of `halts.rs`. Three more there lose the quorum for an hour, and the first transfer after it took under 4 s. A unit test takes a turn past an hour by failures alone.
 
 **Cost.** A peer's status has two more fields. While the quickest quorum has a step of over 1.2 s, a Byzantine leader can use the whole ceiling.
+
+**Still open.** Byzantine validators that answer pings at once and never vote hide a slow honest one. With four seats and an executor that takes 10 s, nothing commits within the hour that the other scenarios
+allow: `slow_network::nor_does_a_byzantine_validator` is expected to fail. Two cures were considered. Heeding the slowest validator of all after a run of failures, as is done for clocks, lets an attacker that claims to be slow
+have turns of minutes when an outage ends. Doing so only while every seat is present is defeated by one accomplice that hangs up. The others cannot tell this attack from an outage in which attackers sign timeouts, and timeouts must be short after that.

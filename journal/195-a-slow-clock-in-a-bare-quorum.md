@@ -10,4 +10,4 @@ Adding only the least step after failed views was rejected: after any outage, re
 **Test.** `slow_clock.rs`.
 
 **Cost.** A field in a peer's status. While a quorum needs a validator, that one can hold block time back, as it could hold up every commit before. Byzantine validators that claim true clocks and do not vote
-still leave such a quorum waiting for the slow one's turn.
+needed [a second fix](291-a-slow-clock-that-is-hidden.md).

@@ -12,3 +12,6 @@ Keeping the payloads on the disk alone, and reading them back, would have left t
 **Test.** `the_blocks_of_failed_views_are_not_kept_in_memory_without_limit`, which now also demands a receipt from a quorum that needs the full validator.
 
 **Cost.** After fifteen failed views in a row, or with that much memory held, requests wait for one more round, or for the next term. Each failed view still leaves the headers of its empty blocks, up to about 20 KB for a Byzantine leader's.
+
+**Still open.** Those headers have no bound: `puppet::nor_are_their_headers` is expected to fail, with 192 held after twelve turns and 384 after twice as many. A validator must vote in each view for any to succeed, and
+must keep what it voted for while a hidden QC could still open a view. A bound needs a rule by which a TC rules such QCs out for good, which is a change to the safety rules.

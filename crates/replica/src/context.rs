@@ -19,9 +19,9 @@ pub(crate) struct Context {
     /// The checkpoint that began this epoch, and the committee that it names.
     pub checkpoint: Arc<CertifiedCheckpoint>,
     pub committee: Arc<Committee>,
-    /// The round trip within which a quorum lies, as last measured.
+    /// The round trip within which a quorum lies. It follows links that have turned slow.
     pub distance: Duration,
-    /// The same, up to the longest that timeouts allow for.
+    /// The same without queues, up to the longest that timeouts allow for.
     pub round_trip: Duration,
 }
 

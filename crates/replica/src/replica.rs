@@ -1862,9 +1862,10 @@ impl Replica {
             self.choose_peers();
         }
         self.ping(watched);
-        self.timing.measure_quorum(&self.cx, &self.peers);
-        self.cx.distance = self.peers.quorum_round_trip(&self.cx);
-        self.cx.round_trip = self.cx.distance.min(MAX_ROUND_TRIP);
+        self.timing.measure_quorum(&self.cx, &self.peers, self.epoch.view_timer.clock_allowance());
+        let shortest = self.peers.quorum_round_trip(&self.cx);
+        self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
+        self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
         self.hear_strangers();
     }
 
@@ -2078,7 +2079,10 @@ impl Replica {
 
     fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
-        let delay_ms = self.timing.own_delay().as_millis().try_into().unwrap_or(u32::MAX);
+        let delay_ms = match self.can_vote() {
+            true => self.timing.own_delay().as_millis().min((PeerStatus::NO_VOTE - 1).into()) as u32,
+            false => PeerStatus::NO_VOTE,
+        };
         PeerStatus {
             epoch,
             checkpoint,

@@ -6,6 +6,9 @@
 //!
 //! Byzantine leaders can have good views while all honest ones fail. So each leader stops the clock only once, until a
 //! blocking set has done so. A validator that starts may be what the quorum lacked, and stops it on the same terms.
+//!
+//! They can hide a slow clock in the same way. So after a long run of failures leaders heed the slowest clock of all, further
+//! back the longer the run. That clock may be a Byzantine one, so this lasts only for a few views after the run.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +19,11 @@ use epochal_protocol::{Committee, SeatIndex};
 const SLOWNESS: u32 = 1024;
 /// A shorter allowance is within the ordinary timeouts.
 const WORTH_A_TURN: Duration = Duration::from_millis(250);
+/// After so long without a handover, a slow clock may be to blame. The allowance for it starts as long, and doubles in each period.
+const CLOCK_SUSPECTED: Duration = Duration::from_secs(30);
+const CLOCK_DOUBLING: Duration = Duration::from_secs(5);
+/// The views for which that allowance outlasts the failures, so that requests are placed too.
+const CLOCK_VIEWS: u32 = 16;
 
 /// The time of the views since the clock was last reset.
 #[derive(Debug, Default)]
@@ -23,11 +31,20 @@ pub(crate) struct FailureClock {
     elapsed: Duration,
     have_reset: BTreeSet<SeatIndex>,
     have_started: BTreeSet<SeatIndex>,
+    /// The allowance for a slow clock, and the views for which it still holds.
+    for_clocks: (Duration, u32),
 }
 
 impl FailureClock {
     pub fn on_view_ended(&mut self, lasted: Duration) {
         self.elapsed = self.elapsed.saturating_add(lasted);
+        self.for_clocks = match self.elapsed.checked_sub(CLOCK_SUSPECTED) {
+            Some(beyond) => {
+                let doublings = beyond.div_duration_f64(CLOCK_DOUBLING) as u32;
+                (CLOCK_SUSPECTED.saturating_mul(2_u32.saturating_pow(doublings)), CLOCK_VIEWS)
+            }
+            None => (self.for_clocks.0, self.for_clocks.1.saturating_sub(1)),
+        };
     }
 
     /// The `last` block of this leader has been certified.
@@ -48,6 +65,12 @@ impl FailureClock {
     /// How long to wait for a QC, on these grounds alone.
     pub fn allowance(&self) -> Duration {
         self.elapsed / SLOWNESS
+    }
+
+    /// How far a leader may date its blocks back for the sake of any one clock.
+    pub fn clock_allowance(&self) -> Duration {
+        let (allowance, views) = self.for_clocks;
+        if views > 0 { allowance } else { Duration::ZERO }
     }
 }
 
@@ -74,5 +97,20 @@ mod tests {
             clock.allowance().as_secs()
         });
         assert_eq!(after_each, [0, 1, 2, 0, 0]);
+    }
+
+    #[test]
+    fn the_allowance_for_a_slow_clock_doubles_while_views_fail_and_ends_soon_after() {
+        let (committee, mut clock) = (Fixture::new().cx.committee, FailureClock::default());
+        let after_each = [29, 1, 5, 10].map(|seconds| {
+            clock.on_view_ended(Duration::from_secs(seconds));
+            clock.clock_allowance().as_secs()
+        });
+        assert_eq!(after_each, [0, 30, 60, 240]);
+        clock.on_handed_over(&committee, SeatIndex(0));
+        (1..CLOCK_VIEWS).for_each(|_| clock.on_view_ended(Duration::from_secs(1)));
+        assert_eq!(clock.clock_allowance().as_secs(), 240);
+        clock.on_view_ended(Duration::from_secs(1));
+        assert_eq!(clock.clock_allowance(), Duration::ZERO);
     }
 }

@@ -10,7 +10,7 @@ use super::timing::{Demand, Timing};
 use super::turn_ceiling::TurnCeiling;
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::peers::{ONE_SITE, Suspicion};
+use crate::peers::{MAX_ROUND_TRIP, ONE_SITE, Suspicion};
 
 /// The longest QC latency that timeouts and terms allow for.
 const MAX_ALLOWANCE: Duration = Duration::from_millis(600);
@@ -154,7 +154,13 @@ impl ViewTimer {
 
     /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
     pub fn is_ending(&self, cx: &Context, timing: &Timing) -> bool {
-        cx.round_trip >= ONE_SITE && cx.now + cx.round_trip >= self.term_ends(cx, timing)
+        let round_trip = cx.distance.min(MAX_ROUND_TRIP).max(cx.round_trip);
+        round_trip >= ONE_SITE && cx.now + round_trip >= self.term_ends(cx, timing)
+    }
+
+    /// How far back the views that have failed let a leader date its blocks, for the sake of one slow clock.
+    pub fn clock_allowance(&self) -> Duration {
+        self.failures.clock_allowance()
     }
 
     /// How many whole terms may pass, after the present one, before a request that is forwarded now has arrived. This errs

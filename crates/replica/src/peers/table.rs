@@ -21,6 +21,9 @@ pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
 const OPEN_PINGS: u64 = 16;
 /// A peer counts as away once it has been silent for this long beyond two of its round trips.
 const AWAY: Duration = Duration::from_secs(2);
+/// A link has turned slow once so many round trips in a row have each taken this much longer than its shortest.
+const SLOW_PONGS: usize = 3;
+const SLOWDOWN: Duration = Duration::from_millis(50);
 /// How long a peer is ignored after it has made us verify something false.
 const BAN: Duration = Duration::from_secs(1);
 /// The least time between two hints to one peer that it is behind.
@@ -61,11 +64,13 @@ struct PeerState {
     /// The pings that it has yet to answer, oldest first, and how many it has been sent.
     open_pings: VecDeque<OpenPing>,
     pings: u64,
-    /// What its latest pong showed: the round trip with its queues, and how far its clock is behind ours at least.
-    latest_round_trip: Duration,
+    /// The latest round trips with their queues, newest first.
+    latest_round_trips: [Duration; SLOW_PONGS],
+    /// How far its clock is behind ours at least, by its latest pong.
     clock_lag: Duration,
-    /// What it last said of its own speed.
+    /// What it last said of its own speed, and whether it said that it cannot vote.
     delay: Duration,
+    cannot_vote: bool,
     /// The shortest seen, which is distance without queues.
     round_trip: Option<Duration>,
     /// How long we have waited for it in each [`Service`], from its last prompt answer on. A peer that is silent or slow
@@ -187,6 +192,7 @@ impl Peers {
     pub fn on_status(&mut self, peer: &PublicKey, status: PeerStatus, now: Time) {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
         self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
+        self.update(peer, |known| known.cannot_vote = status.delay_ms == PeerStatus::NO_VOTE);
     }
 
     pub fn on_relayed(&mut self, peer: &PublicKey, now: Time) {
@@ -214,7 +220,8 @@ impl Peers {
         let known = self.known.get_mut(peer)?;
         let open = &mut known.open_pings;
         let OpenPing { sent, .. } = open.remove(open.iter().position(|open| open.nonce == nonce)?)?;
-        (known.latest_round_trip, known.clock_lag) = (now - sent, sent - clock);
+        known.latest_round_trips.rotate_right(1);
+        (known.latest_round_trips[0], known.clock_lag) = (now - sent, sent - clock);
         self.on_round_trip(peer, now - sent)
     }
 
@@ -359,9 +366,18 @@ impl Peers {
         two_thirds_quantile(measured.collect())
     }
 
+    /// The round trip within which the nearest quorum lies now, if that is over links which have turned slow, or else zero.
+    pub fn slowed_round_trip(&self, cx: &Context) -> Duration {
+        let slowed = |known: &PeerState| {
+            let lasting = known.latest_round_trips.into_iter().min().unwrap_or_default();
+            if lasting >= known.round_trip.unwrap_or_default() + SLOWDOWN { lasting } else { Duration::ZERO }
+        };
+        self.within_a_quorum(cx, Duration::ZERO, slowed)
+    }
+
     /// The longest step, on a link or within a node, of the quickest quorum that is present. Ours is `own`.
     pub fn quorum_delay(&self, cx: &Context, own: Duration) -> Duration {
-        self.within_a_quorum(cx, own, |known| known.delay.max(known.latest_round_trip))
+        self.within_a_quorum(cx, own, |known| known.delay.max(known.latest_round_trips[0]))
     }
 
     /// How far our clock is ahead of the slowest in the best quorum that is present.
@@ -369,15 +385,24 @@ impl Peers {
         self.within_a_quorum(cx, Duration::ZERO, |known| known.clock_lag)
     }
 
-    /// The least figure that a quorum of the seats which are not away stay within, or zero without such a quorum. While the
+    /// How far our clock is ahead of the slowest that any seat which is present has shown.
+    pub fn lead_over_all(&self, cx: &Context) -> Duration {
+        let seats = cx.committee.seats().iter().filter_map(|seat| self.present(cx, &seat.node_key));
+        seats.map(|known| known.clock_lag).max().unwrap_or_default()
+    }
+
+    /// What is known of a peer, unless it is away or cannot vote.
+    fn present(&self, cx: &Context, peer: &PublicKey) -> Option<&PeerState> {
+        self.known.get(peer).filter(|known| {
+            let is_away = |since| cx.now - since > AWAY + 2 * known.latest_round_trips[0];
+            known.link == Link::Up && !known.cannot_vote && !known.silent_since.is_some_and(is_away)
+        })
+    }
+
+    /// The least figure that a quorum of the seats which are present stay within, or zero without such a quorum. While the
     /// honest ones are a quorum, Byzantine ones cannot raise it.
     fn within_a_quorum(&self, cx: &Context, own: Duration, of: impl Fn(&PeerState) -> Duration) -> Duration {
-        let is_present = |known: &&PeerState| {
-            let is_away = |since| cx.now - since > AWAY + 2 * known.latest_round_trip;
-            known.link == Link::Up && !known.silent_since.is_some_and(is_away)
-        };
-        let figure =
-            |key| if key == cx.me { Some(own) } else { self.known.get(&key).filter(is_present).map(&of) };
+        let figure = |key| if key == cx.me { Some(own) } else { self.present(cx, &key).map(&of) };
         let seats = cx.committee.seats().iter();
         let mut figures = Vec::from_iter(seats.filter_map(|seat| Some((figure(seat.node_key)?, seat.stake))));
         figures.sort_unstable();

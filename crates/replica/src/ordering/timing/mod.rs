@@ -86,11 +86,12 @@ impl Timing {
         self.own_delay.on_handed_over();
     }
 
-    /// Takes the peers' latest figures.
-    pub fn measure_quorum(&mut self, cx: &Context, peers: &Peers) {
+    /// Takes the peers' latest figures. Up to the `clock_allowance`, any one slow clock counts as if the quorum needed it.
+    pub fn measure_quorum(&mut self, cx: &Context, peers: &Peers, clock_allowance: Duration) {
         let delay = peers.quorum_delay(cx, self.own_delay());
         self.quorum_delay = if delay > LONGEST_ROUND { delay } else { Duration::ZERO };
-        let (lead, drift) = (peers.lead_over_quorum(cx), Duration::from_millis(cx.tuning.clock_drift_ms));
+        let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
+        let drift = Duration::from_millis(cx.tuning.clock_drift_ms);
         self.clock_lead = if lead > drift { lead - drift / 2 } else { Duration::ZERO };
     }
 
