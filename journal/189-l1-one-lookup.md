@@ -9,4 +9,4 @@ senders fall back to a single span. To make a search read sixteen more indexes t
 
 **Tests.** `no_sender_can_make_one_search_read_the_index_of_every_segment`, and `runs_are_exact_until_there_are_too_many…`.
 
-**Cost.** Summaries and indexes have a new layout. Writing a summary reads each index's table of requests once. A search still runs to its end in one step.
+**Cost.** Summaries and indexes have a new layout. Writing a summary reads each index's table of requests once. A search still runs to its end in one step. The public archives' index by request keeps single spans, and bounds the files that a search opens.

@@ -185,6 +185,11 @@ impl Pacemaker {
         self.timeouts.get(&self.view).is_some_and(|seats| seats.contains_key(&seat))
     }
 
+    /// The seats from which a timeout has been counted in the current view.
+    pub fn timed_out(&self) -> impl Iterator<Item = SeatIndex> {
+        self.timeouts.get(&self.view).into_iter().flat_map(|seats| seats.keys().copied())
+    }
+
     /// The stake that has timed out in the current view.
     pub fn stake_timed_out(&self, committee: &Committee) -> u128 {
         self.timeouts.get(&self.view).map_or(0, |seats| committee.weigh(seats.keys().copied()))

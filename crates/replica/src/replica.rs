@@ -1194,8 +1194,23 @@ impl Replica {
                 None => {}
             }
         }
+        if executions.iter().any(|(_, execution)| !execution.entries.is_empty()) {
+            self.tell_those_left_out();
+        }
         self.on_committed(Committed { executions, commit_proof: Some(commit_proof) });
         Ok(())
+    }
+
+    /// A validator that has timed out in a view which goes on committing may be getting nothing from the leader. Its
+    /// clients would wait for their receipts until that turn was over.
+    fn tell_those_left_out(&mut self) {
+        let Some(qc) = self.safety.commit_qc() else { return };
+        for seat in self.epoch.view_timer.timed_out() {
+            let peer = self.cx.committee[seat].node_key;
+            if peer != self.cx.me && self.peers.take_hint(&peer, self.cx.now) {
+                self.out.send(peer, Message::certificate(qc));
+            }
+        }
     }
 
     fn send_receipts(&mut self, receipts: Vec<(CallId, Receipt)>) {

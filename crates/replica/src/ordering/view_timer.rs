@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochal_consensus::{Pacemaker, Timeouts};
-use epochal_protocol::{Header, Invalid, PublicKey, Qc, Tc, Time, Timeout, Verified, View};
+use epochal_protocol::{Header, Invalid, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View};
 
 use super::failure_clock::FailureClock;
 use super::timing::{Demand, Timing};
@@ -91,6 +91,11 @@ impl ViewTimer {
 
     pub fn view(&self) -> View {
         self.pacemaker.view()
+    }
+
+    /// The seats whose timeouts in this view have been counted.
+    pub fn timed_out(&self) -> impl Iterator<Item = SeatIndex> {
+        self.pacemaker.timed_out()
     }
 
     /// When the view began.
