@@ -56,6 +56,8 @@ pub(crate) struct Startup {
     earlier_life: View,
     /// The validators that were waited for in vain, and have sent nothing since. A new epoch does not wait for them again.
     absent: BTreeSet<PublicKey>,
+    /// What is left of [`WAIT_FOR_OTHERS`]. A new epoch does not renew it, or short epochs would keep it from ever ending.
+    wait_left: Duration,
 }
 
 #[derive(Debug)]
@@ -92,6 +94,7 @@ impl Startup {
             fresh_key: None,
             earlier_life: View(0),
             absent: BTreeSet::new(),
+            wait_left: WAIT_FOR_OTHERS,
         }
     }
 
@@ -119,8 +122,16 @@ impl Startup {
     pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety, rng: &mut SeededRng) {
         let key = safety.seat().map(|seat| cx.committee[seat].voting_key);
         (self.in_doubt, self.earlier_life) = (None, View(0));
+        self.pause_wait(cx.now);
         if !matches!(self.stage, Stage::Awake) || key.is_some_and(|key| Some(key) != self.fresh_key) {
             self.stage = Stage::asking(rng);
+        }
+    }
+
+    /// Keeps what is left of the wait for the next challenge, and at least the time in which to answer one.
+    fn pause_wait(&mut self, now: Time) {
+        if let Stage::Asking { own_counts_at: Some(ends), .. } = self.stage {
+            self.wait_left = (ends.max(now) - now).max(CHALLENGE_PERIOD);
         }
     }
 
@@ -180,13 +191,14 @@ impl Startup {
             || (with_own >= cx.committee.quorum()
                 && !safety.is_rolled_back()
                 && (missing().all(|peer| self.absent.contains(&peer))
-                    || out.poll(*own_counts_at.get_or_insert(cx.now + WAIT_FOR_OTHERS))));
+                    || out.poll(*own_counts_at.get_or_insert(cx.now + self.wait_left))));
         if has_quorum {
             // At genesis every founder starts, and none has had an earlier life.
             let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1));
             let sits_out_through = if is_founding { safety.view() } else { safety.view().next() };
             if !is_sure {
                 self.absent = missing().collect();
+                self.pause_wait(cx.now);
             }
             self.earlier_life =
                 if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
@@ -306,6 +318,25 @@ mod tests {
             (_, scene.nonce) = scene.challenged();
             assert_eq!(scene.has_quorum_with(&[1, 2]), !is_heard);
         }
+    }
+
+    #[test]
+    fn the_wait_for_others_goes_on_across_epochs() {
+        let mut scene = Scene::new(&[1; 4]);
+        for is_last in [false, false, true] {
+            assert!(!scene.has_quorum_with(&[1, 2]));
+            scene.fixture.advance(WAIT_FOR_OTHERS / 3);
+            assert_eq!(scene.poll(), is_last);
+            scene.startup.on_message(&node(3));
+            scene.fixture.enter_next_epoch();
+            scene.startup.begin_epoch(&scene.fixture.cx, &scene.fixture.safety, &mut scene.fixture.out.rng);
+            scene.fixture.sent();
+            scene.poll();
+            (_, scene.nonce) = scene.challenged();
+        }
+        assert!(!scene.has_quorum_with(&[1, 2]));
+        scene.fixture.advance(CHALLENGE_PERIOD);
+        assert!(scene.poll());
     }
 
     #[test]

@@ -58,6 +58,7 @@ impl Family {
         FaultPhase::new(&world).run(&mut world)?;
         world.count_trades();
         world.count_administration();
+        world.change_keys_behind_a_node()?;
         Ok(world.coverage)
     }
 }

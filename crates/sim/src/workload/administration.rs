@@ -15,6 +15,8 @@ use crate::{MachineId, Rng, Verdict, World, ms};
 const GOVERNOR: Sender = Sender::Governor(GovernorId(0));
 /// No stake that the fault phase asks for is smaller.
 const HIGHEST_MIN_STAKE: u64 = 5;
+/// How often a node is cut off, at most, to have it miss a change of keys.
+const CUTS: usize = 4;
 
 pub(crate) struct Administration {
     rng: Rng,
@@ -108,6 +110,24 @@ impl World {
         {
             self.administer();
         }
+    }
+
+    /// Cuts off one validator again and again while the keys go on changing, until it has declined a new one. Each cut
+    /// is too short to shut its read gate. Random faults seldom bring the two together.
+    pub(crate) fn change_keys_behind_a_node(&mut self) -> Verdict {
+        let is_voting = |&id: &MachineId| self.status(id).is_some_and(|status| status.role.votes());
+        let lightest = self.machines().filter(is_voting).min_by_key(|&id| self.stake(id));
+        let (Some(_), Some(id)) = (&self.administration, lightest) else { return Ok(()) };
+        self.hurry_new_keys();
+        for _ in 0..CUTS {
+            if self.coverage.count("client told WrongKey by a node that is behind") == 0 {
+                self.partition(&[id], true);
+                self.run_for(ms(700))?;
+                self.heal_network();
+                self.run_for(ms(200))?;
+            }
+        }
+        Ok(())
     }
 
     /// A node that has yet to learn of the key with which the contested member signed this call.
