@@ -82,6 +82,8 @@ impl Default for Options {
 /// The data folder, and the state in memory that describes it.
 pub struct DataDir {
     disk: Arc<dyn Disk>,
+    /// The same folder, where a sector that cannot be read is an error and never damage.
+    strict: Arc<dyn Disk>,
     options: Options,
     catalog: Mutex<Catalog>,
     checkpoints: Checkpoints,
@@ -108,6 +110,7 @@ impl DataDir {
         let segments = names.iter().filter_map(|name| SegmentName::parse(name.split('.').next()?));
         Self {
             checkpoints: Checkpoints::new(disk.clone(), names),
+            strict: disk.clone(),
             disk,
             options,
             catalog: Mutex::default(),
@@ -117,6 +120,16 @@ impl DataDir {
             archive_order: ArchiveOrder::default(),
             next_number: segments.map(|name| name.number + 1).max().unwrap_or(0).into(),
         }
+    }
+
+    /// Says which folder the one that it was given wraps, if that one takes bad sectors for damage.
+    pub fn over(self, strict: Arc<dyn Disk>) -> Self {
+        Self { strict, ..self }
+    }
+
+    /// Opens a file that ought to exist, for a use in which no checksum would catch the wrong bytes of a bad sector.
+    pub fn open_strictly(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
+        disk::existing(&*self.strict, name)
     }
 
     /// The folder's files.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochal_ledger::Ledger;
 use epochal_protocol::{Block, Position};
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, SegmentFile};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
 use crate::log::catalog::{Segment, Stage};
@@ -78,7 +78,10 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 };
                 let reached =
                     [MANIFEST, LOST].into_iter().filter_map(uploaded).map(|leaves| leaves.end).max();
-                let scan = maintenance::adopt(dir, &dir.open_segment(name)?, reached.unwrap_or(0))?;
+                // Wrong bytes at the end of the log would pass for a torn tail, and what was promised would be forgotten.
+                let open = if may_hold_head { DataDir::open_strictly } else { DataDir::open };
+                let segment = SegmentFile { name, file: open(dir, &name.to_string())? };
+                let scan = maintenance::adopt(dir, &segment, reached.unwrap_or(0))?;
                 if let Some(leaves) = uploaded(MANIFEST).filter(|_| scan.damaged) {
                     dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });
                 }

@@ -145,7 +145,7 @@ impl Store {
         keys: Arc<dyn Disk>,
         options: Options,
     ) -> Result<(Self, Recovered), StoreError> {
-        let data = BadSectors::around(data);
+        let (strict, data) = (data.clone(), BadSectors::around(data));
         let (signing_folder, signing) = SigningFolder::open(&*keys)?;
         if data.open(backup::LIST)?.is_some() {
             data.remove(backup::LIST)?;
@@ -153,7 +153,7 @@ impl Store {
         }
         let names = data.list()?;
         let mut state_file = StateFile::open(&*data, &names)?;
-        let dir = Arc::new(DataDir::new(data, options, &names));
+        let dir = Arc::new(DataDir::new(data, options, &names).over(strict));
         let end = recovery::read_log(&dir, &names)?;
         if dir.options().archive.is_none() {
             // Their entries are a gap. The segments are taken back if a later start has the archive again.

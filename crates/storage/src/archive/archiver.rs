@@ -62,7 +62,11 @@ impl Archiver {
     pub fn upload(&mut self, dir: &DataDir, archive: &dyn Archive) -> Result<bool> {
         for epoch in dir.checkpoints().filed_except(&self.checkpoints) {
             let name = checkpoints::file_name(epoch);
-            if let Some(file) = dir.checkpoints().read(epoch)?.and(dir.disk().open(&name)?) {
+            if dir.checkpoints().read(epoch)?.is_some() {
+                let file = match dir.open_strictly(&name) {
+                    Err(StoreError::Damaged(_)) => continue,
+                    file => file?,
+                };
                 Digest::of(name, &*file)?.upload(archive, &*file)?;
                 self.checkpoints.insert(epoch);
             }
@@ -176,8 +180,11 @@ fn upload_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Re
     if found.damaged || entries != segment.leaves.end - segment.leaves.start || !frame::is_whole(&*index)? {
         return Err(StoreError::Damaged(segment.name.to_string()));
     }
-    let manifest = Manifest::of(segment, &*file.file, &*index)?;
-    manifest.0[0].upload(archive, &*file.file)?;
+    // A sector that has failed since would be hashed and uploaded as wrong bytes, which the manifest would then vouch for.
+    let (file, index) =
+        (dir.open_strictly(&segment.name.to_string())?, dir.open_strictly(&segment.index_name())?);
+    let manifest = Manifest::of(segment, &*file, &*index)?;
+    manifest.0[0].upload(archive, &*file)?;
     manifest.0[1].upload(archive, &*index)?;
     manifest.save(dir.disk(), &segment.manifest_name())
 }

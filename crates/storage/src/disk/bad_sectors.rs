@@ -1,8 +1,10 @@
 //! Turns a sector that cannot be read into one that holds wrong bytes, which the checksums then find and have repaired.
 //!
 //! A real disk reports rot as `EIO`. No other error is taken for damage, or a want of descriptors or memory would make a node
-//! drop its state. Nor is `EIO` in the newest segment of the log, which holds the blocks that this node has voted for. And
-//! history is given up only a few sectors at a time, since a disk that fails altogether may come back whole.
+//! drop its state. Nor is `EIO` in the newest segment of the log, or in a scratch file, which may be on its way to an
+//! archive. And history is given up only a few sectors at a time, since a disk that fails altogether may come back whole.
+//!
+//! Recovery's search for the end of the log, and uploads to the archive, go round this: see `DataDir::open_strictly`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,11 +13,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::{Advice, Disk, DiskFile};
-use crate::file_names::{INDEX, Kind, SegmentName};
+use crate::file_names::{INDEX, Kind, SegmentName, UNFINISHED};
 
 /// The kernel reads whole pages, so one bad sector costs this much.
 const SECTOR_BYTES: u64 = 4096;
 const ATTEMPTS: usize = 3;
+/// How many segments are tried to see whether the disk works. The newest few may be empty.
+const WITNESSES: usize = 4;
 /// How many sectors of history may be lost in one run of the node.
 const MAX_LOST_SECTORS: usize = 64;
 /// Zeros would pass for space that was never written.
@@ -72,17 +76,27 @@ impl File {
     }
 
     fn may_give_up(&self, sector: u64) -> io::Result<bool> {
+        if self.name.ends_with(UNFINISHED) {
+            return Ok(false);
+        }
         let is_history = ["log-", "fill-", "checkpoint"].iter().any(|start| self.name.starts_with(start));
         if !is_history || self.name.ends_with(INDEX) {
             return Ok(true);
         }
         let segments = self.folder.disk.list()?.into_iter().filter_map(|name| SegmentName::parse(&name));
-        let newest = segments.filter(|segment| segment.kind == Kind::Log).max();
+        let log = BTreeSet::from_iter(segments.filter(|segment| segment.kind == Kind::Log));
         let last = self.file.size()?.saturating_sub(1) / SECTOR_BYTES;
         let can_read = |sector| self.file.read_at(sector * SECTOR_BYTES, &mut [0]).is_ok();
-        if newest.is_some_and(|newest| newest.to_string() == self.name)
-            || (last > 0 && ![0, last / 2, last].into_iter().any(can_read))
-        {
+        let can_read_other = |segment: &SegmentName| {
+            let file = self.folder.disk.open(&segment.to_string());
+            file.is_ok_and(|file| file.is_some_and(|file| file.read_at(0, &mut [0]).is_ok()))
+        };
+        // A file of one sector cannot show that the disk still works, so the latest segments must.
+        let disk_works = match last {
+            0 => log.iter().rev().take(WITNESSES).any(can_read_other),
+            _ => [0, last / 2, last].into_iter().any(can_read),
+        };
+        if !disk_works || log.last().is_some_and(|newest| newest.to_string() == self.name) {
             return Ok(false);
         }
         let mut lost = self.folder.lost.lock();

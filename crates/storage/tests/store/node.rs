@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochal_ledger::Ledger;
 use epochal_protocol::{AccountId, CommitProof, Epoch, Position, ProvedEntries, Receipt, RequestId, Time};
 use epochal_storage::{
-    ArchiveReport, Committed, FaultyDisk, Lane, Options, Store, StoreError, Task, TaskResult,
+    ArchiveReport, Committed, Disk, FaultyDisk, Lane, Options, Store, StoreError, Task, TaskResult,
 };
 
 use crate::chain::{BLOCKS, CHAIN};
@@ -54,7 +54,11 @@ impl Node {
     }
 
     pub fn open_with(disk: &FaultyDisk, options: Options) -> Result<Self, StoreError> {
-        let (store, recovered) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
+        Self::open_on(Arc::new(disk.clone()), options)
+    }
+
+    pub fn open_on(disk: Arc<dyn Disk>, options: Options) -> Result<Self, StoreError> {
+        let (store, recovered) = Store::open(disk, Arc::new(FaultyDisk::new(0)), options)?;
         let (mut committed, mut appended) = (0, 0);
         if let Some(state) = &recovered.state {
             if let Some(CommitProof::Commit(qc)) = &state.commit_proof {

@@ -19,7 +19,7 @@ use crate::node::{Node, finished};
 
 const VOLUME_ENTRIES: u64 = 16;
 
-fn with_public(archives: &[FaultyDisk], is_published_to: bool, options: Options) -> Options {
+pub fn with_public(archives: &[FaultyDisk], is_published_to: bool, options: Options) -> Options {
     let public = |(nth, disk): (usize, &FaultyDisk)| PublicArchive {
         name: nth.to_string(),
         archive: Arc::new(disk.clone()),
@@ -30,7 +30,7 @@ fn with_public(archives: &[FaultyDisk], is_published_to: bool, options: Options)
 }
 
 /// The ledger names every archive of these tests, and a quorum has checked them all this far.
-fn checked_through(checked: Position) -> Task<u64> {
+pub fn checked_through(checked: Position) -> Task<u64> {
     let archives =
         ["0", "1", "third", "stuck"].map(|name| NamedArchive { checked, ..NamedArchive::at(name) });
     Task::Policy(HistoryPolicy { archives: archives.into(), ..HistoryPolicy::default() })
