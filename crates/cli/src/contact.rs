@@ -39,14 +39,20 @@ impl Endpoint {
 
 /// A file of certificates in which each endpoint's are good for it alone, unless none has any.
 ///
-/// Other banks wrote these endpoints. So it fails if two name one address, since one could then pass for the other.
+/// Other banks wrote these endpoints. So it fails if two name one address, since one could then pass for the other,
+/// or have the other's token sent in the clear.
 pub fn labelled_certificates(endpoints: &[Endpoint]) -> Result<Option<String>> {
     let mut named = BTreeMap::new();
     for Endpoint { url, certificates } in endpoints {
         let audience = Audience::of(url).with_context(|| format!("{url:?} is not like https://host:port"))?;
         let certificates = certificates.as_ref().map(|pem| certificates_in(pem.as_bytes()));
-        let (_, first) = named.entry(audience).or_insert((url, certificates.clone()));
+        let (first_url, first) = named.entry(audience).or_insert((url, certificates.clone()));
         ensure!(*first == certificates, "two files name the endpoint {url}, with different certificates");
+        let is_plain = |url: &str| url.to_ascii_lowercase().starts_with("http:");
+        ensure!(
+            is_plain(first_url) == is_plain(url),
+            "two files name one endpoint as {first_url} and as {url}"
+        );
     }
     let label = |(url, pem): (&String, Option<String>)| Some(Options::label_certificates(url, &pem?));
     Ok(Some(named.into_values().filter_map(label).collect::<String>()).filter(|text| !text.is_empty()))
@@ -117,5 +123,15 @@ fn a_bank_cannot_have_its_certificate_labelled_as_anothers() {
     }
     for url in ["https://A:01/", "http://a:1", &format!("https://b:1/{label}")] {
         assert_eq!(accepted_from_a(url, of_b.clone()), None, "{url}");
+    }
+}
+
+#[test]
+fn a_bank_cannot_have_anothers_token_sent_in_the_clear() {
+    let of_a = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+    for certificates in [Some(of_a), None] {
+        let endpoint = |url: &str| Endpoint { url: url.into(), certificates: certificates.clone() };
+        assert!(labelled_certificates(&["https://a:1", "http://a:1"].map(endpoint)).is_err());
+        assert!(labelled_certificates(&["https://a:1", "HTTPS://A:1/"].map(endpoint)).is_ok());
     }
 }
