@@ -68,6 +68,8 @@ pub const CALL_BYTES: usize = 96 << 10;
 pub const HEADER_BYTES: usize = 16 << 10;
 /// Concurrent HTTP/2 streams on one connection.
 pub const STREAMS_PER_CONNECTION: u32 = 256;
+/// Calls that a caller may make while nothing can be written to it. Most of so many it must have withdrawn.
+pub const UNHEEDED_CALLS: u32 = 4 * STREAMS_PER_CONNECTION;
 /// What HTTP/2 lets a caller send on one connection ahead of what the node has read.
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
 /// The same for one stream. It is less, so that a stream which is not being read leaves room for the other calls.
@@ -87,7 +89,7 @@ pub const UNFINISHED_CALL: Duration = Duration::from_secs(20);
 pub const HEADER_OVERHEAD_BYTES: usize = 96;
 /// The TCP keepalive period on the API and admin ports.
 pub const CLIENT_KEEPALIVE: Duration = Duration::from_secs(30);
-/// Concurrent connections to the admin port. Beyond that, the oldest from the address that has most is closed.
+/// Concurrent connections to the admin port. Beyond that, the oldest from the source that has most is closed.
 pub const ADMIN_CONNECTIONS: usize = 128;
 /// Concurrent HTTP/2 streams on one of them. Nothing is charged for these, since they show no credential.
 pub const ADMIN_STREAMS: u32 = 2;

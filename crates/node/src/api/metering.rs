@@ -10,6 +10,7 @@
 //! A call that finds no room fails at once, which frees what it held.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
@@ -81,9 +82,10 @@ impl Meter {
         Ok((request.map(|inner| Body::new(metered(inner))), charge))
     }
 
-    /// Meters a response's body. The call's own charge lasts as long as that body does.
+    /// Meters a response's body. The call's own charge lasts until the last of that body has been written.
     pub fn respond(self, response: Response<Body>, call: Charge) -> Response<Body> {
-        response.map(|inner| Body::new(ResponseBody { inner, meter: self, is_first: true, _call: call }))
+        response
+            .map(|inner| Body::new(ResponseBody { inner, meter: self, is_first: true, call: Arc::new(call) }))
     }
 }
 
@@ -214,13 +216,15 @@ struct ResponseBody {
     inner: Body,
     meter: Meter,
     is_first: bool,
-    _call: Charge,
+    call: Arc<Charge>,
 }
 
 /// Bytes of a response, which stay charged until the HTTP library has written and dropped them.
 struct Unsent {
     bytes: Bytes,
-    _charge: Charge,
+    _charge: Option<Charge>,
+    /// They keep their stream and the codec's buffer, though the call's task may have ended.
+    _call: Arc<Charge>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -241,15 +245,18 @@ impl HttpBody for ResponseBody {
         let polled = Pin::new(&mut this.inner).poll_frame(context);
         let Some(frame) = ready!(polled).transpose()? else { return Poll::Ready(None) };
         let is_first = std::mem::take(&mut this.is_first);
+        let unsent = |bytes, charge| {
+            Frame::data(Bytes::from_owner(Unsent { bytes, _charge: charge, _call: this.call.clone() }))
+        };
         let frame = match frame.into_data() {
             // The call's overhead covers it. Otherwise a call that found no room might find none to say so.
-            Ok(bytes) if is_first && bytes.len() <= CHARGE_STEP => Frame::data(bytes),
+            Ok(bytes) if is_first && bytes.len() <= CHARGE_STEP => unsent(bytes, None),
             Ok(bytes) => {
                 let memory = &this.meter.memory;
                 let outsize =
                     || (bytes.len() > limits::OUTSIZE_BYTES).then(|| memory.charge_outsize()).flatten();
                 let charge = memory.charge(bytes.len()).or_else(outsize).ok_or_else(out_of_memory)?;
-                Frame::data(Bytes::from_owner(Unsent { bytes, _charge: charge }))
+                unsent(bytes, Some(charge))
             }
             Err(trailers) => trailers,
         };
@@ -344,5 +351,15 @@ mod tests {
         assert!(respond().await.is_err());
         drop(unsent);
         assert!(respond().await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_short_response_that_is_not_read_keeps_its_calls_charge() {
+        let meter = meter(MIB);
+        let (response, call) = (Response::new(Body::from(vec![0; 100])), meter.memory.charge(MIB).unwrap());
+        let unsent = meter.clone().respond(response, call).into_body().frame().await;
+        assert!(meter.memory.charge(1).is_none());
+        drop(unsent);
+        assert!(meter.memory.charge(MIB).is_some());
     }
 }

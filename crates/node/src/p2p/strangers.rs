@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::limits;
+use crate::runtime::crowding::most_crowded;
 
 /// The places for strangers' links, of type `L`. Dropping a link closes it.
 pub struct Strangers<L> {
@@ -55,21 +56,22 @@ impl<L> Strangers<L> {
         self.visitors().find(|visitor| visitor.key == *key).map(|visitor| &visitor.link)
     }
 
-    /// Opens a link on a place's credit. If none is free it takes the oldest of the address that holds the most, so one
-    /// address cannot keep the others out.
+    /// Opens a link on a place's credit. If none is free it takes the oldest of the source that holds the most, so one
+    /// source cannot keep the others out.
     pub fn seat(&mut self, key: PublicKey, from: IpAddr, open: impl FnOnce(Arc<Semaphore>) -> L) {
         if !self.is_open {
             return;
         }
         self.dismiss(|seated| *seated == key);
-        let claim = |place: &Place<L>| {
-            let visitor =
-                place.visitor.as_ref().filter(|visitor| visitor.since.elapsed() < limits::STRANGER_VISIT)?;
-            let held = self.visitors().filter(|other| other.from == visitor.from).count();
-            Some((limits::STRANGERS - held, visitor.since))
+        let staying = |nth: usize| {
+            let visitor = self.places[nth].visitor.as_ref()?;
+            (visitor.since.elapsed() < limits::STRANGER_VISIT).then_some((visitor.since, nth, visitor.from))
         };
-        let weakest =
-            (0..limits::STRANGERS).min_by_key(|&nth| claim(&self.places[nth])).expect("there are places");
+        let weakest = (0..limits::STRANGERS).find(|&nth| staying(nth).is_none()).unwrap_or_else(|| {
+            let mut by_age = Vec::from_iter((0..limits::STRANGERS).filter_map(staying));
+            by_age.sort_unstable();
+            most_crowded(by_age.iter().map(|(.., from)| *from)).map_or(0, |oldest| by_age[oldest].1)
+        });
         let place = &mut self.places[weakest];
         place.visitor = Some(Visitor { key, from, since: Instant::now(), link: open(place.inbound.clone()) });
     }
@@ -94,5 +96,14 @@ mod tests {
         assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(99)).is_some());
         strangers.set_open(false);
         assert_eq!(strangers.visitors().count(), 0);
+    }
+
+    #[test]
+    fn a_flood_from_many_addresses_of_one_network_displaces_only_itself() {
+        let (mut strangers, key) = (Strangers::new(), |n| PublicKey([n; 32]));
+        strangers.set_open(true);
+        strangers.seat(key(0), [10, 0, 0, 1].into(), drop);
+        (1..100).for_each(|n| strangers.seat(key(n), [0x2001, 0xdb8, 0, 0, 0, 0, n.into(), 0].into(), drop));
+        assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(99)).is_some());
     }
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::Cursor;
 use std::pin::pin;
+use std::sync::Arc;
 
 use axum::BoxError;
 use axum::body::Body;
@@ -18,7 +19,9 @@ use hyper::Request;
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::sync::Semaphore;
 
+use super::blockage::{Blockage, Watched};
 use super::unread::Unread;
 use crate::limits;
 
@@ -46,9 +49,10 @@ pub async fn serve<F>(
         return;
     }
     let (reader, writer) = tokio::io::split(stream);
-    let stream = tokio::io::join(Cursor::new(method).chain(reader), writer);
+    let blockage = Blockage::default();
+    let stream = tokio::io::join(Cursor::new(method).chain(reader), Watched(writer, blockage.clone()));
     let served = match &method {
-        b"PRI " => Box::pin(serve_http2(stream, calls, respond)).await,
+        b"PRI " => Box::pin(serve_http2(stream, calls, blockage, respond)).await,
         _ => Box::pin(serve_http1(stream, respond)).await,
     };
     if let Err(error) = served {
@@ -80,6 +84,7 @@ where
 async fn serve_http2<F>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     calls: u32,
+    blockage: Blockage,
     respond: impl Fn(Request<Body>) -> Verdict<F>,
 ) -> Result<(), BoxError>
 where
@@ -94,7 +99,16 @@ where
         .max_pending_accept_reset_streams(limits::STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(limits::HEADER_BYTES as u32);
     let mut connection = builder.handshake(stream).await?;
-    while let Some((request, reply)) = connection.accept().await.transpose()? {
+    // A call that is withdrawn frees its stream at once, but is held until its task has had a turn.
+    let tasks = Arc::new(Semaphore::new(2 * calls as usize));
+    while let Some((request, mut reply)) = connection.accept().await.transpose()? {
+        if blockage.count_call() > limits::UNHEEDED_CALLS {
+            return Err("it goes on calling, and reads nothing".into());
+        }
+        let Ok(place) = tasks.clone().try_acquire_owned() else {
+            reply.send_reset(h2::Reason::REFUSED_STREAM);
+            continue;
+        };
         let (head, body) = request.into_parts();
         let (unread, body) = Unread::of(body);
         let mut request = Request::from_parts(head, body);
@@ -102,6 +116,7 @@ where
         match respond(request) {
             Verdict::Answer(answer) => {
                 tokio::spawn(async move {
+                    let _place = place;
                     let mut call = pin!(send(answer, reply));
                     let called = poll_fn(|context| {
                         unread.fill(context);
@@ -163,6 +178,7 @@ async fn send(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
 
     use super::*;
@@ -192,5 +208,60 @@ mod tests {
         }));
         all_is_sent().await;
         assert!(call().await.0.await.unwrap().status().is_success());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_are_withdrawn_at_once_do_not_pile_up() {
+        const CALLS: u32 = 2;
+        let all_is_sent = || tokio::time::sleep(Duration::from_secs(1));
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        let mut call = async || {
+            poll_fn(|context| client.poll_ready(context)).await.unwrap();
+            client.send_request(Request::get("http://node/").body(()).unwrap(), true).unwrap()
+        };
+        for _ in 0..limits::STREAMS_PER_CONNECTION {
+            let withdrawn = call().await;
+            all_is_sent().await;
+            drop(withdrawn);
+            all_is_sent().await;
+        }
+
+        // It counts the most calls that were held at once.
+        let most = Arc::new(AtomicUsize::new(0));
+        let held = most.clone();
+        tokio::spawn(serve(far, CALLS, move |_| {
+            let held = held.clone();
+            held.fetch_max(Arc::strong_count(&held) - 2, Relaxed);
+            Verdict::Answer(async move {
+                drop(held);
+                Ok(Response::default())
+            })
+        }));
+        all_is_sent().await;
+        assert!(most.load(Relaxed) <= 2 * CALLS as usize, "{most:?} calls were held");
+        assert!(call().await.0.await.unwrap().status().is_success());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_reads_nothing_cannot_withdraw_calls_without_end() {
+        let all_is_sent = || tokio::time::sleep(Duration::from_secs(1));
+        let [(near, far), (_unread, full), (silent, _unwritten)] = [(); 3].map(|()| tokio::io::duplex(4096));
+        let (mut client, connection) = h2::client::handshake(tokio::io::join(silent, near)).await.unwrap();
+        tokio::spawn(connection);
+        let node = tokio::spawn(serve(tokio::io::join(far, full), limits::STREAMS_PER_CONNECTION, |_| {
+            Verdict::Answer(ready(Ok(Response::new(Body::from(vec![0; 8192])))))
+        }));
+        for nth in 0..limits::UNHEEDED_CALLS + 2 {
+            assert!(!node.is_finished(), "it hung up after {nth} calls");
+            poll_fn(|context| client.poll_ready(context)).await.unwrap();
+            let withdrawn =
+                client.send_request(Request::get("http://node/").body(()).unwrap(), true).unwrap();
+            all_is_sent().await;
+            drop(withdrawn);
+            all_is_sent().await;
+        }
+        assert!(node.is_finished());
     }
 }

@@ -7,9 +7,11 @@
 //! - [`listen`], [`pending`] and [`http`] accept connections, hold them until they authenticate, and serve HTTP.
 //! - [`moderation`] keeps the threads that serve clients from waking for every packet.
 
+pub mod blockage;
 pub mod clock;
 pub mod contention;
 pub mod credit;
+pub mod crowding;
 pub mod descriptors;
 pub mod dispatcher;
 pub mod driver;

@@ -1,12 +1,12 @@
 //! Bounds the connections that have not yet authenticated, in number and in time.
 //!
-//! When there are too many, the oldest from the IP address that has most is closed. Refusing new ones instead would
+//! When there are too many, the oldest from the source that has most is closed. Refusing new ones instead would
 //! let anyone block the port with a few idle sockets.
 //!
 //! An aborted task keeps its socket until its runtime next turns to it, which a busy one may not do for seconds. So a
 //! socket counts until it is closed, and new connections meanwhile wait in the kernel's queue, where they take no descriptor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
+
+use super::crowding::most_crowded;
 
 /// Owns the tasks of one port's unauthenticated connections, oldest first.
 pub struct PendingConnections {
@@ -98,10 +100,7 @@ impl PendingConnections {
     }
 
     fn evict(&mut self) {
-        let mut counts = BTreeMap::<IpAddr, usize>::new();
-        self.connections.iter().for_each(|(from, ..)| *counts.entry(*from).or_default() += 1);
-        let largest = counts.values().max();
-        let oldest = self.connections.iter().position(|(from, ..)| counts.get(from) == largest);
+        let oldest = most_crowded(self.connections.iter().map(|(from, ..)| *from));
         if let Some((.., task)) = oldest.and_then(|place| self.connections.remove(place)) {
             task.abort();
         }
@@ -122,7 +121,7 @@ mod tests {
     /// The receiver fails when the connection is closed.
     async fn connection(
         pending: &mut PendingConnections,
-        from: [u8; 4],
+        from: impl Into<IpAddr>,
         known: bool,
     ) -> oneshot::Receiver<()> {
         let (present, evicted) = oneshot::channel();
@@ -184,5 +183,23 @@ mod tests {
         assert_eq!(Arc::strong_count(&socket) - 1, MOST + MOST / 8);
         busy.block_on(async { tokio::time::sleep(Duration::from_millis(1)).await });
         assert!(knock());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_many_addresses_of_one_network_displaces_only_itself() {
+        let floods: [fn(u8) -> IpAddr; 2] = [
+            |nth| [0x2001, 0xdb8, 1, 0, 0, 0, nth.into(), 0].into(),
+            |nth| [0x2001, 0xdb8, 1, nth.into(), 0, 0, 0, 1].into(),
+        ];
+        for flood in floods {
+            let (mut pending, mut honest) = (PendingConnections::new(MOST, limits::HANDSHAKE), Vec::new());
+            for from in [IpAddr::from([10, 0, 0, 1]), [0x2001, 0xdb8, 2, 0, 0, 0, 0, 1].into()].repeat(2) {
+                honest.push(connection(&mut pending, from, false).await);
+            }
+            for nth in 0..=u8::MAX {
+                _ = connection(&mut pending, flood(nth), false).await;
+            }
+            assert!(honest.into_iter().all(|evicted| evicted.now_or_never().is_none()), "{}", flood(0));
+        }
     }
 }
