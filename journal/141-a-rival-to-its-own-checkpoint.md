@@ -8,6 +8,7 @@
 The record alone is enough, so this holds after the loss of `data/`.
 
 A checkpoint that was only heard now retires a key, and erasure waits until the ledger has reached that checkpoint, or a minute has passed with no rival.
+([263](263-one-message-erased-a-key.md) has since replaced both conditions.)
 A digest that seats a retired key gives it back. What remains: a validator that missed the close, and catches up with a forged history before it hears one
 honest peer, loses its key and needs a rekeying. Keeping keys for a whole trusting period would close that, but would leave them to be stolen.
 

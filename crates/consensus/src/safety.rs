@@ -437,9 +437,9 @@ impl Safety {
         self.last_signed.checkpoint
     }
 
-    /// Whether it holds keys that are retired and not yet erased.
-    pub fn has_retired_keys(&self) -> bool {
-        self.keyring.retired_keys().next().is_some()
+    /// The keys that are retired and not yet erased.
+    pub fn retired_keys(&self) -> impl Iterator<Item = VotingKey> {
+        self.keyring.retired_keys()
     }
 
     /// The current view.

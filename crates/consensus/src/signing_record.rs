@@ -35,6 +35,11 @@ impl SigningRecord {
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }
+
+    /// The digest of the checkpoint that was signed to end that epoch, if one was.
+    pub fn signed_checkpoint(&self) -> Option<Hash> {
+        self.last_signed.checkpoint
+    }
 }
 
 /// A certificate that entitles a validator to enter a view.

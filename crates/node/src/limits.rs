@@ -39,6 +39,8 @@ pub const LONGEST_REDIAL: Duration = Duration::from_secs(1);
 pub const STRANGERS: usize = 8;
 /// How long such a link lasts.
 pub const STRANGER_VISIT: Duration = Duration::from_secs(30);
+/// How long such a link is safe from others that dial, so that it has time to be asked and to answer.
+pub const STRANGER_STAY: Duration = Duration::from_secs(2);
 /// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
 pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Damage, Skip};
 use epochal_protocol::{
-    Block, BlockRef, CertifiedCheckpoint, Checkpoint, CommitProof, Entropy, Epoch, Equivocation, Invalid,
-    LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request, RequestId,
-    SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote, VoteData,
+    Block, BlockRef, CertifiedCheckpoint, Checkpoint, CommitProof, Entropy, Epoch, Equivocation, Hash,
+    Invalid, LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request,
+    RequestId, SeatIndex, SecretKey, SeededRng, Sender, Tc, Time, Timeout, TrustError, Verified, View, Vote,
+    VoteData,
 };
 use rand::Rng;
 
@@ -39,9 +40,6 @@ use crate::{
     StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, limits,
 };
 
-/// How long a node that cannot catch up keeps the keys that a checkpoint, which it only heard, has retired.
-const RETIRED_KEY_GRACE: Duration = Duration::from_secs(60);
-
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
     /// The key by which peers know this node.
@@ -66,8 +64,6 @@ pub struct Replica {
     mode: Mode,
     safety: Safety,
     trust: Trust,
-    /// When keys that a checkpoint has retired are erased at the latest, if no rival to it shows up.
-    erase_keys_at: Time,
     epoch: EpochState,
     startup: Startup,
 
@@ -167,7 +163,6 @@ impl Replica {
             mode,
             safety,
             trust,
-            erase_keys_at: now,
         };
         replica.out.store(Task::Keep(latest));
         replica.stop_if_in_doubt();
@@ -1409,7 +1404,7 @@ impl Replica {
     fn take_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), TrustError> {
         let (epoch, digest) = (certified.checkpoint.epoch(), certified.checkpoint.digest());
         let signed = self.safety.signed_checkpoint();
-        let own = signed.or_else(|| self.epoch.handover.checkpoint().map(Checkpoint::digest));
+        let own = self.own_checkpoint();
         if epoch == self.cx.epoch() && own.is_some_and(|own| own != digest) {
             return Err(TrustError::Overruled { pinned: epoch });
         }
@@ -1521,11 +1516,13 @@ impl Replica {
     }
 
     /// A checkpoint that was only heard may be forged, and the true one may seat the very key that it retires. So the key
-    /// is kept until our own ledger has reached the checkpoint, or a rival has had time to show up.
+    /// is kept until our own ledger has retired it too. Standing at the checkpoint's head is not enough, since a forger can
+    /// name any head. Nor is waiting for a rival, since all the peers that we know may be forgers.
     fn erase_retired_keys(&mut self) {
-        if self.safety.has_retired_keys()
+        if self.safety.retired_keys().next().is_some()
             && self.trust.conflict().is_none()
-            && (self.mode.is_live() || self.out.poll(self.erase_keys_at))
+            && let Mode::Live(executor) = &self.mode
+            && self.safety.retired_keys().all(|key| executor.committed().has_retired(key, self.cx.epoch()))
         {
             self.safety.erase_retired_keys();
             self.out.pledge(self.safety.save());
@@ -1534,7 +1531,6 @@ impl Replica {
 
     /// Records the latest checkpoint. If it is beyond doubt, that erases the keys which it retires.
     fn record_epoch(&mut self) {
-        self.erase_keys_at = self.cx.now + RETIRED_KEY_GRACE;
         if self.trust.light_client().heard().is_empty() {
             self.safety.erase_retired_keys();
         }
@@ -1900,9 +1896,10 @@ impl Replica {
     }
 
     fn on_stranger(&mut self, from: PublicKey, message: Message) {
+        let own = self.own_checkpoint();
         if self.trust.conflict().is_none()
             && let Err(conflict) =
-                self.strangers.on_message(&self.cx, &self.trust, (from, message), &mut self.out)
+                self.strangers.on_message(&self.cx, (&self.trust, own), (from, message), &mut self.out)
         {
             self.trust.doubt(conflict);
             self.on_conflict();
@@ -1948,6 +1945,11 @@ impl Replica {
     }
 
     // ---- Questions that span several parts. They change nothing. ----
+
+    /// The digest of the checkpoint that ends this epoch, if we have signed it or our ledger has made it.
+    fn own_checkpoint(&self) -> Option<Hash> {
+        self.safety.signed_checkpoint().or_else(|| self.epoch.handover.checkpoint().map(Checkpoint::digest))
+    }
 
     fn is_outdated(&self) -> bool {
         epoch::check_version(&self.cx).is_err()

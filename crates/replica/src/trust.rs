@@ -134,7 +134,8 @@ impl Trust {
         self.conflict.as_ref()
     }
 
-    /// Whether the disks hold a checkpoint or a ledger that this trust rules out.
+    /// Whether the disks hold a checkpoint or a ledger that this trust rules out, or a signature that rules out what it
+    /// has only heard. A backup could otherwise lead a validator away from the checkpoint that it signed.
     pub fn rules_out(&self, recovered: &Recovered) -> bool {
         let known = |epoch| {
             let given = Some(&self.given.checkpoint).filter(|given| given.epoch() == epoch);
@@ -143,7 +144,14 @@ impl Trust {
         let kept = recovered.checkpoints.as_ref().map(|(latest, _)| &**latest);
         let recorded = recovered.signing.as_ref().map(|(keyring, _)| keyring.checkpoint());
         let head = recovered.state.as_ref().map(|state| state.ledger.tip().ledger_head);
+        let is_rival_to_signed = |heard: &Checkpoint| {
+            recovered.signing.as_ref().is_some_and(|(_, record)| {
+                record.epoch() == heard.epoch()
+                    && record.signed_checkpoint().is_some_and(|signed| signed != heard.digest())
+            })
+        };
         kept.into_iter().chain(recorded).any(|held| is_off_chain(&held.checkpoint, known))
+            || self.light_client.heard().iter().any(|heard| is_rival_to_signed(&heard.checkpoint))
             || head.is_some_and(|head| is_past_close(&head, known))
     }
 

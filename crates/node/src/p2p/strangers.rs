@@ -56,22 +56,30 @@ impl<L> Strangers<L> {
         self.visitors().find(|visitor| visitor.key == *key).map(|visitor| &visitor.link)
     }
 
-    /// Opens a link on a place's credit. If none is free it takes the oldest of the source that holds the most, so one
-    /// source cannot keep the others out.
+    /// Opens a link on a place's credit, if there is a place.
+    ///
+    /// A visitor keeps its own for [`limits::STRANGER_STAY`], or a committee that all dials at once would leave none of its
+    /// members time to answer. The exception is a source that holds more than its share, so one cannot keep the others out.
     pub fn seat(&mut self, key: PublicKey, from: IpAddr, open: impl FnOnce(Arc<Semaphore>) -> L) {
         if !self.is_open {
             return;
         }
-        self.dismiss(|seated| *seated == key);
-        let staying = |nth: usize| {
-            let visitor = self.places[nth].visitor.as_ref()?;
-            (visitor.since.elapsed() < limits::STRANGER_VISIT).then_some((visitor.since, nth, visitor.from))
-        };
-        let weakest = (0..limits::STRANGERS).find(|&nth| staying(nth).is_none()).unwrap_or_else(|| {
-            let mut by_age = Vec::from_iter((0..limits::STRANGERS).filter_map(staying));
-            by_age.sort_unstable();
-            most_crowded(by_age.iter().map(|(.., from)| *from)).map_or(0, |oldest| by_age[oldest].1)
-        });
+        let is_own = |place: &&mut Place<L>| place.visitor.as_ref().is_some_and(|visitor| visitor.key == key);
+        if let Some(Place { inbound, visitor: Some(visitor) }) = self.places.iter_mut().find(is_own) {
+            visitor.link = open(inbound.clone());
+            return;
+        }
+        let visit =
+            |nth: usize| self.places[nth].visitor.as_ref().map(|visitor| (visitor.since, visitor.from));
+        let mut by_age = Vec::from_iter(0..limits::STRANGERS);
+        by_age.sort_by_key(|&nth| visit(nth));
+        let mut weakest = by_age[0];
+        if visit(weakest).is_some_and(|(since, _)| since.elapsed() < limits::STRANGER_STAY) {
+            // The caller comes first, so it loses a tie.
+            let held = by_age.iter().filter_map(|&nth| visit(nth)).map(|(_, from)| from);
+            let Some(crowded @ 1..) = most_crowded([from].into_iter().chain(held)) else { return };
+            weakest = by_age[crowded - 1];
+        }
         let place = &mut self.places[weakest];
         place.visitor = Some(Visitor { key, from, since: Instant::now(), link: open(place.inbound.clone()) });
     }
@@ -83,27 +91,58 @@ impl<L> Strangers<L> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
-    #[test]
-    fn a_flood_from_one_address_displaces_only_itself() {
+    /// Each visit must outlast a round trip or two, however many others are dialling.
+    #[tokio::test(start_paused = true)]
+    async fn a_whole_committee_that_dials_at_once_leaves_each_visitor_time_to_answer() {
+        let (mut strangers, key) = (Strangers::new(), |n| PublicKey([n; 32]));
+        strangers.set_open(true);
+        for n in 0..150 {
+            strangers.seat(key(n), [10, 0, 0, n].into(), drop);
+            tokio::time::advance(Duration::from_millis(6)).await;
+        }
+        assert!((0..8).all(|n| strangers.link(&key(n)).is_some()));
+
+        // Dialling again does not prolong a visit.
+        tokio::time::advance(limits::STRANGER_STAY).await;
+        (0..8).for_each(|n| strangers.seat(key(n), [10, 0, 0, n].into(), drop));
+        strangers.seat(key(9), [10, 0, 0, 9].into(), drop);
+        assert!(strangers.link(&key(9)).is_some());
+    }
+
+    /// The replica asks only so many strangers in a second, and one address must not be all of them.
+    #[tokio::test(start_paused = true)]
+    async fn one_address_cannot_bring_in_fresh_keys_without_end() {
+        let (mut strangers, mut seated) = (Strangers::new(), 0);
+        strangers.set_open(true);
+        (0..200).for_each(|n| strangers.seat(PublicKey([n; 32]), [10, 0, 0, 1].into(), |_| seated += 1));
+        assert_eq!(seated, limits::STRANGERS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_one_address_displaces_only_itself() {
         let (mut strangers, key) = (Strangers::new(), |n| PublicKey([n; 32]));
         strangers.seat(key(0), [10, 0, 0, 1].into(), drop);
         assert!(strangers.link(&key(0)).is_none(), "it is closed");
         strangers.set_open(true);
         strangers.seat(key(0), [10, 0, 0, 1].into(), drop);
         (1..100).for_each(|n| strangers.seat(key(n), [10, 0, 0, 2].into(), drop));
-        assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(99)).is_some());
+        strangers.seat(key(100), [10, 0, 0, 3].into(), drop);
+        assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(100)).is_some());
         strangers.set_open(false);
         assert_eq!(strangers.visitors().count(), 0);
     }
 
-    #[test]
-    fn a_flood_from_many_addresses_of_one_network_displaces_only_itself() {
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_many_addresses_of_one_network_displaces_only_itself() {
         let (mut strangers, key) = (Strangers::new(), |n| PublicKey([n; 32]));
         strangers.set_open(true);
         strangers.seat(key(0), [10, 0, 0, 1].into(), drop);
         (1..100).for_each(|n| strangers.seat(key(n), [0x2001, 0xdb8, 0, 0, 0, 0, n.into(), 0].into(), drop));
-        assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(99)).is_some());
+        strangers.seat(key(100), [10, 0, 0, 3].into(), drop);
+        assert!(strangers.link(&key(0)).is_some() && strangers.link(&key(100)).is_some());
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{CertifiedCheckpoint, Conflict, PublicKey, Time, TrustError};
+use epochal_protocol::{CertifiedCheckpoint, Conflict, Hash, PublicKey, Time, TrustError};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -53,10 +53,12 @@ impl Strangers {
     }
 
     /// Any message prompts a request for checkpoints. Fails if two strangers' checkpoints conflict.
+    ///
+    /// `own` is the digest of the checkpoint with which the node itself has ended its epoch. No rival to that is heard.
     pub fn on_message(
         &mut self,
         cx: &Context,
-        trust: &Trust,
+        (trust, own): (&Trust, Option<Hash>),
         (from, message): (PublicKey, Message),
         out: &mut Outbox,
     ) -> Result<(), Arc<Conflict>> {
@@ -66,7 +68,7 @@ impl Strangers {
         if let Message::Checkpoints(page) = message
             && self.asked.get_mut(&from).is_some_and(|(_, is_awaited)| std::mem::take(is_awaited))
         {
-            return self.on_page(cx, trust, page);
+            return self.on_page(cx, (trust, own), page);
         }
         let is_due = |&(at, _): &(Time, bool)| cx.now - at >= ASK_PERIOD;
         if self.asked.len() == MAX_ASKED {
@@ -82,16 +84,28 @@ impl Strangers {
     fn on_page(
         &mut self,
         cx: &Context,
-        trust: &Trust,
+        (trust, own): (&Trust, Option<Hash>),
         page: Vec<Arc<CertifiedCheckpoint>>,
     ) -> Result<(), Arc<Conflict>> {
         let fresh = || Hearing { trust: trust.clone(), chain: Vec::new(), until: cx.now + HEARING };
-        let mut hearing = self.hearing.take().unwrap_or_else(fresh);
+        let is_rival = |certified: &CertifiedCheckpoint| {
+            certified.checkpoint.epoch() == cx.epoch()
+                && own.is_some_and(|own| own != certified.checkpoint.digest())
+        };
+        // The node may have moved on since the hearing began, and a forger could then contradict itself on its own branch.
+        let is_current = |hearing: &Hearing| {
+            hearing.chain[0].checkpoint.epoch() == cx.epoch() && !is_rival(&hearing.chain[0])
+        };
+        let mut hearing = self.hearing.take().filter(is_current).unwrap_or_else(fresh);
         // Strangers may add to what we know. They may not call it into doubt.
-        for certified in
-            page.into_iter().take(limits::CHECKPOINT_PAGE).filter(|it| it.checkpoint.epoch() >= cx.epoch())
-        {
-            match hearing.trust.hear(&certified, cx.now) {
+        let ahead =
+            page.into_iter().take(limits::CHECKPOINT_PAGE).filter(|it| it.checkpoint.epoch() >= cx.epoch());
+        for certified in ahead.take_while(|it| !is_rival(it)) {
+            let heard = match own == Some(certified.checkpoint.digest()) {
+                true => hearing.trust.recall(&certified, cx.now),
+                false => hearing.trust.hear(&certified, cx.now),
+            };
+            match heard {
                 Ok(true) => hearing.chain.push(certified),
                 Ok(false) => {}
                 Err(TrustError::Conflict(conflict)) => return Err(conflict),
@@ -132,8 +146,9 @@ mod tests {
             let trust = Trust::new(CertifiedCheckpoint::clone(&cx.checkpoint)).unwrap();
             let page =
                 Message::Checkpoints(vec![Arc::new(next_checkpoint(&cx.checkpoint.checkpoint, branch))]);
-            (0..2)
-                .try_for_each(|_| self.strangers.on_message(cx, &trust, (node(stranger), page.clone()), out))
+            (0..2).try_for_each(|_| {
+                self.strangers.on_message(cx, (&trust, None), (node(stranger), page.clone()), out)
+            })
         }
     }
 

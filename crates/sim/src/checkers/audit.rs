@@ -28,11 +28,15 @@ impl World {
         }
         let (keyring, record) = signing.ok_or_else(|| broken!(RecordFirst, "no signing record"))?;
         let (certified, mut held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
-        // A retired key may wait while its checkpoint could yet prove false, which a vote shows to be over.
+        // A retired key may wait while its checkpoint could yet prove false, which a vote shows to be over. One that the
+        // validator signed could never prove false.
+        let trust = &self.machines[id].trust;
+        let is_beyond_doubt =
+            trust.light_client().heard().is_empty() && *trust.light_client().pinned() == certified.checkpoint;
         let has_voted = all
             .iter()
             .any(|signed| matches!(signed, Signed::Vote(vote) if vote.vote_data.epoch == record.epoch()));
-        if !has_voted || self.machines[id].trust.conflict().is_some() {
+        if !is_beyond_doubt && (!has_voted || trust.conflict().is_some()) {
             held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
         }
         let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
