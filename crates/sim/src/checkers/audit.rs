@@ -33,9 +33,11 @@ impl World {
         let trust = &self.machines[id].trust;
         let is_beyond_doubt =
             trust.light_client().heard().is_empty() && *trust.light_client().pinned() == certified.checkpoint;
-        let has_voted = all
-            .iter()
-            .any(|signed| matches!(signed, Signed::Vote(vote) if vote.vote_data.epoch == record.epoch()));
+        let has_voted = all.iter().any(|signed| match signed {
+            Signed::Vote(vote) => vote.vote_data.epoch == record.epoch(),
+            Signed::Proposal(proposal) => proposal.header.epoch == record.epoch(),
+            _ => false,
+        });
         if !is_beyond_doubt && (!has_voted || trust.conflict().is_some()) {
             held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
         }
