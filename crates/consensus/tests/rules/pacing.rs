@@ -109,6 +109,19 @@ fn one_commit_does_not_undo_a_back_off_and_several_do() {
 }
 
 #[test]
+fn the_commits_of_a_view_that_then_fails_undo_no_back_off() {
+    let [without, with] = [0, 2].map(|commits| {
+        let mut pacemaker = Pacemaker::new(View(1), Time(0));
+        for _ in 0..6 {
+            (0..commits).for_each(|_| pacemaker.decay(pacemaker.view()));
+            fail(&mut pacemaker, TIMEOUTS, 1, LONG);
+        }
+        pacemaker.wait(TIMEOUTS)
+    });
+    assert!(with == without && with > TIMEOUTS.stall);
+}
+
+#[test]
 fn a_view_that_is_slow_to_leave_backs_off_at_once_but_an_outage_no_further() {
     for leaving in [3 * TIMEOUTS.stall, Duration::from_secs(3600)] {
         let mut pacemaker = Pacemaker::new(View(1), Time(0));
