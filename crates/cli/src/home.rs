@@ -156,6 +156,14 @@ impl NodeArgs {
                 kill_process(getpid(), Signal::TERM)
             });
         }
-        Ok(epochal_node::run(&Home::at(self.home))?)
+        match epochal_node::run(&Home::at(&self.home)) {
+            Err(error @ epochal_node::Error::ClockSetBack) => {
+                let mut node = std::process::Command::new(std::env::current_exe()?);
+                node.arg("node").arg("--home").arg(&self.home);
+                node.args(self.stop_with_stdin.then_some("--stop-with-stdin"));
+                Err(anyhow::Error::new(std::os::unix::process::CommandExt::exec(&mut node)).context(error))
+            }
+            outcome => Ok(outcome?),
+        }
     }
 }

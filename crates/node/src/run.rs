@@ -31,11 +31,16 @@ use crate::{Error, Home, Result, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
 /// credentials and certificate.
+///
+/// [`Error::ClockSetBack`] means that it must start again, and can do so only in a new process.
 pub fn run(home: &Home) -> Result<()> {
+    let mut has_run = false;
     loop {
         match run_with(home, Replica::new) {
             // The replica's time never goes back, and all its timers are set by it, so only a new one can follow.
-            Err(Error::ClockSetBack) => {}
+            Err(Error::ClockSetBack) => has_run = true,
+            // A thread that waits for an archive keeps the home locked, and ends only with the process.
+            Err(Error::HomeInUse(_)) if has_run => return Err(Error::ClockSetBack),
             outcome => return outcome,
         }
     }

@@ -90,10 +90,8 @@ fn strangers_cannot_take_the_descriptors_that_the_store_needs() {
     assert!(open < LIMIT * 3 / 4 && node.0.try_wait().unwrap().is_none(), "it holds {open} descriptors");
 }
 
-#[test]
-fn a_silent_archive_does_not_hold_up_a_stop() {
-    let (mut cluster, silent) = (Cluster::found(&[1000], ""), TcpListener::bind("127.0.0.1:0").unwrap());
-    let home = Home::at(cluster.path().join("node-0"));
+fn archive_at(cluster: &Cluster, node: usize, silent: &TcpListener) {
+    let home = Home::at(cluster.path().join(format!("node-{node}")));
     let mut config = home.config().unwrap();
     let endpoint = format!("http://{}", silent.local_addr().unwrap());
     let s3 = [
@@ -105,6 +103,12 @@ fn a_silent_archive_does_not_hold_up_a_stop() {
     config.history.archive = Some("s3://history".into());
     config.history.s3 = s3.map(|(name, value)| (name.into(), value.into())).into();
     home.set_config(&config).unwrap();
+}
+
+#[test]
+fn a_silent_archive_does_not_hold_up_a_stop() {
+    let (mut cluster, silent) = (Cluster::found(&[1000], ""), TcpListener::bind("127.0.0.1:0").unwrap());
+    archive_at(&cluster, 0, &silent);
     cluster.start(0);
     cluster.await_role(0, Role::Voting);
     let (_unanswered, began) = (silent.accept().unwrap(), Instant::now());
@@ -165,6 +169,24 @@ fn a_node_whose_clock_was_wrong_for_a_moment_recovers() {
     until("its replica has a new clock", || log().matches("started").count() > 1);
     cluster.kill(0);
     cluster.succeeds("transfer --from 0 --to 1 --amount 1 --timeout 80s");
+}
+
+#[test]
+fn a_silent_archive_does_not_end_a_node_whose_clock_is_set_back() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (mut node, cluster) = with_a_faulty_node("clock", |cluster| archive_at(cluster, 3, &silent));
+    cluster.await_role(3, Role::Voting);
+    let (_unanswered, fault) = (silent.accept().unwrap(), cluster.path().join("fault"));
+    fs::write(&fault, "").unwrap();
+    // The replica reads the clock to answer.
+    cluster.status(3);
+    fs::remove_file(&fault).unwrap();
+    until("it has started again", || {
+        let log = fs::read_to_string(cluster.path().join("node-3.log")).unwrap();
+        assert_eq!(node.0.try_wait().unwrap(), None, "{log}");
+        log.matches("started").count() > 1
+    });
+    cluster.await_role(3, Role::Voting);
 }
 
 #[test]
