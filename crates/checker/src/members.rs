@@ -16,6 +16,10 @@ pub(crate) struct Members {
     frozen: BTreeMap<MemberId, Stake>,
     /// Whether the next roll call only renews the voting keys, and so freezes nothing.
     rekey_requested: bool,
+    /// Whether the open roll call is such a one.
+    rekeys_only: bool,
+    /// Those that the open roll call has called.
+    called: BTreeSet<MemberId>,
     answers: BTreeMap<MemberId, Answer>,
     /// The node key that each last asked for, which alone may answer for it.
     node_keys: BTreeMap<MemberId, PublicKey>,
@@ -45,11 +49,18 @@ impl Members {
 
     pub fn follow(&mut self, entry: &Entry) {
         match &entry.content {
-            Content::RollCall if self.rekey_requested => self.rekey_requested = false,
-            Content::RollCall => self.frozen = self.asked.clone(),
+            Content::RollCall => {
+                self.rekeys_only = std::mem::take(&mut self.rekey_requested);
+                if !self.rekeys_only {
+                    self.frozen = self.asked.clone();
+                }
+                self.called = self.seats.keys().chain(self.frozen.keys()).copied().collect();
+            }
             Content::Close { next, .. } => self.seat(next),
             // Those that a recovery unseats keep their bonds, and are taken to ask for their seats back.
             Content::DisasterRecovery => {
+                self.called.clear();
+                self.rekeys_only = false;
                 for seat in self.seats.values() {
                     self.asked.entry(seat.member).or_insert(seat.stake);
                 }
@@ -69,7 +80,7 @@ impl Members {
         self.seats = seats.iter().map(|seat| (seat.member, seat.clone())).collect();
         self.key_holders.extend(seats.iter().map(|seat| (seat.voting_key, seat.member)));
         for member in std::mem::take(&mut self.being_removed) {
-            if self.answers.contains_key(&member) {
+            if self.answers.contains_key(&member) && !self.rekeys_only {
                 continue;
             }
             if self.seats.contains_key(&member) {
@@ -81,13 +92,17 @@ impl Members {
         }
         self.frozen.clear();
         self.answers.clear();
-        self.capped.clone().into_iter().for_each(|member| self.cap(member));
+        (&self.capped & &self.called).into_iter().for_each(|member| self.cap(member));
     }
 
     fn cap(&mut self, member: MemberId) {
         let stake = self.stake(member);
         for wishes in [&mut self.asked, &mut self.frozen] {
             wishes.retain(|&of, wish| of != member || *wish <= stake);
+        }
+        // A leave or a cut that was frozen stands again.
+        if let Some(&wish) = self.frozen.get(&member) {
+            self.asked.entry(member).or_insert(wish);
         }
         self.ceilings.insert(member, stake);
     }

@@ -58,3 +58,44 @@ fn an_eviction_that_no_evidence_supports_is_named() {
     let evict = done(Sender::Governor(GovernorId(0)), 0, Approve(Motion::Evict { member: MemberId(3) }));
     assert!(!allows(&[evict, Content::RollCall], None));
 }
+
+fn governors(motion: Motion) -> Content {
+    done(Sender::Governor(GovernorId(0)), 0, Approve(motion))
+}
+
+fn close(last: Option<Seat>) -> Content {
+    Content::Close { next: (0..3).map(seat).chain(last).collect(), next_version: 1 }
+}
+
+/// What the checker says of member 3's seats. It finds much else wrong with these histories.
+fn complaints(contents: &[Content]) -> Vec<String> {
+    let violations = check(&history(contents.to_vec())).into_iter();
+    violations.flat_map(|violation| violation.examples).filter(|text| text.contains("member 3 ")).collect()
+}
+
+#[test]
+fn an_answer_to_a_rekeying_does_not_make_a_removal_wrong() {
+    let rekey = done(Sender::Node(MemberId(3)), 3, RequestRekey { epoch: Epoch(1) });
+    let rekeyed = Seat { voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let answered = [Content::RollCall, answer(3), close(Some(rekeyed)), Content::RollCall, close(None)];
+    let removal = governors(Motion::Remove { member: MemberId(3) });
+    assert_eq!(complaints(&[&[removal.clone(), rekey], &answered[..]].concat()), [""; 0]);
+    assert_eq!(complaints(&[&[removal], &answered[..]].concat()).len(), 1);
+}
+
+#[test]
+fn a_capped_member_that_a_disaster_unseated_may_return() {
+    let returned = Seat { voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let cancel = governors(Motion::CancelJoin { member: MemberId(3) });
+    let lost = [cancel, Content::DisasterRecovery, close(None)];
+    let returns = [Content::RollCall, answer(3), close(Some(returned))];
+    assert_eq!(complaints(&[&lost[..], &returns].concat()), complaints(&lost));
+}
+
+#[test]
+fn a_leave_outlasts_the_cancellation_of_a_rise_that_was_asked_for_in_its_roll_call() {
+    let rise = operator(3, SetStake { stake: Stake(11), account: AccountId(0) });
+    let cancel = governors(Motion::CancelJoin { member: MemberId(3) });
+    let put_off = [operator(3, Leave), Content::RollCall, rise, cancel, close(Some(seat(3)))];
+    assert_eq!(complaints(&[&put_off[..], &[Content::RollCall, close(None)]].concat()), [""; 0]);
+}
