@@ -427,6 +427,12 @@ impl Safety {
         self.key().ok().map(|(seat, _)| seat)
     }
 
+    /// Whether this node holds the voting key of the member's seat, whatever its node key.
+    pub fn holds_key_of(&self, member: MemberId) -> bool {
+        let seat = self.committee.seats().iter().find(|seat| seat.member == member);
+        seat.is_some_and(|seat| self.keyring.secret(&seat.voting_key).is_some())
+    }
+
     /// The checkpoint that began this epoch.
     pub fn checkpoint(&self) -> &CertifiedCheckpoint {
         self.keyring.checkpoint()

@@ -314,10 +314,16 @@ impl Member {
     /// answer a roll call.
     pub fn contacts(&self, member: MemberId) -> impl Iterator<Item = Contact> {
         let address = self.has_or_wants_seat().then(|| self.address.clone());
-        let own = Contact { node_key: self.node_key, member, address, observer: false };
+        let stake = self.stake_at_most();
+        let own = Contact { node_key: self.node_key, member, address, observer: false, stake };
         let listeners = self.next_node_key.iter().chain(&self.observers);
-        let listeners =
-            listeners.map(move |&node_key| Contact { node_key, member, address: None, observer: true });
+        let listeners = listeners.map(move |&node_key| Contact {
+            node_key,
+            member,
+            address: None,
+            observer: true,
+            stake,
+        });
         std::iter::once(own).chain(listeners)
     }
 

@@ -30,6 +30,8 @@ pub struct Contact {
     pub address: Option<String>,
     /// Whether it is an observer, which may follow the log but cannot act for the member.
     pub observer: bool,
+    /// The most stake that the member has, or has asked for.
+    pub stake: Stake,
 }
 
 /// An open roll call.

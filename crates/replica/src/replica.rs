@@ -423,6 +423,7 @@ impl Replica {
                 self.on_fetch_entries(from, first, through, under)
             }
             Message::Entries { from: first, under, proved } => {
+                self.peers.on_page_answered(&from);
                 let replayed = self.mode.replay_mut().and_then(|replay| replay.range_at(first));
                 if let Some(range) = replayed.or(self.backfill.range_at(first)) {
                     range.on_page(self.cx.now, from, under, proved, &mut self.peers, &mut self.out);
@@ -1306,7 +1307,7 @@ impl Replica {
         let (is_ready, is_closing) = (self.is_ready(), self.epoch.handover.is_closing());
         let epoch::Governance { roll_call, own_requests, .. } = &mut self.epoch.governance;
         let (false, Some(member), Some(executor)) =
-            (is_closing, own_requests.answers_for(), self.mode.executor())
+            (is_closing, own_requests.answers_for(&self.safety), self.mode.executor())
         else {
             return;
         };
@@ -1337,7 +1338,7 @@ impl Replica {
         let directory = executor.directory();
         let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
         if self.safety.seat().is_none() {
-            own_requests.ask_for_rekeying(&self.cx, directory.committed(), &mut self.out);
+            own_requests.ask_for_rekeying(&self.cx, &self.safety, directory.committed(), &mut self.out);
         }
         roll_call.work_towards_close(&self.cx, directory, has_changed, own_requests, &mut self.out);
         if !own_requests.is_empty() {

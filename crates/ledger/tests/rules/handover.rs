@@ -415,3 +415,27 @@ fn only_the_past_can_be_waived_and_ranges_that_touch_are_merged() {
         [Position(1)..Position(5), Position(6)..Position(7)]
     );
 }
+
+/// It hides its request after each opening, and voids its own answer by naming another node key.
+#[test]
+fn one_cancellation_ends_every_way_in_which_a_member_can_hold_up_a_leave() {
+    let mut net = Net::new(&[10, 10, 100, 100]);
+    net.does(operator(0), Leave);
+    for close in 0..3 {
+        net.does(operator(1), set_stake(11, 1));
+        net.open_roll_call();
+        net.answer(1);
+        net.does(operator(1), Operation::rotate_node_key(MemberId(1), &key(close)));
+        net.does(operator(1), Operation::rotate_node_key(MemberId(1), &key(node(1))));
+        net.does(operator(1), set_stake(10, 1));
+        net.close_without(&[]);
+        assert_eq!(
+            (waiting(&net, 0), waiting(&net, 1)),
+            (Some((Change::Leave, Wait::AbsentNewcomers)), None)
+        );
+    }
+    assert_eq!(net.enact(cancel_join(1)), Outcome::Done);
+    net.refuses(operator(1), set_stake(11, 1), Refusal::StakeAboveCeiling);
+    net.hand_over_without(&[1]);
+    assert_eq!(net.seats(), [(1, 10), (2, 100), (3, 100)]);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochal_flow::FairQueue;
 use epochal_ledger::Contact;
 use epochal_protocol::{
-    CertifiedCheckpoint, Epoch, Invalid, LightClient, PublicKey, Seat, Time, TrustError, VERSION,
+    CertifiedCheckpoint, Epoch, Invalid, LightClient, PublicKey, Seat, Stake, Time, TrustError, VERSION,
 };
 
 use crate::context::Context;
@@ -114,6 +114,7 @@ pub(crate) fn leavers(cx: &Context, trust: &Trust) -> Vec<Contact> {
     let has_left = |old: &&Seat| cx.committee.seats().iter().all(|seat| seat.member != old.member);
     let contact = |seat: &Seat| Contact {
         observer: false,
+        stake: Stake(0),
         member: seat.member,
         node_key: seat.node_key,
         address: Some(seat.address.clone()),

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use epochal_consensus::Safety;
 use epochal_ledger::{Directory, Snapshot};
 use epochal_protocol::{MemberId, Operation, Payload, Position, Request, RequestId, Sender, Sequence, Time};
 
@@ -47,9 +48,10 @@ impl OwnRequests {
     }
 
     /// A node whose key waits answers only once it holds the history. Its answer shuts out the node that it replaces,
-    /// which may have the only copy.
-    pub fn answers_for(&self) -> Option<MemberId> {
-        self.answers_for.filter(|_| self.member.is_some() || self.vouchable.history)
+    /// which may have the only copy. One with the seat's voting key is that very node, and does not wait.
+    pub fn answers_for(&self, safety: &Safety) -> Option<MemberId> {
+        self.answers_for
+            .filter(|&member| self.member.is_some() || self.vouchable.history || safety.holds_key_of(member))
     }
 
     /// Whether this node has anything to say on the log.
@@ -139,10 +141,10 @@ impl OwnRequests {
 
     /// For a node that has no voting key. If it has a seat, or the node key that waits for one, it asks for a rekeying
     /// close as soon as the ledger allows one.
-    pub fn ask_for_rekeying(&mut self, cx: &Context, ledger: &Snapshot, out: &mut Outbox) {
+    pub fn ask_for_rekeying(&mut self, cx: &Context, safety: &Safety, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
         if !self.has_asked_for_rekeying
-            && self.answers_for().is_some_and(|member| ledger.allows_rekey(member, epoch))
+            && self.answers_for(safety).is_some_and(|member| ledger.allows_rekey(member, epoch))
         {
             self.has_asked_for_rekeying = true;
             self.sign(cx, &Operation::RequestRekey { epoch }, out);

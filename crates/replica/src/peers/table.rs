@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use super::weights::{Flow, Weights};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Action, Message, Peer, PeerStatus};
+use crate::{Action, Message, Peer, PeerStatus, limits};
 
 pub(super) const PING_PERIOD: Duration = Duration::from_millis(400);
 /// The latest unanswered pings that are remembered for each peer. Of those before them, every second is remembered for
@@ -76,6 +76,8 @@ struct PeerState {
     /// How long we have waited for it in each [`Service`], from its last prompt answer on. A peer that is silent or slow
     /// thus gets no more of our time than any other.
     waited_for: [Duration; 2],
+    /// How many pages of the log it has been asked for and has not answered, late answers included.
+    pages_owed: u32,
     /// When it last said that it cannot lead, and in which epoch.
     cannot_lead: Option<(Epoch, Time)>,
     banned_until: Time,
@@ -132,7 +134,7 @@ impl Peers {
     /// Their weights follow from the same facts.
     pub fn choose(&mut self, cx: &Context, contacts: Vec<Contact>, out: &mut Outbox) {
         self.seeds.retain(|(_, until)| until.is_none_or(|until| cx.epoch() < until));
-        let owners = contacts.iter().map(|contact| (contact.node_key, contact.member));
+        let owners = contacts.iter().map(|contact| (contact.node_key, contact.member, contact.stake));
         self.weights = Weights::new(cx.me, cx.committee.seats(), owners);
 
         let retired = self.retired.iter().flat_map(|(committee, _)| committee.seats());
@@ -177,7 +179,7 @@ impl Peers {
 
     pub fn on_connected(&mut self, peer: PublicKey) {
         let known = self.known.entry(peer).or_default();
-        (known.link, known.silent_since, known.cannot_lead) = (Link::Up, None, None);
+        (known.link, known.silent_since, known.cannot_lead, known.pages_owed) = (Link::Up, None, None, 0);
     }
 
     pub fn on_disconnected(&mut self, peer: &PublicKey) {
@@ -230,6 +232,16 @@ impl Peers {
         let known = self.known.get_mut(peer)?;
         let shortest = known.round_trip.replace(took.min(known.round_trip.unwrap_or(took)))?;
         Some(took.saturating_sub(shortest))
+    }
+
+    pub fn on_page_asked(&mut self, peer: &PublicKey) {
+        self.update(peer, |known| known.pages_owed = known.pages_owed.saturating_add(1));
+    }
+
+    /// The peer has answered a request for a page, in time or not. It keeps only a few waiting, and has dropped any others.
+    pub fn on_page_answered(&mut self, peer: &PublicKey) {
+        let most = limits::READS_PER_PEER as u32;
+        self.update(peer, |known| known.pages_owed = known.pages_owed.min(most).saturating_sub(1));
     }
 
     /// The peer has given the block or the page of the log that it was asked for.
@@ -339,7 +351,10 @@ impl Peers {
     pub fn quickest(&self, service: Service, peers: &[PublicKey], rng: &mut SeededRng) -> Option<PublicKey> {
         let expected_wait = |peer: &PublicKey| {
             let waited_for = self.waited_for(peer, service);
-            waited_for.max(self.distance(peer)).max(ONE_SITE)
+            waited_for
+                .max(self.distance(peer))
+                .max(ONE_SITE)
+                .saturating_mul(self.place_in_line(peer, service))
         };
         (0..DRAWS).filter_map(|_| pick(peers, rng)).min_by_key(expected_wait)
     }
@@ -481,7 +496,19 @@ impl Peers {
             None => u128::from(lightest.0),
         };
         let drawn = (0..DRAWS).filter_map(|_| peers.choose_weighted(rng, weight).ok());
-        drawn.copied().min_by_key(|peer| self.waited_for(peer, service).max(PROMPT + cx.round_trip))
+        drawn.copied().min_by_key(|peer| {
+            let waited_for = self.waited_for(peer, service).max(PROMPT + cx.round_trip);
+            waited_for.saturating_mul(self.place_in_line(peer, service))
+        })
+    }
+
+    /// Byzantine members can leave us only a small share of any one server. So pages that are wanted at once must not all
+    /// be asked of the one that seems best, nor any more of one that never answers.
+    fn place_in_line(&self, peer: &PublicKey, service: Service) -> u32 {
+        match (service, self.known.get(peer)) {
+            (Service::Entries, Some(known)) => known.pages_owed.saturating_add(1),
+            _ => 1,
+        }
     }
 
     fn waited_for(&self, peer: &PublicKey, service: Service) -> Duration {
@@ -547,8 +574,13 @@ mod tests {
         let mut fixture = Fixture::new();
         let seed = |seat| Peer { key: node(seat), member: None, address: Some("seed:1".into()) };
         fixture.peers = Peers::new(vec![(seed(1), None), (seed(8), None)]);
-        let observers =
-            vec![Contact { node_key: node(9), member: MemberId(1), address: None, observer: true }];
+        let observers = vec![Contact {
+            node_key: node(9),
+            member: MemberId(1),
+            address: None,
+            observer: true,
+            stake: Stake(0),
+        }];
         let wanted = choose(&mut fixture, observers.clone()).unwrap();
         assert_eq!(BTreeSet::from_iter(wanted.keys().copied()), [1, 2, 3, 8, 9].map(node).into());
         assert_eq!(wanted[&node(1)].as_deref(), Some("seed:1"));
@@ -636,6 +668,7 @@ mod tests {
     fn a_members_observers_share_a_ban_and_its_seat_does_not() {
         let mut fixture = Fixture::new();
         let observer = |key, member| Contact {
+            stake: Stake(0),
             node_key: node(key),
             member: MemberId(member),
             address: None,

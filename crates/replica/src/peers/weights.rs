@@ -5,10 +5,13 @@
 //! it nothing. Seven eighths of the seats' weight go by stake, and one eighth equally. Members without a seat, who
 //! must be able to sync, divide a further eighth, up to the mean seat's weight each. Byzantine members with under a
 //! third of the stake therefore have under half of all the weight, however many they are.
+//!
+//! A newcomer counts as if it had the seat that it asks for, which it can take at any close. It must keep up with the log
+//! to answer the roll call, and Byzantine leaders can make it fetch all their blocks from servers that they crowd.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{MemberId, PublicKey, Seat};
+use epochal_protocol::{MemberId, PublicKey, Seat, Stake};
 
 /// The mean weight of a seat.
 pub(crate) const MEAN_WEIGHT: u32 = 1024;
@@ -36,16 +39,24 @@ pub(crate) type Flow = epochal_flow::Flow<FlowKey>;
 pub(crate) struct Weights(BTreeMap<PublicKey, Flow>);
 
 impl Weights {
-    /// `others` are the node keys that the ledger names, observers' among them, each with its member.
-    pub fn new(me: PublicKey, seats: &[Seat], others: impl Iterator<Item = (PublicKey, MemberId)>) -> Self {
-        let owners: BTreeMap<_, _> =
-            others.chain(seats.iter().map(|seat| (seat.node_key, seat.member))).collect();
-        let seatless = (BTreeSet::from_iter(owners.values()).len() - seats.len()).max(1);
-        let seatless_weight = (FIXED_WEIGHT * seats.len() as u32 / seatless as u32).min(MEAN_WEIGHT);
-        let stakes: BTreeMap<_, _> =
-            seats.iter().map(|seat| (seat.member, u128::from(seat.stake.0))).collect();
+    /// `others` are the node keys that the ledger names, observers' among them, each with its member and the stake that
+    /// the member asks for.
+    pub fn new(
+        me: PublicKey,
+        seats: &[Seat],
+        others: impl Iterator<Item = (PublicKey, MemberId, Stake)>,
+    ) -> Self {
+        let (mut owners, mut stakes) = (BTreeMap::new(), BTreeMap::new());
+        for (key, member, stake) in others.chain(seats.iter().map(|it| (it.node_key, it.member, it.stake))) {
+            owners.insert(key, member);
+            if stake > Stake(0) {
+                stakes.insert(member, u128::from(stake.0));
+            }
+        }
+        let seatless = BTreeSet::from_iter(owners.values()).len().saturating_sub(stakes.len()).max(1);
+        let seatless_weight = (FIXED_WEIGHT * stakes.len() as u32 / seatless as u32).min(MEAN_WEIGHT);
         let total_stake = stakes.values().sum::<u128>().max(1);
-        let staked_weight = seats.len() as u128 * u128::from(MEAN_WEIGHT - FIXED_WEIGHT);
+        let staked_weight = stakes.len() as u128 * u128::from(MEAN_WEIGHT - FIXED_WEIGHT);
         // Multiplying by an odd number permutes the keys, and keeps them apart from the strangers'.
         let shuffle = u64::from_le_bytes(*me.0.first_chunk().expect("a key has 32 bytes")) | 1;
         let flow = |member: MemberId| Flow {
@@ -78,7 +89,7 @@ pub(crate) fn member(number: u8) -> Flow {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::{Stake, VotingSecret};
+    use epochal_protocol::VotingSecret;
 
     use super::*;
 
@@ -93,12 +104,17 @@ mod tests {
             address: String::new(),
         };
         let (observer, newcomer, seed) = (key(10), key(11), key(12));
-        let others = [(observer, MemberId(1)), (newcomer, MemberId(2))];
+        let others = [(observer, MemberId(1), Stake(10)), (newcomer, MemberId(2), Stake(0))];
         let weights = Weights::new(key(0), &[seat(0, 90), seat(1, 10)], others.into_iter());
 
         assert_eq!(weights.of(&observer), weights.of(&key(1)));
         let flows = [key(0), key(1), newcomer, seed].map(|peer| weights.of(&peer));
         assert_eq!(flows.map(|flow| flow.weight), [1740, 307, 256, 128]);
         assert_eq!(BTreeSet::from(flows.map(|flow| flow.key)).len(), 4);
+
+        // It has asked for a seat. A rise that a sitting member has asked for counts for nothing.
+        let others = [(observer, MemberId(1), Stake(500)), (newcomer, MemberId(2), Stake(100))];
+        let weights = Weights::new(key(0), &[seat(0, 90), seat(1, 10)], others.into_iter());
+        assert_eq!([key(0), key(1), newcomer].map(|peer| weights.of(&peer).weight), [1337, 262, 1472]);
     }
 }

@@ -122,6 +122,7 @@ impl RangeFetch {
             None => self.next = cx.now + 10 * ASK_AGAIN,
         }
         out.wake_at(self.next);
+        peers.on_page_asked(&peer?);
         out.send(
             peer?,
             Message::FetchEntries { from: self.from, through: self.through, under: self.under.position },

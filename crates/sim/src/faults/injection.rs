@@ -343,11 +343,22 @@ impl World {
     pub fn twin(&mut self, id: MachineId) -> MachineId {
         self.note(id, "twinned");
         let twin = self.add_machine(self.machines[id].bank);
-        let [original, copy] = self.machines.get_disjoint_mut([id, twin]).expect("two machines");
+        self.copy_disks(id, twin);
+        twin
+    }
+
+    /// Kills a machine, and gives copies of its disks to the one that has its member's next node key. That is a bank
+    /// which replaces the key's file in its node's home.
+    pub fn swap_node_key(&mut self, id: MachineId, successor: MachineId) {
+        self.crash(id, Crash::Kill);
+        self.copy_disks(id, successor);
+    }
+
+    fn copy_disks(&mut self, from: MachineId, to: MachineId) {
+        let [original, copy] = self.machines.get_disjoint_mut([from, to]).expect("two machines");
         (copy.data, copy.keys) = (original.data.copy(self.rng.seed()), original.keys.copy(self.rng.seed()));
         (copy.trust, copy.signing_history, copy.corrupted) =
             (original.trust.clone(), original.signing_history.clone(), original.corrupted);
         copy.keys_corrupted = original.keys_corrupted;
-        twin
     }
 }
