@@ -50,7 +50,7 @@ pub struct ApplyArgs {
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_signing_key)]
     operator_key: OfferedKey,
     /// Where to write the application
-    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
+    #[arg(long, value_name = "FILE", value_parser = files::Json::APPLICATION.parser())]
     out: PathBuf,
     #[command(flatten)]
     config: ConfigArgs,
@@ -66,7 +66,7 @@ impl ApplyArgs {
         let token_digest = contact::own_token_digest(&home)?;
         let node_key = node_key.offer(KeyUse::Applicant(operator_key.key));
         let application = Application { name, address, operator_key, node_key, token_digest };
-        files::write_json(&self.out, &application)?;
+        files::Json::APPLICATION.write(&self.out, &application)?;
         output.show(application, format!("Send {} to the governors, and to two banks.", self.out.display()))
     }
 }
@@ -79,7 +79,7 @@ pub struct InviteArgs {
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
     home: PathBuf,
     /// Where to write the invitation
-    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
+    #[arg(long, value_name = "FILE", value_parser = files::Json::INVITATION.parser())]
     out: PathBuf,
     #[command(flatten)]
     network: NetworkArgs,
@@ -105,7 +105,7 @@ impl InviteArgs {
             output.remark(format_args!("Listed the credential {name:?}."));
         }
         let invitation = Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest() };
-        files::write_json(&self.out, &invitation)?;
+        files::Json::INVITATION.write(&self.out, &invitation)?;
         output.show(
             invitation,
             format!("Send {} back, over a channel that you both trust.", self.out.display()),

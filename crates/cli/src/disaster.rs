@@ -121,7 +121,7 @@ impl Command {
                 let checkpoint = read_plan(&plan, digest)?.checkpoint;
                 let key = keygen::open(&key)?;
                 let sign = |network, domain, message: &[u8]| key.sign(network, domain, message);
-                files::write_json(&out, &Approval::sign(&checkpoint, key.public(), sign)?)?;
+                files::Json::APPROVAL.write(&out, &Approval::sign(&checkpoint, key.public(), sign)?)?;
                 output.show(
                     json!({ "digest": digest }),
                     format!("Approved this plan.\n{}", describe(&checkpoint)),

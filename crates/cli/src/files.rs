@@ -3,6 +3,7 @@
 //! One wrong path must not cost a secret key, and a command that fails must not cost its last output. So an output
 //! replaces only a file of its own kind, and only once it is whole.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -11,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tempfile::NamedTempFile;
 
 use crate::owner;
@@ -31,11 +32,44 @@ pub fn open(path: &Path) -> Result<File> {
     owner::on_file(path, || File::open(path)).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// It replaces only an earlier file of JSON.
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let text = serde_json::to_string_pretty(value)? + "\n";
-    let (kind, rest) = text.as_bytes().split_at(text.len().min(JSON.len() - 1));
-    write_bytes(path, kind, rest)
+/// A kind of JSON output, told by a field that no other kind has.
+#[derive(Clone, Copy)]
+pub struct Json(&'static str);
+
+impl Json {
+    pub const APPLICATION: Self = Self("node_key");
+    pub const APPROVAL: Self = Self("signature");
+    pub const FOUNDER: Self = Self("founder");
+    pub const GENESIS: Self = Self("founders");
+    pub const INVITATION: Self = Self("digest");
+    pub const RECEIPT: Self = Self("receipt");
+    pub const REQUEST: Self = Self("says");
+
+    /// It replaces only an earlier file of this kind.
+    pub fn write(self, path: &Path, value: &impl Serialize) -> Result<()> {
+        self.check_replaceable(path)?;
+        let text = serde_json::to_string_pretty(value)? + "\n";
+        let (magic, rest) = text.as_bytes().split_at(text.len().min(JSON.len() - 1));
+        write_bytes(path, magic, rest)
+    }
+
+    /// Reads an option that names such an output, so that a wrong path is refused before the command has done anything.
+    pub fn parser(self) -> impl Fn(&str) -> Result<PathBuf> + Clone {
+        move |text| self.check_replaceable(text.as_ref()).map(|()| text.into())
+    }
+
+    fn check_replaceable(self, path: &Path) -> Result<()> {
+        check_replaceable(path, JSON)?;
+        // That has opened the file, if there is one.
+        let old = read(path).unwrap_or_default();
+        let fields = serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(&old);
+        ensure!(
+            old.is_empty() || fields.is_ok_and(|fields| fields.contains_key(self.0)),
+            "{} holds something else, and is left as it is; name another file, or move that one away",
+            path.display()
+        );
+        Ok(())
+    }
 }
 
 /// Replaces a file whose name the command chose, such as a home's profile.
@@ -48,11 +82,6 @@ pub fn write_bytes(path: &Path, magic: &[u8], content: &[u8]) -> Result<()> {
     let mut draft = Draft::new(path, magic)?;
     draft.write_all(content).with_context(|| format!("cannot write {}", path.display()))?;
     draft.finish()
-}
-
-/// Reads an option that names an output of JSON, so that a wrong path is refused before the command has done anything.
-pub fn parse_json_output(text: &str) -> Result<PathBuf> {
-    check_replaceable(text.as_ref(), JSON).map(|()| text.into())
 }
 
 /// Fails if `path` holds anything but a file that begins with `magic`.

@@ -4,6 +4,7 @@
 //! followed those as root would read, overwrite or load any file for that user. So root acts as the owner, and uses its own
 //! rights only for files that it named itself. What the command makes in the home then belongs to the node's user too.
 
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -26,7 +27,9 @@ pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
     let profile = profile.map(std::path::absolute).transpose()?;
     let folder = profile.as_deref().and_then(Path::parent).map(Path::to_owned);
     for path in [home, folder, profile].into_iter().flatten() {
-        if let Some(found) = path.metadata().ok().filter(|found| found.uid() != 0) {
+        if let Some(found) =
+            anothers_link(&path, MAX_LINKS).or(path.metadata().ok()).filter(|found| found.uid() != 0)
+        {
             let (user, group) = (Uid::from_raw(found.uid()), Gid::from_raw(found.gid()));
             // The real and saved ids stay root's, so the owner cannot trace this process.
             set_thread_groups(&[])
@@ -40,6 +43,21 @@ pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The first link on the way to a file that is not root's. Its owner chose where the path leads, whoever owns what is there.
+fn anothers_link(path: &Path, links: u32) -> Option<Metadata> {
+    let (path, links) = (std::path::absolute(path).ok()?, links.checked_sub(1)?);
+    // A trailing slash would hide a link.
+    let path = PathBuf::from_iter(path.components());
+    Vec::from_iter(path.ancestors()).into_iter().rev().find_map(|step| {
+        let link = step.symlink_metadata().ok().filter(Metadata::is_symlink)?;
+        if link.uid() == 0 {
+            anothers_link(&step.with_file_name(step.read_link().ok()?), links)
+        } else {
+            Some(link)
+        }
+    })
 }
 
 /// Whether root is acting as another user.

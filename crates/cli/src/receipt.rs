@@ -51,7 +51,7 @@ impl Command {
                     .await?;
                 let missing = || format!("no entry for {sender} #{sequence} was found; it may still get one");
                 let receipt = saved.with_context(missing)?.receipt();
-                out.map(|path| files::write_json(&path, &to_json(&receipt))).transpose()?;
+                out.map(|path| files::Json::RECEIPT.write(&path, &to_json(&receipt))).transpose()?;
                 receipt
             }
             Self::Verify { file, offline, network } => {

@@ -44,7 +44,7 @@ pub struct SigningArgs {
     deadline: Option<Time>,
     /// Send nothing, and write the signed request here, for `epochal submit`. With --sequence and either
     /// --network or a trust file, this needs no connection
-    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
+    #[arg(long, value_name = "FILE", value_parser = files::Json::REQUEST.parser())]
     sign_to: Option<PathBuf>,
     /// The id of the network to sign for, which `epochal trust show` prints
     #[arg(long = "network", value_name = "ID", requires_all = ["sign_to", "sequence"])]
@@ -107,7 +107,7 @@ impl SigningArgs {
             }
             (_, None) => self.network.session(async |session| draft.sign_for_later(session).await).await?,
         };
-        files::write_json(path, &request_file(&request))?;
+        files::Json::REQUEST.write(path, &request_file(&request))?;
         let text = format!(
             "Signed: {}\nSend it with `epochal submit {}`",
             output::summary(&request),

@@ -133,7 +133,7 @@ impl AssembleArgs {
             accounts: self.accounts,
         };
         genesis.validate()?;
-        files::write_json(&self.out, &genesis)?;
+        files::Json::GENESIS.write(&self.out, &genesis)?;
         let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv };
         files.summarise(output)?.show(output)?;
         output.remark(format_args!(

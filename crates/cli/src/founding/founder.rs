@@ -54,7 +54,7 @@ pub struct FounderArgs {
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = keygen::parse_client_key)]
     client_key: Option<PublicKey>,
     /// Where to write the public file
-    #[arg(long, value_name = "FILE", value_parser = files::parse_json_output)]
+    #[arg(long, value_name = "FILE", value_parser = files::Json::FOUNDER.parser())]
     out: PathBuf,
     #[command(flatten)]
     config: ConfigArgs,
@@ -72,8 +72,8 @@ impl FounderArgs {
         let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
         let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
-        files::write_json(&self.home.join(OWN_FILE), &file)?;
-        files::write_json(&self.out, &file)?;
+        files::Json::FOUNDER.write(&self.home.join(OWN_FILE), &file)?;
+        files::Json::FOUNDER.write(&self.out, &file)?;
         output.show(file, format!("Hand over {}. It holds no secrets.", self.out.display()))
     }
 }

@@ -108,7 +108,7 @@ impl Folder {
                 owners: 1,
             }],
         };
-        files::write_json(&self.genesis(), &genesis)?;
+        files::Json::GENESIS.write(&self.genesis(), &genesis)?;
 
         let mut profile =
             Profile { client: Some(first_owner), key: Some("client.key".into()), ..Profile::default() };

@@ -286,3 +286,48 @@ fn a_backup_that_may_only_be_read_is_restored() {
     }
     cluster.succeeds("restore --home node-0 --from backup");
 }
+
+#[test]
+fn no_output_of_json_replaces_one_of_another_kind() {
+    let cluster = Cluster::found(&[1000], "");
+    let bank = format!("--name new --address a:1 --operator-key {}", cluster.keygen("other"));
+    let network = "0".repeat(64);
+    let lines = [
+        format!("genesis assemble bank-0.json --name new --governor {} --out", cluster.keygen("third")),
+        format!("genesis founder --home new {bank} --stake 1 --out"),
+        format!("apply --home new {bank} --out"),
+        format!("validator leave --as 0 --key operator-0.key --network {network} --sequence 0 --sign-to"),
+    ];
+    let home = cluster.path().join("new");
+    for (nth, line) in lines.iter().enumerate() {
+        cluster.succeeds(&format!("{line} {nth}.json"));
+        _ = fs::remove_dir_all(&home);
+        let read = || fs::read(cluster.path().join(format!("{nth}.json"))).unwrap();
+        let before = read();
+        for other in lines.iter().filter(|&other| other != line) {
+            let (status, _, said) = run(cluster.path(), &format!("{other} {nth}.json"));
+            assert!(status != 0 && said.contains("holds something else"), "{other} {nth}.json: {said}");
+            assert!(read() == before && !home.exists(), "{other} {nth}.json");
+        }
+    }
+}
+
+/// Whoever owns the folder above a home can put a link in the home's place.
+#[test]
+fn root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_link() {
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let path = |name: &str| cluster.path().join(name);
+    let bank = format!("--name new --address a:1 --operator-key {}", cluster.keygen("other"));
+    cluster.succeeds(&format!("apply --home roots {bank} --out application.json"));
+    let config = fs::read(path("roots/config.toml")).unwrap();
+    symlink(path("roots"), path("node-0/home")).unwrap();
+    lchown(path("node-0/home"), Some(NOBODY), Some(NOBODY)).unwrap();
+    symlink("node-0/home", path("alias")).unwrap();
+    for (nth, home) in ["node-0/home", "node-0/home/", "alias"].iter().enumerate() {
+        run(cluster.path(), &format!("credential thief --out {nth}.token --home {home}"));
+        assert!(
+            fs::read(path("roots/config.toml")).unwrap() == config,
+            "root changed its own home for {home}"
+        );
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -20,6 +20,11 @@ use rand::Rng;
 use crate::home::chain;
 use crate::runtime::clock::Clock;
 use crate::{Config, Error, History, Home, Result};
+
+/// In a home: the folders of public archives that it has published to, one on each line.
+const PUBLISHED: &str = "published-to";
+/// In a public archive's folder, so that it is never empty, as a mount point is.
+const MARKER: &str = "epochal-archive";
 
 /// An archive that could not be opened. Every call fails with the reason.
 #[derive(Debug)]
@@ -103,19 +108,38 @@ impl Home {
     /// loss of any one archive must not keep a node from starting.
     pub fn public_archives(&self, history: &History) -> Vec<PublicArchive> {
         let open = |location: &String| {
-            let opened = self.open_bucket(
-                location,
-                &history.public_s3.get(location).cloned().unwrap_or_default(),
-                true,
-            );
-            let archive = opened.unwrap_or_else(|error| Arc::new(Unopened(format!("{location}: {error}"))));
-            PublicArchive {
-                name: location.clone(),
-                archive,
-                is_published_to: history.publish_to.contains(location),
+            let is_published_to = history.publish_to.contains(location);
+            let s3 = history.public_s3.get(location).cloned().unwrap_or_default();
+            let opened = self.open_bucket(location, &s3, false);
+            if is_published_to
+                && opened.is_ok()
+                && !location.contains("://")
+                && let Err(error) = self.begin_public_folder(location)
+            {
+                tracing::warn!(%error, "cannot begin the public archive {location}");
             }
+            let archive = opened.unwrap_or_else(|error| Arc::new(Unopened(format!("{location}: {error}"))));
+            PublicArchive { name: location.clone(), archive, is_published_to }
         };
         history.public_archives.iter().map(open).collect()
+    }
+
+    /// Makes a public archive's folder, unless this home has published there before. A missing or empty one is then a
+    /// disk that is not mounted.
+    fn begin_public_folder(&self, location: &str) -> io::Result<()> {
+        let (folder, record) = (self.path().join(location), self.path().join(PUBLISHED));
+        let mut record = File::options().read(true).append(true).create(true).open(record)?;
+        if io::read_to_string(&record)?.lines().any(|line| line == location) {
+            return Ok(());
+        }
+        std::fs::create_dir_all(&folder)?;
+        File::create(folder.join(MARKER))?;
+        // The folder must outlast a power loss if the record does.
+        folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        // The first line break ends a line that was cut short.
+        record.write_all(format!("\n{location}\n").as_bytes())?;
+        record.sync_all()?;
+        File::open(self.path())?.sync_all()
     }
 
     fn open_bucket(

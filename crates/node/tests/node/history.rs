@@ -80,3 +80,32 @@ fn a_backup_of_a_running_node_holds_no_key_and_restores_only_into_its_own_empty_
     let verdict = solo.home.verify(genesis(&solo)).unwrap();
     assert_eq!((verdict.problems, verdict.state), (vec![], Some(ledger_head.position)));
 }
+
+#[test]
+fn a_public_archive_whose_disk_is_not_mounted_at_a_start_is_not_made_anew() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, aside) = (root.path().join("public"), root.path().join("aside"));
+    let location = vec![folder.to_str().unwrap().to_owned()];
+    let start = |name: &str, publish_to: &[String]| {
+        std::fs::create_dir_all(root.path().join(name)).unwrap();
+        let history = epochal_node::History {
+            public_archives: location.clone(),
+            publish_to: publish_to.to_vec(),
+            ..Default::default()
+        };
+        epochal_node::Home::at(root.path().join(name)).public_archives(&history).remove(0).archive
+    };
+    let reach =
+        || [start("publisher", &location), start("reader", &[])].map(|it| it.size_of("volume").is_ok());
+    assert_eq!(reach(), [true; 2]);
+    assert_eq!(reach(), [true; 2], "it needs no volume to be found again");
+
+    std::fs::rename(&folder, &aside).unwrap();
+    assert_eq!((reach(), folder.exists()), ([false; 2], false));
+    std::fs::create_dir(&folder).unwrap();
+    assert_eq!(reach(), [false; 2], "an empty mount point");
+
+    let waiting = start("publisher", &location);
+    std::fs::rename(&aside, &folder).unwrap();
+    assert!(waiting.size_of("volume").is_ok());
+}

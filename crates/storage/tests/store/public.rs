@@ -409,3 +409,70 @@ fn an_index_that_points_far_beyond_its_end_stops_no_node() {
         assert!(finds_every_receipt(&mut node));
     }
 }
+
+#[test]
+#[epochal_known_bug::known_bug("Y5")]
+fn a_publisher_replaces_an_index_that_has_rotted() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, options, end) = forgetful(&archives);
+    for archive in &archives {
+        let names = archive.list().unwrap();
+        names
+            .iter()
+            .filter(|name| name.ends_with(".requests"))
+            .for_each(|it| assert!(archive.corrupt(it, 40)));
+    }
+    let mut publisher = Node::open_with(&disk, with_public(&archives, true, options)).unwrap();
+    tend(&mut publisher, end, 400);
+    assert!(finds_every_receipt(&mut publisher));
+}
+
+/// An archive whose every index is large, and is one frame from end to end. It counts what it sends of them.
+#[derive(Debug)]
+struct Bloated(FaultyDisk, AtomicUsize);
+
+impl Bloated {
+    const BYTES: u64 = 32 << 20;
+}
+
+impl Archive for Bloated {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.0.put(name, file)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        if !name.ends_with(".requests") {
+            return self.0.get(name, range);
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        if range.start == 0 {
+            bytes[..32].copy_from_slice(&self.0.get(name, 0..32)?);
+            bytes[24..28].copy_from_slice(&(Self::BYTES as u32 - 32).to_le_bytes());
+        }
+        self.1.fetch_add(bytes.len(), Relaxed);
+        Ok(bytes)
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        Ok(self.0.size_of(name)?.map(|size| if name.ends_with(".requests") { Self::BYTES } else { size }))
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.objects()
+    }
+}
+
+#[test]
+#[epochal_known_bug::known_bug("Y6")]
+fn a_lying_archive_costs_a_search_no_more_than_the_largest_index() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, mut options, end) = forgetful(&archives);
+    let liar = Arc::new(Bloated(archives[0].clone(), AtomicUsize::new(0)));
+    options.public_archives[0].archive = liar.clone();
+    let mut node = Node::open_with(&disk, options).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
+    let mut ids = CHAIN.entries.iter().filter_map(|entry| Some(entry.request()?.0.id()));
+    let oldest = ids.find(|id| !matches!(id.sender, epochal_protocol::Sender::Node(_))).unwrap();
+    assert!(node.receipt(oldest, BLOCKS).is_some());
+    assert!(liar.1.load(Relaxed) <= 256 << 20, "it sent {} MiB", liar.1.load(Relaxed) >> 20);
+}
