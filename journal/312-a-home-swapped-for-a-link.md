@@ -9,4 +9,5 @@
 **Test.** `root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_link`, which checks nothing unless it runs as root.
 
 **Cost.** Root must name a home by its real path, and not by a third user's link. If the home is root's or missing when the command begins, and lies in another user's folder,
-that user can still put a link there while the command runs. The packaged home lies in a folder of root's.
+that user can still put a link there while the command runs. That is Y7, which is open:
+`root_follows_no_link_that_takes_a_homes_place_once_the_command_has_begun` is expected to fail. The packaged home lies in a folder of root's.

@@ -331,3 +331,28 @@ fn root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_l
         );
     }
 }
+
+/// It can be shown only as root, and counts as open otherwise.
+#[test]
+#[epochal_known_bug::known_bug("Y7")]
+fn root_follows_no_link_that_takes_a_homes_place_once_the_command_has_begun() {
+    let cluster = given_away().expect("this is root");
+    let (path, key) = (|name: &str| cluster.path().join(name), cluster.keygen("other"));
+    cluster.succeeds(&format!(
+        "genesis founder --home roots --name a --address a:1 --stake 10 --operator-key {key} --out a.json"
+    ));
+    let made = cluster.json(&format!("genesis assemble a.json --name x --governor {key} --out x.json"));
+    assert!(Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());
+    let mut install = Command::new(env!("CARGO_BIN_EXE_epochal"));
+    install.args(["genesis", "install", "pipe", "a.json", "--home", "node-0/home", "--digest"]);
+    let mut install =
+        install.arg(made["digest"].as_str().unwrap()).current_dir(cluster.path()).spawn().unwrap();
+    // This opens once the command reads the genesis.
+    let mut pipe = fs::File::options().write(true).open(path("pipe")).unwrap();
+    symlink(path("roots"), path("node-0/home")).unwrap();
+    lchown(path("node-0/home"), Some(NOBODY), Some(NOBODY)).unwrap();
+    pipe.write_all(&fs::read(path("x.json")).unwrap()).unwrap();
+    drop(pipe);
+    install.wait().unwrap();
+    assert!(!path("roots/trusted.checkpoint").exists(), "root wrote in a home that another user chose");
+}
