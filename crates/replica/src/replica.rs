@@ -266,7 +266,7 @@ impl Replica {
         // Requests and reads. What is forwarded now can share a packet with the vote above.
         self.answer_roll_call();
         self.attend_roll_call();
-        self.gate_keeper.update(self.gate_inputs());
+        self.keep_gate();
         self.serve_new_calls();
         self.run_mempool();
         self.check_proposal_queue();
@@ -1234,6 +1234,14 @@ impl Replica {
 
     // ---- Reads ----
 
+    fn keep_gate(&mut self) {
+        let (inputs, view) = (self.gate_inputs(), self.safety.view());
+        self.gate_keeper.update(inputs, || self.peers.level_at(&self.cx, view));
+        if self.gate_keeper.poll_inquiry(inputs, &mut self.out) {
+            self.ping(self.peers.connected_seats(&self.cx));
+        }
+    }
+
     fn serve_call(&mut self, call: OpenCall, gate: Gate) {
         let (call_id, readiness) = (call.id, self.readiness());
         let routed = self.reads.route(&self.cx, call, self.mode.executor_mut(), readiness, gate);
@@ -1916,7 +1924,7 @@ impl Replica {
 
     fn on_pong(&mut self, from: PublicKey, number: Option<u64>, status: PeerStatus) {
         if let Some(nonce) = number
-            && let Some(queueing) = self.peers.on_pong(&from, nonce, status.clock, self.cx.now)
+            && let Some(queueing) = self.peers.on_pong(&from, nonce, status, self.cx.now)
         {
             match self.mode.state_sync_mut() {
                 Some(client) => client.delayed(queueing),
@@ -1976,8 +1984,12 @@ impl Replica {
             readiness: self.readiness(),
             position: self.mode.position(),
             committed_at: self.mode.executor().map(ExecutorHandle::committed_at).unwrap_or_default(),
+            log_time: self.mode.executor().map(|executor| executor.head().time).unwrap_or_default(),
             known_position: ordering::committed_position(&self.cx, &self.safety),
             turn: term.saturating_add(self.peer_timeout().saturating_mul(2)),
+            least_turn: Duration::from_millis(self.cx.tuning.term_ms)
+                + 2 * Duration::from_millis(self.cx.tuning.timeout_ms),
+            view: (self.cx.epoch(), self.safety.view()),
         }
     }
 

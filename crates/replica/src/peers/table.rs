@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time};
+use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -68,6 +68,8 @@ struct PeerState {
     latest_round_trips: [Duration; SLOW_PONGS],
     /// How far its clock is behind ours at least, by its latest pong.
     clock_lag: Duration,
+    /// When the last ping that it answered was sent, and where it then said that it was.
+    whereabouts: Option<(Time, Epoch, View)>,
     /// What it last said of its own speed, and whether it said that it cannot vote.
     delay: Duration,
     cannot_vote: bool,
@@ -217,14 +219,39 @@ impl Peers {
     }
 
     /// Measures a [round trip](Self::on_round_trip), if the pong is the first to answer a ping that went to this peer.
-    /// The peer read its `clock` after that ping went out.
-    pub fn on_pong(&mut self, peer: &PublicKey, nonce: u64, clock: Time, now: Time) -> Option<Duration> {
+    /// The peer made its `status` after that ping went out.
+    pub fn on_pong(
+        &mut self,
+        peer: &PublicKey,
+        nonce: u64,
+        status: PeerStatus,
+        now: Time,
+    ) -> Option<Duration> {
         let known = self.known.get_mut(peer)?;
         let open = &mut known.open_pings;
         let OpenPing { sent, .. } = open.remove(open.iter().position(|open| open.nonce == nonce)?)?;
         known.latest_round_trips.rotate_right(1);
-        (known.latest_round_trips[0], known.clock_lag) = (now - sent, sent - clock);
+        (known.latest_round_trips[0], known.clock_lag) = (now - sent, sent - status.clock);
+        known.whereabouts = Some((sent, status.epoch, status.view));
         self.on_round_trip(peer, now - sent)
+    }
+
+    /// The latest time at which a quorum, with this node, was in `view` or before it, by its answers to pings.
+    pub fn level_at(&self, cx: &Context, view: View) -> Time {
+        let level_at = |key: &PublicKey| match self.known.get(key).and_then(|known| known.whereabouts) {
+            _ if *key == cx.me => cx.now,
+            Some((sent, epoch, its)) if (epoch, its) <= (cx.epoch(), view) => sent,
+            _ => Time(0),
+        };
+        let mut seats: Vec<_> =
+            cx.committee.indices().map(|seat| (level_at(&cx.committee[seat].node_key), seat)).collect();
+        seats.sort_unstable();
+        let mut stake = 0;
+        let last = seats.into_iter().rev().find(|&(_, seat)| {
+            stake += cx.committee.weigh([seat]);
+            stake >= cx.committee.quorum()
+        });
+        last.map_or(Time(0), |(time, _)| time)
     }
 
     /// Takes a measured round trip, and returns how much of it was queueing, if there is an earlier one to tell by.
@@ -689,14 +716,15 @@ mod tests {
             nonce
         });
         fixture.advance(millis(30));
+        let status = fixture.peer_status();
         let Fixture { mut peers, cx, .. } = fixture;
-        peers.on_pong(&node(1), cx.now.0, cx.now, cx.now);
-        peers.on_pong(&node(2), nonces[0], cx.now, cx.now);
+        peers.on_pong(&node(1), cx.now.0, status, cx.now);
+        peers.on_pong(&node(2), nonces[0], status, cx.now);
         assert!(!peers.is_measured(&node(1)) && !peers.is_measured(&node(2)));
 
-        peers.on_pong(&node(1), nonces[0], cx.now, cx.now);
+        peers.on_pong(&node(1), nonces[0], status, cx.now);
         assert_eq!(peers.distance(&node(1)), millis(30));
-        let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, cx.now, cx.now + millis(5)));
+        let queueing = nonces.map(|nonce| peers.on_pong(&node(1), nonce, status, cx.now + millis(5)));
         assert_eq!(queueing, [None, Some(millis(5))]);
     }
 

@@ -5,13 +5,17 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{Position, Time};
+use epochal_protocol::{Epoch, Position, Time, View};
 
 use crate::CallError;
+use crate::outbox::Outbox;
 use crate::sync::Readiness;
 
 /// After so many leaders' turns without a commit, the node may be cut off from a network that goes on.
 const SILENT_TURNS: u32 = 5;
+/// A commit that seems older than so many turns has the node ask the validators where they are, and this often.
+const INQUIRY_TURNS: u32 = 2;
+const INQUIRY_PERIOD: Duration = Duration::from_millis(300);
 
 /// Whether answers that can go stale may be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,10 +36,16 @@ pub(crate) struct GateInputs {
     pub position: Position,
     /// When it last did. Even an idle network commits in every turn.
     pub committed_at: Time,
+    /// The log's time at that commit.
+    pub log_time: Time,
     /// How far the log is known to be committed.
     pub known_position: Position,
     /// A leader's turn, with the back-off. Without that, no sequence could be read on a slow network.
     pub turn: Duration,
+    /// The same as it is configured, with no back-off.
+    pub least_turn: Duration,
+    /// Where the node is, which shows how long turns really take.
+    pub view: (Epoch, View),
 }
 
 /// Remembers what the gate must wait for.
@@ -45,6 +55,16 @@ pub(crate) struct GateKeeper {
     floor: Option<Position>,
     /// The commit after which the silence began. Only a later one ends it, however long turns grow meanwhile.
     silent_since: Option<Time>,
+    /// The latest time at which the others are known to have been no further than this node is now. A commit says so only
+    /// of the time that it bears, since it may have lain in a socket or been held back.
+    level_at: Time,
+    /// A turn, as it was when that was last recent. A pause lengthens turns, and must not hide behind that.
+    turn: Duration,
+    /// The present view, when it began, and how long the longest of the last few took.
+    views: Option<((Epoch, View), Time, Duration)>,
+    /// Since when `level_at` has not been recent.
+    lapsed_at: Option<Time>,
+    next_inquiry: Time,
 }
 
 impl Gate {
@@ -63,12 +83,54 @@ impl Gate {
 
 impl GateKeeper {
     /// Follows the inputs. It must be called before reads are served, in every step.
-    pub fn update(&mut self, inputs: GateInputs) {
+    ///
+    /// The log's time is enough while it agrees with our clock. Otherwise `level_by_pings` is asked, which needs no clock
+    /// but ours, so that a wrong clock cannot keep the gate shut.
+    pub fn update(&mut self, inputs: GateInputs, level_by_pings: impl FnOnce() -> Time) {
         self.silent_since = self.is_silent(inputs).then_some(inputs.committed_at);
+        let turn = self.real_turn(inputs);
+        if self.turn.is_zero() {
+            self.turn = turn;
+        }
+        self.level_at = self.level_at.max(inputs.committed_at.min(inputs.log_time));
+        if self.needs_pings(inputs) {
+            self.level_at = self.level_at.max(level_by_pings());
+        }
+        if self.has_lapsed(inputs) && self.level_at < *self.lapsed_at.get_or_insert(inputs.now) {
+            self.floor = None;
+            return;
+        }
+        (self.turn, self.lapsed_at) = (turn, None);
         self.floor = match self.objection(inputs) {
             Some(_) => None,
             None => self.floor.or(Some(inputs.known_position)),
         };
+    }
+
+    /// The back-off counts only as far as views really take longer. If they do not, it is this node that is slow.
+    fn real_turn(&mut self, inputs: GateInputs) -> Duration {
+        let (view, entered, longest) = self.views.get_or_insert((inputs.view, inputs.now, Duration::ZERO));
+        *longest = (*longest).max(inputs.now - *entered);
+        if *view != inputs.view {
+            (*view, *entered, *longest) = (inputs.view, inputs.now, *longest * 3 / 4);
+        }
+        inputs.turn.min(inputs.least_turn.max(*longest))
+    }
+
+    /// Whether to ping the validators now.
+    pub fn poll_inquiry(&mut self, inputs: GateInputs, out: &mut Outbox) -> bool {
+        self.needs_pings(inputs) && out.poll_every(INQUIRY_PERIOD, &mut self.next_inquiry)
+    }
+
+    fn needs_pings(&self, inputs: GateInputs) -> bool {
+        let seems_old = inputs.committed_at - self.level_at > self.turn.saturating_mul(INQUIRY_TURNS);
+        inputs.readiness == Readiness::Readable
+            && !self.is_silent(inputs)
+            && (seems_old || self.has_lapsed(inputs))
+    }
+
+    fn has_lapsed(&self, inputs: GateInputs) -> bool {
+        inputs.now - self.level_at > self.turn.saturating_mul(SILENT_TURNS)
     }
 
     pub fn gate(&self, inputs: GateInputs) -> Gate {
@@ -82,7 +144,9 @@ impl GateKeeper {
         match inputs.readiness {
             Readiness::Asking => Some(CallError::NoQuorum),
             Readiness::CatchingUp | Readiness::Writable => Some(CallError::CatchingUp),
-            Readiness::Readable => self.is_silent(inputs).then_some(CallError::NoQuorum),
+            Readiness::Readable => {
+                (self.is_silent(inputs) || self.has_lapsed(inputs)).then_some(CallError::NoQuorum)
+            }
         }
     }
 
@@ -102,12 +166,15 @@ mod tests {
         readiness: Readiness::Readable,
         position: Position(7),
         committed_at: Time(0),
+        log_time: Time(0),
         known_position: Position(7),
         turn: TURN,
+        least_turn: TURN,
+        view: (Epoch(1), View(1)),
     };
 
     fn step(keeper: &mut GateKeeper, inputs: GateInputs) -> Gate {
-        keeper.update(inputs);
+        keeper.update(inputs, || inputs.now);
         keeper.gate(inputs)
     }
 
@@ -123,6 +190,18 @@ mod tests {
         assert_eq!(step(keeper, at(9, 12)), Gate::Open { floor: Position(9) });
         assert!(!step(keeper, GateInputs { readiness: Readiness::Writable, ..at(9, 12) }).is_open());
         assert_eq!(step(keeper, at(20, 20)), Gate::Open { floor: Position(20) });
+    }
+
+    #[test]
+    fn a_commit_that_seems_old_opens_it_only_with_fresh_word_from_a_quorum() {
+        let keeper = &mut GateKeeper::default();
+        assert!(step(keeper, CAUGHT_UP).is_open());
+        let (now, log_time) = (Time(0) + 60 * TURN, Time(0) + TURN);
+        let resumed = GateInputs { now, committed_at: now, log_time, turn: 60 * TURN, ..CAUGHT_UP };
+        for (pinged_at, is_open) in [(Time(0), false), (Time(0) + 50 * TURN, false), (now, true)] {
+            keeper.update(resumed, || pinged_at);
+            assert_eq!(keeper.gate(resumed).is_open(), is_open);
+        }
     }
 
     #[test]
