@@ -1935,6 +1935,7 @@ impl Replica {
     }
 
     /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.
+    /// In a stall the other validators are sent our last commit, since no later block will tell them of it.
     fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.peers.on_status(&peer, status, self.cx.now);
         self.participation.set_whole(peer, status.is_whole && self.peers.is_connected(&peer));
@@ -1942,6 +1943,12 @@ impl Replica {
             self.participation.remove_rival(&peer);
             if status.view < self.safety.view() && self.peers.take_hint(&peer, self.cx.now) {
                 self.out.send(peer, Message::Certificate(self.safety.view_certificate().clone()));
+            } else if let Some(qc) = self.safety.commit_qc()
+                && self.cx.committee.seat_of(&peer).is_some()
+                && self.is_stalled()
+                && self.peers.take_hint(&peer, self.cx.now)
+            {
+                self.out.send(peer, Message::certificate(qc));
             }
             return;
         }

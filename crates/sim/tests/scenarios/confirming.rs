@@ -119,6 +119,29 @@ fn a_confirmed_transfer_outlives_a_power_loss_of_all_and_the_only_holder_of_its_
     never_denied_once_restarted(&mut world, 1..SEATS, payment)
 }
 
+/// The runbook for a disaster waits until the survivors show one position. A timeout carries only the high QC, so nothing
+/// else tells them of a commit that was made by confirmation.
+#[test]
+fn survivors_without_a_quorum_learn_of_a_commit_that_only_one_of_them_knew() -> Verdict {
+    let mut world = running(Plan { load: None, ..confirming() })?;
+    wait_for_a_fresh_term_of_m0(&mut world)?;
+    let before = world.history.position();
+    world.lose_messages(Box::new(move |_, _, message| match message {
+        Message::Certificate(ViewCertificate::Qc(qc)) => qc.vote_data.is_confirmation(),
+        other => would_commit_past(before, other),
+    }));
+    let payment = world.pay(Some(0));
+    wait(&mut world, "the transfer is saved", |world| world.saved(payment).is_some())?;
+    (4..SEATS).for_each(|id| world.crash(id, Crash::Kill));
+    world.run_for(seconds(5))?;
+
+    world.lose_messages(Box::new(|_, _, _| false));
+    let head = world.history.position();
+    wait(&mut world, "the survivors show one position", |world| {
+        (0..4).all(|id| world.status(id).is_some_and(|status| status.position == head))
+    })
+}
+
 /// A confirmation syncs the signing record and not the log, so the record can know of commits that the log has
 /// lost. If all took that for being far behind, they would wait for entries that none of them has.
 #[test]
