@@ -88,26 +88,39 @@ fn sums_at_the_edge_of_64_bits_and_unknown_accounts_are_judged_as_the_ledger_jud
     assert_eq!(column(&folder.join("out/transfers.csv"), 9), ["overflow", "unknown_account", "settled"]);
 }
 
-#[test]
-fn a_change_that_never_took_effect_is_reported_and_the_others_are_not() {
+/// Runs these events, and checks which changes are reported as unmet, and how many joined and left at the first close.
+fn assert_changes(rows: &str, unmet: &[(&str, u32)], joined_and_left: (u32, u32)) {
     let folder = tempfile::tempdir().unwrap();
-    // Validator 5 is dead at the roll call, and the last two rows come after the only close.
-    let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,join,5,1\n0,kill,5,\n0,leave,3,\n\
-                0,stake,2,900\n10000,close-epoch,,\n16000,leave,3,\n16000,stake,1,5\n";
     write_events(folder.path(), rows);
     let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
     let output = lab(folder.path(), &flags).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr).into_owned();
     let summary = summary_of(output);
 
-    let unmet = summary["unmet_changes"].as_array().unwrap().iter();
-    let unmet: Vec<_> = unmet.map(|change| json!([change["action"], change["validator"]])).collect();
-    assert_eq!(unmet, [json!(["join", 5]), json!(["stake", 1])], "{said}");
-    assert!(said.contains("Verdict: no promise broken, but 2 of the changes"), "{said}");
-    assert_eq!(
-        (&summary["handovers"][0]["joined"], &summary["handovers"][0]["left"]),
-        (&json!(1), &json!(1))
-    );
+    let reported = summary["unmet_changes"].as_array().unwrap().iter();
+    let reported: Vec<_> = reported.map(|change| json!([change["action"], change["validator"]])).collect();
+    assert_eq!(json!(reported), json!(unmet), "{said}");
+    let verdict = format!("Verdict: no promise broken, but {} of the changes", unmet.len());
+    assert!(said.contains(&verdict), "{said}");
+    let handover = &summary["handovers"][0];
+    assert_eq!(json!([handover["joined"], handover["left"]]), json!(joined_and_left), "{said}");
+}
+
+#[test]
+fn a_change_that_never_took_effect_is_reported_and_the_others_are_not() {
+    // Validator 5 is dead at the second roll call, and the last two rows come after it.
+    let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,leave,3,\n0,stake,2,900\n\
+                10000,close-epoch,,\n16000,join,5,1\n16000,kill,5,\n26000,close-epoch,,\n\
+                32000,leave,3,\n32000,stake,1,5\n";
+    assert_changes(rows, &[("join", 5), ("stake", 1)], (1, 1));
+}
+
+#[test]
+fn a_leave_and_a_cut_that_wait_for_an_absent_newcomer_are_reported() {
+    // Validator 5 is dead at the roll call, and the last two rows come after the only close.
+    let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,join,5,1\n0,kill,5,\n0,leave,3,\n\
+                0,stake,2,900\n10000,close-epoch,,\n16000,leave,3,\n16000,stake,1,5\n";
+    assert_changes(rows, &[("join", 5), ("leave", 3), ("stake", 2), ("leave", 3), ("stake", 1)], (1, 0));
 }
 
 #[test]
