@@ -159,6 +159,175 @@ a transfer's. The files and types that they name may have moved.
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 
+## Bugs and their fixes
+
+One entry for each bug: how it showed, its cause, the fix, the test and the cost. Those from 230 on were found by attacking the earlier fixes.
+What remains of some is among [the known issues](../README.md#known-issues).
+
+| | Entry | Since then |
+|---|---|---|
+| 117 | [D1: replacing disks one at a time erased saved entries](117-replacing-disks.md) | |
+| 118 | [D3: nodes vouched for pruned history that they could not read](118-vouching-without-the-archive.md) | |
+| 119 | [D2: a shorter copy of a segment overwrote the archive's good one](119-overwritten-objects.md) | |
+| 120 | [J3: leavers' stolen keys got them switched off too soon](120-evicted-leavers.md) | |
+| 121 | [I6: twelve output options overwrote a secret key](121-outputs-overwrote-keys.md) | |
+| 122 | [B10: a backup that had lost files restored as if whole](122-incomplete-backups.md) | |
+| 123 | [M8: claims to hold the history outlived a disaster](123-claims-after-a-disaster.md) | |
+| 124 | [B2: two faulty public archives destroyed entries, however many were listed](124-named-archives.md) | |
+| 125 | [M7: a disaster dropped a transfer that a witness's log held](125-a-witness-without-a-state.md) | |
+| 126 | [D12: after a disaster just past a handover, no plan could be made](126-a-disaster-just-past-a-handover.md) | |
+| 127 | [M13: a hidden QC outlived its blocks as disks were replaced](127-hidden-qc.md) | |
+| 128 | [I11: an archive whose disk was not mounted was made anew](128-missing-archive-folder.md) | |
+| 129 | [I10: an archive that was `data/` by another name deleted the history](129-archive-is-data.md) | |
+| 130 | [B25: rot in old segments was never noticed](130-scrubbing.md) | |
+| 131 | [D9: nodes could not fill each other's gaps](131-gaps-in-turn.md) | |
+| 132 | [B12: no node found a receipt once its entry was left to the public archives](132-receipts-in-public-archives.md) | |
+| 133 | [E10: a failed export destroyed the last one](133-a-failed-export.md) | |
+| 134 | [I9: steps that were "safe to repeat" were not](134-steps-that-are-repeated.md) | |
+| 135 | [I8: `data/` could not be a volume of its own](135-data-on-its-own-volume.md) | |
+| 136 | [B15: a read-only backup could not be restored](136-a-read-only-backup.md) | |
+| 137 | [J1: no stake leaves while stake is missing, and newcomers are summoned](137-no-stake-leaves-while-stake-is-missing.md) | |
+| 138 | [J2: retired keys evict nobody](138-retired-keys-evict-nobody.md) | |
+| 139 | [C4: a validator that is restored from a snapshot is slashed, or forks the log](139-c4-a-restored-machine.md) | A known issue |
+| 140 | [C3: retired keys stopped the sitting newcomers, and the runbook erased their keys](140-retired-keys-stop-newcomers.md) | |
+| 141 | [J6: a validator followed a rival to the checkpoint that it had signed](141-a-rival-to-its-own-checkpoint.md) | |
+| 142 | [I1: `trust renew` succeeded, and the node ignored the digest](142-a-digest-was-ignored.md) | |
+| 143 | [F3: one read of a node's memory gave every voting key that it had erased](143-erased-keys-in-memory.md) | |
+| 144 | [I4: anyone could sign for a key of zeros](144-keys-of-small-order.md) | |
+| 145 | [I12: whoever assembled the genesis could take a bank's opening balances](145-the-assembler-swaps-a-client.md) | |
+| 146 | [J5: a seat moves to a new node key only with its answer](146-a-seat-moves-with-its-answer.md) | |
+| 147 | [B6: one member could veto every admission](147-proofs-of-possession.md) | |
+| 148 | [I3: one wrong digit in a key locked a bank out for good](148-a-mistyped-key.md) | |
+| 149 | [B7: keys that retired long ago stopped a client or an observer that had kept up](149-long-retired-keys-stop-a-client.md) | |
+| 150 | [I7: a backup forged with retired keys carried a node past its expired trust](150-a-forged-backup.md) | |
+| 151 | [J4: after an outage of the trusting period, a live quorum could not resume](151-a-long-outage-never-ends.md) | |
+| 152 | [A6: a node that lost its disk fell back to an anchor that had expired](152-an-anchor-that-never-moved.md) | |
+| 153 | [A10: a node that lost `keys/` while it lacked an old checkpoint refused to start](153-lost-keys-after-a-sync.md) | |
+| 154 | [D5: one flipped bit in `trusted.checkpoint` poisoned the home, or erased the voting key](154-a-flipped-bit-in-the-anchor.md) | |
+| 155 | [M11: a node that is too old goes on serving](155-an-outdated-node-serves-on.md) | |
+| 156 | [F8: the seeds that `join` adds expire](156-the-seeds-of-join-expire.md) | |
+| 157 | [M15: a removed member is shut out](157-a-removed-member-is-shut-out.md) | |
+| 158 | [B16: a longer unbonding period waits for those who had asked to leave](158-longer-unbonding-waits-for-leavers.md) | |
+| 159 | [D11: a truncated signing record was taken for the one before it](159-a-truncated-record.md) | |
+| 160 | [E1: the Java SDK signed a stranger's counter-transfer](160-accept-signs-no-foreign-terms.md) | |
+| 161 | [M5: an exchange paid 94 francs for a hold of one cent](161-accept-names-both-legs.md) | |
+| 162 | [G1: an idempotency key paid twice when run again with other options](162-one-place-for-the-outbox.md) | |
+| 163 | [M4: a payment was made after it had been called off](163-a-void-calls-a-payment-off.md) | |
+| 164 | [G2: the exit status said the opposite of what the ledger did](164-only-the-receipt-decides.md) | |
+| 165 | [G5: retired keys were believed though most endpoints knew better](165-a-poll-waits-for-most.md) | |
+| 166 | [E3: a payment settled after its deadline](166-deadlines-that-hold.md) | |
+| 167 | [E4: a proved closing balance was false](167-a-statement-knows-its-span.md) | |
+| 168 | [G7: the command read from before a position that it had shown](168-the-position-is-merged.md) | |
+| 169 | [A4: after a start, statements, feeds and lists are old or empty](169-a4-one-read-gate.md) | |
+| 170 | [B8: a node that restarts as an epoch ends denies saved transfers](170-b8-a-restart-as-the-epoch-ends.md) | |
+| 171 | [A5: a node that has not caught up says that a closed epoch has not closed](171-a5-not-closed.md) | |
+| 172 | [G9: two containers kept two payments in one file](172-a-file-for-each-request.md) | |
+| 173 | [B9: a node that is cut off denies saved transfers for as long as that lasts](173-b9-a-node-that-is-cut-off.md) | |
+| 174 | [G11: one endpoint hid a payment from a feed, and denied every statement](174-ask-the-other-endpoints.md) | A known issue |
+| 175 | [G13: a running client undid a renewal or a conflict, and `--digest` was ignored](175-a-shared-trust-file.md) | |
+| 176 | [M9: an idempotency key paid twice after a kill and a power loss](176-sync-before-a-resend.md) | |
+| 177 | [E9: reads that report no epoch or position](177-e9-epoch-and-position.md) | |
+| 178 | [A11: a list of accounts is not that of the position that it reports](178-a11-a-list-and-its-position.md) | |
+| 179 | [D6: a node keeps and serves a genesis with a peer's false signatures](179-d6-a-signed-genesis.md) | |
+| 180 | [M17: made-up signers were named as a proof](180-name-the-proof-that-was-checked.md) | |
+| 181 | [E11: an index that has lost one file gives empty statements](181-e11-a-lost-keyspace.md) | |
+| 182 | [C1: under a third of the stake censored everyone, by keeping one voter short of blocks](182-kept-short-of-blocks.md) | |
+| 183 | [H2: a validator that was down while its peers were replaced refused the new committee](183-a-sleeper-refuses-the-new-committee.md) | |
+| 184 | [C2: one small message in each term starved a distant member](184-overdue-lists.md) | |
+| 185 | [C5: a validator whose link turned slow never had a request placed](185-a-link-that-turns-slow.md) | |
+| 186 | [C6: a healthy but slow network halted for good](186-timeouts-without-limit.md) | A known issue |
+| 187 | [C8: a member could still be starved through each leader's term](187-starvation-through-a-term.md) | |
+| 188 | [D4: late but truthful servers keep a state sync from ever ending](188-d4-dawdling-servers.md) | |
+| 189 | [L1: one lookup reads the index of every segment](189-l1-one-lookup.md) | |
+| 190 | [C7: small messages from admitted peers took over the ordering thread](190-shares-of-the-ordering-thread.md) | |
+| 191 | [H4: a replay is judged by its entries, and not by its bytes](191-h4-a-replay-of-batches.md) | |
+| 192 | [H3: after one large commit, a node serves its log 32 entries at a time](192-h3-one-large-commit.md) | |
+| 193 | [D7: a sync hangs on a commit that only a dead server knew](193-d7-a-commit-that-one-server-knew.md) | |
+| 194 | [M12: a wholly new committee in state sync shut out the only holders of the state](194-a-new-committee-with-no-state.md) | |
+| 195 | [C9: one slow clock stopped a bare quorum](195-a-slow-clock-in-a-bare-quorum.md) | |
+| 196 | [D10: one block can have more effects than any message holds](196-d10-oversized-effects.md) | |
+| 197 | [M16: a key that started alike kept a client's requests out](197-names-hold-the-whole-key.md) | |
+| 198 | [L4: fetching the old checkpoints costs the square of their number](198-l4-old-checkpoints.md) | |
+| 199 | [K20: a crowd of observers holds a transfer for longer than the limit](199-a-crowd-on-eight-cores.md) | A known issue |
+| 200 | [F2: a stranger ran a validator out of file descriptors](200-sockets-count-until-closed.md) | |
+| 201 | [F1: a stranger's 22 MiB made a node hold 1.8 GB](201-one-refusal-for-a-stranger.md) | |
+| 202 | [F7: a node aborted when it could not write a log line](202-a-log-that-cannot-stop-a-node.md) | |
+| 203 | [M6: the node's user could take any file when root ran a command](203-from-the-nodes-user-to-root.md) | |
+| 204 | [B4: one bank could use another's token everywhere](204-a-token-for-each-endpoint.md) | |
+| 205 | [B3: the blocks of failed views filled memory without limit](205-the-blocks-of-failed-views.md) | A known issue |
+| 206 | [F4: one token held 45 times the memory that it was charged](206-unread-bytes-are-copied-and-charged.md) | |
+| 207 | [M10: rotating observers grew a validator by 10 MiB a minute](207-answers-by-member.md) | |
+| 208 | [F5: a node whose disk hung said that it was ready, and grew without bound](208-a-disk-that-hangs.md) | |
+| 209 | [D8: one unreadable sector stopped a node again and again](209-an-unreadable-sector-is-damage.md) | |
+| 210 | [F6: one token kept all others from receipts and the log](210-a-reader-for-each-credential.md) | |
+| 211 | [F10: a stream outlived the revocation of its token](211-a-stream-ends-with-its-own-token.md) | |
+| 212 | [F9: 64 idle connections shut the admin port](212-the-admin-port-evicts.md) | |
+| 213 | [F11: two seconds of a wrong clock left a node broken, and ready](213-a-clock-that-was-set-back.md) | |
+| 214 | [L2: a leader's padded blocks could never be read again once they were pruned](214-entries-of-padded-blocks.md) | |
+| 215 | [E5: a statement, the status or a page of checkpoints outgrew a credential's memory](215-answers-that-fit.md) | |
+| 216 | [G3: one endpoint exhausted a client's memory](216-what-an-endpoint-can-allocate.md) | |
+| 217 | [G4: one HTTP header stopped a Python client for good](217-hostile-headers.md) | |
+| 218 | [G6: one false sequence hint left a payment in doubt for ever](218-a-far-hint-needs-a-receipt.md) | |
+| 219 | [G10: Python and Java never got past silent endpoints](219-past-silent-endpoints.md) | |
+| 220 | [E6: a mistyped mark, or a forged position, stopped every later read](220-a-position-that-can-be-ruled-out.md) | |
+| 221 | [G8: after about 1,500 epochs no client could start from a digest](221-search-from-the-newest.md) | |
+| 222 | [G15: calls ran for minutes past their deadline](222-answers-that-end.md) | |
+| 223 | [F13: a statement went unanswered for over five seconds](223-one-deadline-for-a-page.md) | |
+| 224 | [F12: SIGTERM took 90 s while an archive was silent](224-stopping-without-the-archive.md) | |
+| 230 | [Q1: a validator whose votes reached nobody could read as voting](230-a-vote-that-never-left.md) | |
+| 231 | [Q2: a node went on vouching after it had lost a checkpoint](231-a-lost-checkpoint.md) | |
+| 232 | [Q3: a false index in a public archive stopped every node that searched it](232-an-index-that-overflows.md) | |
+| 233 | [Q4: a node was whole while its archive refused the bytes of its objects](233-objects-that-cannot-be-read.md) | |
+| 234 | [Q5: a leaver's node repeated a release that had been taken back](234-a-stale-release.md) | |
+| 235 | [Q6: one member could let every evicted or removed member connect again](235-recalling-the-expelled.md) | |
+| 236 | [Q7: an archive that was itself the mount point was filled again on the wrong disk](236-an-empty-mount-point.md) | |
+| 237 | [Q8: a node stayed whole while an upload to its archive hung](237-an-upload-that-hangs.md) | |
+| 238 | [Q9: lost checkpoints could not be waived](238-waived-checkpoints.md) | |
+| 240 | [R1: the node's user could still read root's files, the operator key among them](240-what-root-names-and-what-the-owner-names.md) | |
+| 241 | [R2: a recovery gave up a close that a survivor held, or kept its rival](241-a-signed-close-decides-its-blocks.md) | |
+| 242 | [R3: the assembler of a genesis could set rules that no bank was shown](242-the-summary-shows-every-rule.md) | |
+| 250 | [S1: a newcomer is kept too far behind to answer a summons](250-a-newcomer-is-kept-far-behind.md) | A known issue |
+| 251 | [S2: a Byzantine join is taken while an honest one is kept out](251-a-join-is-taken-while-another-is-missing.md) | A known issue |
+| 252 | [S3: a validator that lacked some history could not replace its node key](252-a-node-key-is-replaced-in-place.md) | |
+| 253 | [S4: commits stop if a third of the stake replaces its node keys in place at once](253-a-third-replaces-node-keys-at-once.md) | A known issue |
+| 254 | [S5: the checker called three right closes wrong](254-the-checker-named-right-closes.md) | |
+| 260 | [T1: a validator that missed a close follows a rival that comes first](260-a-rival-that-comes-first.md) | A known issue |
+| 261 | [O1: `trust renew --home` aborted on a node that has an archive](261-a-renewal-with-an-archive.md) | |
+| 262 | [T3: strangers made a validator doubt the checkpoint that it had signed](262-strangers-and-a-signed-checkpoint.md) | |
+| 263 | [T4: one forged checkpoint erased a voting key](263-one-message-erased-a-key.md) | |
+| 264 | [T5: strangers put one another out before any could answer](264-no-time-to-answer.md) | |
+| 265 | [T6: a backup led a validator away from the checkpoint that it had signed](265-a-backup-and-a-signed-checkpoint.md) | |
+| 266 | [T7: a digest in a profile is not held against the trust file](266-a-digest-beside-a-trust-file.md) | A known issue |
+| 270 | [U1: a validator that a leader leaves out hears of no commit until that turn ends](270-u1-a-validator-that-is-left-out.md) | |
+| 271 | [U2: a restarted validator never recovers while epochs are short](271-u2-a-wait-that-every-epoch-renews.md) | |
+| 272 | [U3: an old commit opens the read gate](272-u3-an-old-commit-opens-the-gate.md) | |
+| 280 | [V1: a feed skipped a payment while the honest endpoint was down](280-a-feed-waits-for-a-majority.md) | |
+| 281 | [V2: two of the Python examples paid twice when two ran at once](281-two-runs-of-an-example.md) | |
+| 282 | [V3: a command that was given a digest read from before a receipt](282-a-digest-keeps-the-position.md) | |
+| 283 | [V4: a rerun that could not find its profile called a settled payment failed](283-a-key-without-its-profile.md) | |
+| 284 | [V5: small false hints added up to a sequence beyond the window](284-small-lies-add-up.md) | A known issue |
+| 285 | [V6: a Python outbox paid again if it could not look at a stored request](285-an-unreadable-request.md) | |
+| 286 | [V7: a forged receipt was verified while the only node had not caught up](286-a-receipt-judged-by-a-node-behind.md) | |
+| 290 | [W1: a validator that could not vote hid a slow one, and stopped the log](290-a-seat-that-cannot-vote.md) | |
+| 291 | [C9: Byzantine validators could hide a slow clock](291-a-slow-clock-that-is-hidden.md) | |
+| 292 | [C5: a node whose links had turned slow placed eight requests a second](292-a-distance-that-follows-the-link.md) | |
+| 293 | [W2: many small Byzantine seats still keep a needed validator short of blocks](293-kept-behind-by-many-seats.md) | A known issue |
+| 300 | [X1: an unreadable end of the log passed for a torn tail](300-an-unreadable-end-of-the-log.md) | |
+| 301 | [X2: an unreadable sector was archived as wrong bytes](301-no-wrong-bytes-in-an-archive.md) | |
+| 302 | [X3: an outage of the disk deleted short files of the history](302-short-files-in-an-outage.md) | |
+| 303 | [X4: one IPv6 host could keep everyone from every port](303-floods-from-one-network.md) | |
+| 304 | [X5: withdrawn calls piled up on the admin port](304-withdrawn-calls.md) | |
+| 305 | [X6: a bank could have another's token sent in the clear](305-a-token-in-the-clear.md) | |
+| 306 | [X7: short responses that were not read were charged to nobody](306-unread-short-responses.md) | |
+| 307 | [X8: a caller that read nothing could leave streams behind without end](307-calls-from-a-caller-that-reads-nothing.md) | |
+| 308 | [X9: a node with a silent archive exited when its clock was set back](308-a-silent-archive-and-a-clock-set-back.md) | |
+| 310 | [Y1: a public archive's folder was made anew while its disk was not mounted](310-a-public-folder-made-anew.md) | |
+| 311 | [Y2: one output of JSON replaced another, the genesis included](311-json-of-another-kind.md) | |
+| 312 | [Y3: root kept its rights in a home that another user had swapped for a link](312-a-home-swapped-for-a-link.md) | A known issue |
+| 313 | [Y4: after a waiver, a liar that answered first planted false signatures](313-a-liar-that-answers-first.md) | |
+| 314 | [Y5 and Y6: a public archive's request index can rot unnoticed, or make a search dear](314-indexes-that-rot-or-lie.md) | A known issue |
+| 320 | [O2: survivors without a quorum stayed at different positions](320-survivors-that-never-agree.md) | |
+
 ## Where the replaced designs are
 
 Each of these commits made the change that its entry describes, so its parent holds the design that lost. An option that was built and
