@@ -163,6 +163,8 @@ fn a_node_whose_clock_was_wrong_for_a_moment_recovers() {
     fs::write(folder.join("fault"), "").unwrap();
     let log = || fs::read_to_string(folder.join("node-3.log")).unwrap();
     until("the credential expires", || log().contains("a credential has expired"));
+    // The replica must read the wrong clock too, which it does at least once a second.
+    std::thread::sleep(Duration::from_secs(2));
     fs::remove_file(folder.join("fault")).unwrap();
 
     until("it serves again", || works("balance 0"));
