@@ -58,6 +58,9 @@ pub(crate) struct GateKeeper {
     /// The latest time at which the others are known to have been no further than this node is now. A commit says so only
     /// of the time that it bears, since it may have lain in a socket or been held back.
     level_at: Time,
+    /// A time that pings vouch for, and how far the log was then known to be committed. They vouch for the node's view,
+    /// which may be far ahead of its ledger, so the time counts only once the ledger has got there.
+    awaited: Option<(Time, Position)>,
     /// A turn, as it was when that was last recent. A pause lengthens turns, and must not hide behind that.
     turn: Duration,
     /// The present view, when it began, and how long the longest of the last few took.
@@ -93,8 +96,11 @@ impl GateKeeper {
             self.turn = turn;
         }
         self.level_at = self.level_at.max(inputs.committed_at.min(inputs.log_time));
-        if self.needs_pings(inputs) {
-            self.level_at = self.level_at.max(level_by_pings());
+        self.count_awaited(inputs);
+        if self.awaited.is_none() && self.needs_pings(inputs) {
+            self.awaited =
+                Some((level_by_pings(), inputs.known_position)).filter(|&(at, _)| at > self.level_at);
+            self.count_awaited(inputs);
         }
         if self.has_lapsed(inputs) && self.level_at < *self.lapsed_at.get_or_insert(inputs.now) {
             self.floor = None;
@@ -105,6 +111,12 @@ impl GateKeeper {
             Some(_) => None,
             None => self.floor.or(Some(inputs.known_position)),
         };
+    }
+
+    fn count_awaited(&mut self, inputs: GateInputs) {
+        if let Some((at, _)) = self.awaited.take_if(|(_, goal)| inputs.position >= *goal) {
+            self.level_at = self.level_at.max(at);
+        }
     }
 
     /// The back-off counts only as far as views really take longer. If they do not, it is this node that is slow.
@@ -201,6 +213,33 @@ mod tests {
         for (pinged_at, is_open) in [(Time(0), false), (Time(0) + 50 * TURN, false), (now, true)] {
             keeper.update(resumed, || pinged_at);
             assert_eq!(keeper.gate(resumed).is_open(), is_open);
+        }
+    }
+
+    /// A step in which the ledger commits something that seems old, while the node follows the others' views.
+    fn seeming_old(turns: u32, position: u64, known: u64) -> GateInputs {
+        let (now, position, known_position) = (Time(0) + turns * TURN, Position(position), Position(known));
+        GateInputs { now, committed_at: now, position, known_position, ..CAUGHT_UP }
+    }
+
+    #[test]
+    fn pings_do_not_keep_it_open_for_a_ledger_that_lags() {
+        let keeper = &mut GateKeeper::default();
+        assert!(step(keeper, CAUGHT_UP).is_open());
+        for turns in 1..=10 {
+            assert_eq!(step(keeper, seeming_old(turns, 7, 9)).is_open(), turns <= SILENT_TURNS);
+        }
+        assert!(!step(keeper, seeming_old(11, 9, 20)).is_open(), "that is where the others were long ago");
+        assert_eq!(step(keeper, seeming_old(12, 20, 20)), Gate::Open { floor: Position(20) });
+    }
+
+    #[test]
+    fn they_do_for_one_that_is_always_just_behind_a_busy_log() {
+        let keeper = &mut GateKeeper::default();
+        assert!(step(keeper, CAUGHT_UP).is_open());
+        for turns in 1..100 {
+            let position = 7 + u64::from(turns);
+            assert!(step(keeper, seeming_old(turns, position, position + 1)).is_open());
         }
     }
 
