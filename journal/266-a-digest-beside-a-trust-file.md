@@ -1,13 +1,16 @@
-# 266. T7: a digest in a profile is not held against the trust file (open)
+# 266. T7: a digest in a profile was not held against the trust file
 
-**How it shows.** A client's trust file has followed a rival history. Its operator puts the true checkpoint's digest in the profile, or gives it to the Python or Java
-client in code, and leaves the file in place. The client starts from the file without a word, and believes the rival for as long as it hears only from the forgers.
+**How it showed.** A client's trust file had followed a rival history. Its operator put the true checkpoint's digest in the profile, or gave it to the Python or Java
+client in code, and left the file in place. The client started from the file without a word, and believed the rival for as long as it heard only from the forgers.
 
-**Cause.** Such a digest is read only while there is no trust file. Only `--digest` on the command line is held against one ([175](175-a-shared-trust-file.md)).
+**Cause.** Such a digest was read only while there was no trust file. Only `--digest` on the command line was held against one ([175](175-a-shared-trust-file.md)).
+The file drops a checkpoint once a later one is beyond doubt, so it could not tell the digest that it began from, which is given at every start, from a new one.
 
-**What a fix needs.** The file drops a checkpoint once a later one is beyond doubt, so it cannot tell the digest that it began from, which is given at every start, from a new one.
-Fetching the chain between them at every start would cost more with each epoch, and a client could not start while its endpoints are down. The file should record
-the digests that it has been held against. That is a change to its layout in three languages, and has not been made.
-Until then, `epochal trust renew DIGEST`, or moving the file aside, makes the digest count.
+**Fix.** The file lists the digests that it has started from, taken or replaced. A listed one changes nothing, so it renews nothing. A new one is pinned and listed if the
+file holds its checkpoint, and is otherwise refused, with the advice to run `trust renew`. No node is asked. The command does this for `receipt verify --offline` too.
+The Rust SDK has no call that takes both a digest and a file, so it gains `trust_file::load_with`.
 
-**Test.** Python's `test_a_digest_in_the_profile_is_held_against_the_trust_file` is expected to fail.
+**Test.** `a_digest_in_the_profile_is_held_against_the_trust_file` for the command, `a_digest_is_held_against_the_trust_file` for the Rust SDK, `test_shared_trust.py` and `SharedTrustTest`.
+
+**Cost.** The file has a new layout, with 32 bytes for each digest. A true digest is refused too if the file does not hold its checkpoint, because that is later than
+the file's latest or earlier than its pinned one. A digest that a renewal has replaced stays without effect, so going back to it takes another renewal.

@@ -48,9 +48,9 @@ pub struct NetworkArgs {
 #[serde(default, deny_unknown_fields)]
 pub struct Profile {
     pub endpoints: Vec<String>,
-    /// Where trust starts, while there is no trust file.
+    /// Where trust starts. A trust file must list it, or hold its checkpoint.
     pub digest: Option<Hash>,
-    /// Whether that digest was given for this command, and so holds against the trust file too.
+    /// Whether that digest was given for this command, and so is fetched if the trust file does not hold it.
     #[serde(skip)]
     pub is_digest_given: bool,
     pub trust_file: Option<PathBuf>,

@@ -119,6 +119,8 @@ impl SigningArgs {
     fn known_network(&self) -> Result<Option<NetworkId>> {
         match self.network_id {
             Some(id) => Ok(Some(id)),
+            // A session holds it against the trust file, and can fetch its checkpoint.
+            None if self.network.digest.is_some() => Ok(None),
             None => Ok(saved_light_client(&self.network.profile()?)?
                 .map(|light_client| light_client.latest().network)),
         }

@@ -40,12 +40,20 @@ impl NetworkArgs {
 impl Session {
     pub async fn open(profile: Profile, timeout: Duration) -> Result<Self> {
         let (endpoints, options) = (profile.endpoints()?, profile.options()?);
-        let network = match saved_light_client(&profile)? {
+        let network = match load_trust(&profile, profile.digest.filter(|_| !profile.is_digest_given))? {
             Some(saved) => match profile.digest.filter(|_| profile.is_digest_given) {
                 Some(digest) => obey(digest, saved, &endpoints, &options, timeout).await?,
                 None => Network::new(saved),
             },
-            None => Network::discover_with(profile.digest.context(NO_TRUST)?, &endpoints, &options).await?,
+            None => {
+                let digest = profile.digest.context(NO_TRUST)?;
+                let network = Network::discover_with(digest, &endpoints, &options).await?;
+                // The file must list the digest before a later checkpoint is pinned. A failure shows at the next save.
+                if let Some(path) = &profile.trust_file {
+                    let _ = trust_file::merge(&network.light_client(), path);
+                }
+                network
+            }
         };
         let beside = profile.trust_file.as_ref().or(profile.unused_trust_file.as_ref());
         let session = Self {
@@ -214,8 +222,16 @@ pub const NO_TRUST: &str = "nothing is trusted yet; get the digest of a recent c
                             trust, and give it as --digest or to `epochal trust renew`";
 const EXPIRED: &str = "trust has expired; renew it with `epochal trust renew DIGEST`";
 
+/// What the trust file holds, if there is one. It fails unless the file can take the profile's digest.
 pub fn saved_light_client(profile: &Profile) -> Result<Option<LightClient>> {
+    load_trust(profile, profile.digest)
+}
+
+fn load_trust(profile: &Profile, digest: Option<Hash>) -> Result<Option<LightClient>> {
+    let load = |path| match digest {
+        Some(digest) => trust_file::load_with(digest, path),
+        None => trust_file::load(path),
+    };
     let path = profile.trust_file.as_deref().filter(|path| path.exists());
-    path.map(|path| trust_file::load(path).with_context(|| format!("cannot use {}", path.display())))
-        .transpose()
+    path.map(|path| load(path).with_context(|| format!("cannot use {}", path.display()))).transpose()
 }

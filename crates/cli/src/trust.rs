@@ -14,7 +14,7 @@ use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::seen::SeenFile;
-use crate::session::{Session, saved_light_client};
+use crate::session::Session;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -72,7 +72,7 @@ impl Command {
                     .clone()
                     .context("say where to keep it, with --trust-file or --profile")?;
                 files::check_replaceable(&path, b"epochal trust ")?;
-                let old = saved_light_client(&profile).ok().flatten();
+                let old = trust_file::load(&path).ok();
                 let light_client =
                     fetch(recent, None, profile.endpoints()?, profile.options()?, network.timeout)
                         .await?
@@ -82,7 +82,7 @@ impl Command {
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
                 // This comes first, since a rerun after a crash needs the old trust to judge by.
                 SeenFile::beside(&path, light_client.latest().network).renew(old.as_ref(), &light_client)?;
-                trust_file::save(&light_client, &path)
+                trust_file::save_replacing(profile.digest, &light_client, &path)
                     .with_context(|| format!("cannot write {}", path.display()))?;
                 light_client
             }

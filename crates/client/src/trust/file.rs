@@ -1,12 +1,16 @@
 //! Trust on disk, so that a restart forgets neither the checkpoints that were heard nor a conflict.
 //!
 //! Several processes may share a file. Each [merges](merge) what it has learned, and only a renewal [replaces](save) it.
+//!
+//! The file drops old checkpoints, so it also lists the digests that it has started from or taken. That is how
+//! [`load_with`] tells a digest that is given at every start from a new one.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
-use epochal_protocol::{LightClient, TrustError, codec};
+use epochal_protocol::{Hash, LightClient, TrustError, codec};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{FlockOperation, fcntl_lock};
 
@@ -16,36 +20,75 @@ const MAGIC: &[u8] = b"epochal trust 1\n";
 
 /// Replaces the file in one step, whatever it holds. That is for trust which starts afresh from a digest.
 pub fn save(light_client: &LightClient, path: &Path) -> io::Result<()> {
+    save_replacing(None, light_client, path)
+}
+
+/// Like [`save`]. The trust takes the place of this digest, as it does of all that the file lists, so [`load_with`] accepts it.
+pub fn save_replacing(digest: Option<Hash>, light_client: &LightClient, path: &Path) -> io::Result<()> {
     let _lock = lock(path)?;
-    write(light_client, path)
+    let mut digests = read(path).map(|(_, digests)| digests).unwrap_or_default();
+    digests.extend(digest.into_iter().chain([light_client.pinned().digest()]));
+    write(light_client, &digests, path)
 }
 
 /// Adds what the light client has learned to the file, and returns the result. What the file rules out is not added, so
 /// this undoes neither a renewal nor a conflict that another process has saved.
 pub fn merge(light_client: &LightClient, path: &Path) -> io::Result<LightClient> {
     let _lock = lock(path)?;
-    let mut merged = match load(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        saved => Some(saved?),
+    let (mut merged, mut digests) = match read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => (None, BTreeSet::new()),
+        saved => saved.map(|(saved, digests)| (Some(saved), digests))?,
     };
     let before = merged.as_ref().map(LightClient::save);
     merged.take_if(|saved| {
         saved.latest().epoch() < light_client.pinned().epoch()
             && matches!(saved.check(now()), Err(TrustError::Expired { .. }))
     });
-    let mut merged = merged.unwrap_or_else(|| light_client.clone());
+    let mut merged = merged.unwrap_or_else(|| {
+        digests.insert(light_client.pinned().digest());
+        light_client.clone()
+    });
     merged.merge(light_client, now());
     if before != Some(merged.save()) {
-        write(&merged, path)?;
+        write(&merged, &digests, path)?;
     }
     Ok(merged)
 }
 
 /// Verifies every signature again. Expiry and a conflict show when the trust is used.
 pub fn load(path: &Path) -> io::Result<LightClient> {
+    Ok(read(path)?.0)
+}
+
+/// Like [`load`], for a program that is also given a digest. One that the file lists changes nothing. A new one is pinned
+/// and listed if the file holds its checkpoint, and is otherwise refused, with [`io::ErrorKind::InvalidInput`].
+pub fn load_with(digest: Hash, path: &Path) -> io::Result<LightClient> {
+    let (saved, digests) = read(path)?;
+    if digests.contains(&digest) {
+        return Ok(saved);
+    }
+    let _lock = lock(path)?;
+    let (mut saved, mut digests) = read(path)?;
+    if digests.insert(digest) {
+        let heard = saved.heard().iter().map(|certified| &certified.checkpoint);
+        let Some(given) = heard.chain([saved.pinned()]).find(|held| held.digest() == digest) else {
+            let advice = format!(
+                "the trust file holds no checkpoint with the digest {digest}, and may follow another history; \
+                 start from that digest with `epochal trust renew {digest}`, or move the file aside"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, advice));
+        };
+        saved.pin(given.epoch());
+        write(&saved, &digests, path)?;
+    }
+    Ok(saved)
+}
+
+fn read(path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
     let bytes = std::fs::read(path)?;
     let bytes = bytes.strip_prefix(MAGIC).ok_or_else(|| io::Error::other("it is not a trust file"))?;
-    LightClient::load(codec::decode(bytes).map_err(io::Error::other)?).map_err(io::Error::other)
+    let (saved, digests): (_, Vec<Hash>) = codec::decode(bytes).map_err(io::Error::other)?;
+    Ok((LightClient::load(saved).map_err(io::Error::other)?, digests.into_iter().collect()))
 }
 
 /// The lock is on a file of its own, since the trust file is replaced by a rename. It is a POSIX record lock, the one kind
@@ -58,10 +101,10 @@ fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
     Ok((file, turn))
 }
 
-fn write(light_client: &LightClient, path: &Path) -> io::Result<()> {
+fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(&[MAGIC, &codec::encode(&light_client.save())].concat())?;
+    file.write_all(&[MAGIC, &codec::encode(&(light_client.save(), digests))].concat())?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(folder)?.sync_all()

@@ -118,6 +118,27 @@ fn forked(rival_epochs: usize) -> Scene {
 }
 
 #[tokio::test]
+async fn a_digest_is_held_against_the_trust_file() {
+    let (scene, folder) = (forked(2), tempfile::tempdir().unwrap());
+    let (path, truth) = (folder.path().join("trust"), scene.history().checkpoints);
+    let digest = |epoch: usize| truth[epoch].checkpoint.digest();
+    let pinned_with = |epoch| trust_file::load_with(digest(epoch), &path).map(|it| it.pinned().digest());
+    let client = Client::new(scene.network.clone(), scene.endpoints(0)[..1].to_vec(), Options::default());
+    client.refresh(DEADLINE).await.unwrap();
+    trust_file::merge(&scene.network.light_client(), &path).unwrap();
+    assert_eq!(pinned_with(1).unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
+
+    let mut renewed = LightClient::new(truth[1].checkpoint.clone()).unwrap();
+    trust_file::save(&renewed, &path).unwrap();
+    renewed.update(truth[2].clone(), epochal_client::now()).unwrap();
+    trust_file::merge(&renewed, &path).unwrap();
+    assert_eq!(pinned_with(0).unwrap(), digest(1));
+    for epoch in [2, 1, 0] {
+        assert_eq!(pinned_with(epoch).unwrap(), digest(2));
+    }
+}
+
+#[tokio::test]
 async fn a_fork_stops_the_client_with_evidence_that_outlives_a_restart() {
     for rival_epochs in [1, 2, 5] {
         let scene = forked(rival_epochs);

@@ -551,9 +551,9 @@ class AsyncClient:
 async def _first_light_client(
     profile: Profile, endpoints: Sequence[Endpoint], deadline: float
 ) -> LightClient:
-    if profile.trust_file and profile.trust_file.exists():
-        return LightClient.load(profile.trust_file)
     digest = bytes.fromhex(profile.digest or "")
+    if profile.trust_file and profile.trust_file.exists():
+        return LightClient.load(profile.trust_file, digest or None)
     require(len(digest) == 32, "there is no trust file, so the profile needs the digest of a checkpoint")
     return await RetryLoop(endpoints, 0, functools.partial(_find, digest)).run(deadline)
 

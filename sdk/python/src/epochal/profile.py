@@ -12,7 +12,7 @@ class Profile:
     endpoints: Sequence[str]
     """Validators' client APIs, as `https://host:port`. The first is preferred."""
     digest: str | None = None
-    """Where trust starts while there is no trust file: a checkpoint's digest, from a source you trust."""
+    """A checkpoint's digest, from a source you trust. Trust starts there, and a trust file must agree."""
     trust_file: Path | None = None
     """Where trust is kept, so that a restart forgets neither a later checkpoint nor a conflict."""
     token: str | None = field(default=None, repr=False)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .certificates import CertifiedCheckpoint, Checkpoint, Committee, LedgerHead, Qc
-from .codec import U64, decode, encode, require
+from .codec import U64, Hash, decode, encode, require
 from .domains import hash_as
 from .errors import EpochalError, Invalid, Malformed
 from .proofs import CommitProof, Receipt
@@ -70,6 +70,7 @@ class _Saved:
     pinned: Checkpoint
     renewed_at: U64
     heard: tuple[_Heard, ...]
+    digests: tuple[Hash, ...]
 
     @classmethod
     def read(cls, path: Path) -> "_Saved":
@@ -107,6 +108,8 @@ class LightClient:
     def __init__(self, pinned: Checkpoint) -> None:
         self.pinned = pinned
         self._renewed_at = 0
+        # Those that it has started from or taken, which outlast their checkpoints.
+        self._digests = {pinned.digest}
         self._heard: list[_Heard] = []
         self._committee = Committee(pinned)
         self._conflict: tuple[CertifiedCheckpoint, CertifiedCheckpoint] | None = None
@@ -214,8 +217,10 @@ class LightClient:
         return head
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replaces whatever the file holds, in one step. It keeps a conflict, and `epochal` can read it."""
+        """Replaces the trust in the file, in one step. It keeps a conflict, and `epochal` can read it."""
         with self._lock, _locked(Path(path)):
+            with contextlib.suppress(FileNotFoundError, Invalid, Malformed):
+                self._digests.update(_Saved.read(Path(path)).digests)
             self._saved().write(Path(path))
 
     def merge(self, path: str | os.PathLike[str]) -> None:
@@ -228,14 +233,37 @@ class LightClient:
             self._saved().write(path)
 
     @classmethod
-    def load(cls, path: str | os.PathLike[str]) -> "LightClient":
-        """Verifies every signature again. Expiry and a conflict show when the light client is used."""
-        return cls._restore(_Saved.read(Path(path)))
+    def load(cls, path: str | os.PathLike[str], digest: bytes | None = None) -> "LightClient":
+        """Verifies every signature again. Expiry and a conflict show when the light client is used.
+
+        A digest that is new to the file is pinned if the file holds its checkpoint, and otherwise refused.
+        """
+        path = Path(path)
+        saved = _Saved.read(path)
+        if digest is None or digest in saved.digests:
+            return cls._restore(saved)
+        with _locked(path):
+            light_client = cls._restore(_Saved.read(path))
+            if digest not in light_client._digests:
+                light_client._obey(digest)
+                light_client._saved().write(path)
+            return light_client
+
+    def _obey(self, digest: bytes) -> None:
+        held = [self.pinned, *(heard.certified.checkpoint for heard in self._heard)]
+        given = next((checkpoint for checkpoint in held if checkpoint.digest == digest), None)
+        if given is None:
+            raise TrustError(
+                f"the trust file holds no checkpoint with the digest {digest.hex()}, and may follow another "
+                "history; start from that digest with `epochal trust renew`, or move the file aside"
+            )
+        self._pin(given.epoch)
+        self._digests.add(digest)
 
     @classmethod
     def _restore(cls, saved: _Saved) -> "LightClient":
         light_client = cls(saved.pinned)
-        light_client._renewed_at = saved.renewed_at
+        light_client._renewed_at, light_client._digests = saved.renewed_at, set(saved.digests)
         with contextlib.suppress(Conflict):
             for heard in saved.heard:
                 light_client._take(heard.certified, heard.at)
@@ -243,11 +271,12 @@ class LightClient:
 
     def _saved(self) -> _Saved:
         rival = [_Heard(0, self._conflict[1])] if self._conflict else []
-        return _Saved(self.pinned, self._renewed_at, (*self._heard, *rival))
+        return _Saved(self.pinned, self._renewed_at, (*self._heard, *rival), tuple(sorted(self._digests)))
 
     def _take_in(self, saved: _Saved) -> None:
         theirs = [heard.certified.checkpoint for heard in saved.heard]
         if self._held(saved.pinned.epoch) == saved.pinned or self.pinned in theirs:
+            self._digests.update(saved.digests)
             self._pin(saved.pinned.epoch)
             if self.pinned == saved.pinned:
                 self._renewed_at = max(self._renewed_at, saved.renewed_at)
@@ -261,11 +290,13 @@ class LightClient:
             renewed.check()
         except Expired:
             if renewed.latest.epoch < self.pinned.epoch:
+                self._digests.update(saved.digests)
                 return
         except Conflict:
             pass
         self.pinned, self._renewed_at, self._heard = renewed.pinned, renewed._renewed_at, renewed._heard
         self._committee, self._conflict, self._verified = renewed._committee, renewed._conflict, set()
+        self._digests = renewed._digests
 
     def _held(self, epoch: int) -> Checkpoint | None:
         nth = epoch - self.pinned.epoch

@@ -40,7 +40,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets the trust anchor, which counts until there is a trust file: a checkpoint's digest, in hexadecimal. */
+    /** Sets the trust anchor, which a trust file must agree with: a checkpoint's digest, in hexadecimal. */
     public ClientBuilder digest(String hex) {
         digest = Bytes.fromHex(hex);
         require(digest.size() == 32, "a digest is 64 hexadecimal digits");
@@ -71,7 +71,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Loads the trust file, or else fetches the checkpoint that has the digest. */
+    /** Loads the trust file and holds the digest against it, or else fetches the checkpoint that has the digest. */
     public Client connect() throws IOException {
         require(!addresses.isEmpty(), "a client needs endpoints");
         var endpoints = new ArrayList<Endpoint>();
@@ -93,7 +93,7 @@ public final class ClientBuilder {
 
     private LightClient lightClient(List<Endpoint> endpoints) throws IOException {
         if (trustFile != null && !Files.notExists(trustFile)) {
-            return LightClient.fromBytes(Files.readAllBytes(trustFile), InstantSource.system());
+            return TrustFiles.load(trustFile, digest);
         }
         require(digest != null, "there is no trust file, so a client needs the digest of a checkpoint");
         Checkpoint pinned = new Reads(endpoints, timeout, () -> {}).ask(0, endpoint -> endpoint.find(digest));

@@ -2,6 +2,7 @@ package epochal.transport;
 
 import epochal.MalformedException;
 import epochal.VerificationException;
+import epochal.codec.Bytes;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,18 +10,42 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
 
 /** Keeps a light client in a file that other processes may share. */
 public final class TrustFiles {
     private TrustFiles() {}
+
+    /** Reads the file, and has it {@linkplain LightClient#obey obey} the digest, unless that is null. */
+    public static synchronized LightClient load(Path file, Bytes digest) throws IOException {
+        LightClient lightClient = read(file);
+        if (digest == null || !lightClient.obey(digest)) {
+            return lightClient;
+        }
+        try (var channel = openLock(file)) {
+            channel.lock();
+            lightClient = read(file);
+            lightClient.obey(digest);
+            DurableFiles.replace(file, lightClient.toBytes());
+            return lightClient;
+        }
+    }
+
+    private static LightClient read(Path file) throws IOException {
+        return LightClient.fromBytes(Files.readAllBytes(file), InstantSource.system());
+    }
+
+    private static FileChannel openLock(Path file) throws IOException {
+        Path lock = file.resolveSibling(file.getFileName() + ".lock");
+        return FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
 
     /**
      * Takes in what the file holds and then replaces it, so that neither a renewal nor a conflict is undone. The file's
      * lock belongs to the whole process, so threads take turns first.
      */
     public static synchronized void merge(LightClient lightClient, Path file) throws IOException {
-        Path lock = file.resolveSibling(file.getFileName() + ".lock");
-        try (var channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (var channel = openLock(file)) {
             channel.lock();
             try {
                 lightClient.merge(Files.readAllBytes(file));

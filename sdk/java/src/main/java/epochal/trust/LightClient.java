@@ -6,12 +6,14 @@ import static epochal.VerificationException.verifyThat;
 import epochal.VerificationException;
 import epochal.VerificationException.Reason;
 import epochal.codec.Borsh;
+import epochal.codec.Bytes;
 import epochal.codec.Fixed;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -32,7 +34,8 @@ public final class LightClient {
         }
     }
 
-    private record TrustFile(@Fixed(16) String magic, Checkpoint pinned, Instant renewedAt, List<Heard> heard) {
+    private record TrustFile(
+            @Fixed(16) String magic, Checkpoint pinned, Instant renewedAt, List<Heard> heard, List<Bytes> digests) {
         static TrustFile decode(byte[] bytes) {
             TrustFile file = Borsh.decode(TrustFile.class, bytes);
             require(file.magic.equals(MAGIC), "it is not a trust file");
@@ -43,6 +46,8 @@ public final class LightClient {
     private Checkpoint pinned;
     private Instant renewedAt = Instant.EPOCH;
     private final List<Heard> heard = new ArrayList<>();
+    // Those that it has started from or taken, which outlast their checkpoints.
+    private final Set<Bytes> digests = new LinkedHashSet<>();
     // A block's receipts and balances share a certificate, so most need no pairing.
     private final Set<CommitProof.Qc> verified = new HashSet<>();
     private final InstantSource clock;
@@ -54,6 +59,7 @@ public final class LightClient {
         this.pinned = pinned;
         this.clock = clock;
         this.committee = new Committee(pinned);
+        digests.add(pinned.digest());
     }
 
     /** Reads a trust file and verifies its signatures again. Expiry and a conflict show when it is used. */
@@ -61,6 +67,8 @@ public final class LightClient {
         TrustFile file = TrustFile.decode(bytes);
         var client = new LightClient(file.pinned, clock);
         client.renewedAt = file.renewedAt;
+        client.digests.clear();
+        client.digests.addAll(file.digests);
         try {
             file.heard.forEach(each -> client.take(each.certified, each.at));
         } catch (VerificationException e) {
@@ -75,7 +83,27 @@ public final class LightClient {
     public synchronized byte[] toBytes() {
         Stream<Heard> last = Stream.ofNullable(rival).map(certified -> new Heard(Instant.EPOCH, certified));
         List<Heard> all = Stream.concat(heard.stream(), last).toList();
-        return Borsh.encode(new TrustFile(MAGIC, pinned, renewedAt, all));
+        return Borsh.encode(new TrustFile(MAGIC, pinned, renewedAt, all, List.copyOf(digests)));
+    }
+
+    /**
+     * Takes a digest that came from outside, and returns whether it was new. A new one is pinned if its checkpoint is
+     * held, and is otherwise refused.
+     */
+    public synchronized boolean obey(Bytes digest) {
+        if (digests.contains(digest)) {
+            return false;
+        }
+        for (int nth = 0; nth <= heard.size(); nth++) {
+            if (held(pinned.epoch() + nth).digest().equals(digest)) {
+                pin(nth);
+                return digests.add(digest);
+            }
+        }
+        throw new VerificationException(
+                Reason.OVERRULED,
+                "the trust file holds no checkpoint with the digest " + digest + ", and may follow another history;"
+                        + " start from that digest with `epochal trust renew`, or move the file aside");
     }
 
     /** Takes in what others have saved to a shared trust file: later checkpoints, a conflict or a renewal. */
@@ -83,6 +111,7 @@ public final class LightClient {
         TrustFile file = TrustFile.decode(bytes);
         if (file.pinned.equals(held(file.pinned.epoch()))
                 || file.heard.stream().anyMatch(each -> each.checkpoint().equals(pinned))) {
+            digests.addAll(file.digests);
             pin(file.pinned.epoch() - pinned.epoch());
             if (pinned.equals(file.pinned)) {
                 renewedAt = later(renewedAt, file.renewedAt);
@@ -99,8 +128,11 @@ public final class LightClient {
         if (renewed.rival == null
                 && renewed.hasExpired(clock.instant())
                 && renewed.latest().epoch() < pinned.epoch()) {
+            digests.addAll(file.digests);
             return;
         }
+        digests.clear();
+        digests.addAll(file.digests);
         pinned = renewed.pinned;
         renewedAt = renewed.renewedAt;
         committee = renewed.committee;
