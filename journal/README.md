@@ -297,10 +297,11 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 263 | [T4: one forged checkpoint erased a voting key](263-one-message-erased-a-key.md) | |
 | 264 | [T5: strangers put one another out before any could answer](264-no-time-to-answer.md) | |
 | 265 | [T6: a backup led a validator away from the checkpoint that it had signed](265-a-backup-and-a-signed-checkpoint.md) | |
-| 266 | [T7: a digest in a profile is not held against the trust file](266-a-digest-beside-a-trust-file.md) | A known issue |
+| 266 | [T7: a digest in a profile was not held against the trust file](266-a-digest-beside-a-trust-file.md) | |
 | 270 | [U1: a validator that a leader leaves out hears of no commit until that turn ends](270-u1-a-validator-that-is-left-out.md) | |
 | 271 | [U2: a restarted validator never recovers while epochs are short](271-u2-a-wait-that-every-epoch-renews.md) | |
 | 272 | [U3: an old commit opens the read gate](272-u3-an-old-commit-opens-the-gate.md) | |
+| 273 | [U4: pings keep the read gate open for a ledger that lags](273-pings-for-a-ledger-that-lags.md) | |
 | 280 | [V1: a feed skipped a payment while the honest endpoint was down](280-a-feed-waits-for-a-majority.md) | |
 | 281 | [V2: two of the Python examples paid twice when two ran at once](281-two-runs-of-an-example.md) | |
 | 282 | [V3: a command that was given a digest read from before a receipt](282-a-digest-keeps-the-position.md) | |
