@@ -14,6 +14,6 @@ fetch 32 MiB before their next turn, and no honest view ever succeeded.
 - [Timeouts grow without limit](186-timeouts-without-limit.md). With the bound on a view, that is what makes progress certain. The other two make it quick.
 
 **Tests.** In `kept_behind.rs` the transfer now takes 7 s. A second scenario has the attackers ask for each block in turn, as the victim does. The voter, the proposer and the fetcher each have a unit test, and a quarter of the seeds withhold blocks from chosen nodes.
-With 125 Byzantine seats of 128 the attack [still works for over a minute](293-kept-behind-by-many-seats.md).
+With 125 Byzantine seats of 128 the attack still worked. [Journal 293](293-kept-behind-by-many-seats.md) replaces the heaviest weight, and says what remains.
 
 **Cost.** A term ends after 30 MiB, which a long one reaches at about 200,000 single transfers a second. No format changed.

@@ -416,7 +416,14 @@ impl Replica {
             Message::Report { nonce, certificates, .. } => self.on_report(from, nonce, certificates)?,
 
             Message::FetchBlocks { newest, count, .. } => {
-                self.block_server.ask(flow(), from, BlockRequest::Blocks { newest, count });
+                self.block_server.ask_for_blocks(
+                    &self.cx,
+                    self.safety.high_qc(),
+                    flow(),
+                    from,
+                    newest,
+                    count,
+                );
             }
             Message::FetchCheckpoints { from: first, limit } => self.on_fetch_checkpoints(from, first, limit),
             Message::FetchEntries { from: first, through, under } => {

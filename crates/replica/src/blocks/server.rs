@@ -3,16 +3,18 @@
 //! When links are congested everyone asks at once, and answering them all would congest ours until no vote got out.
 //! Each node key has at most one request of each kind waiting.
 //!
-//! A quorum may need the vote of a validator with little stake, and so wait for the blocks that it lacks. Each seat's first
-//! request for a block therefore has the weight of the heaviest seat. Byzantine seats can ask for the same blocks, but
-//! they too have that weight only once for each.
+//! A quorum may need the vote of a validator with little stake, and so wait for the blocks that it lacks. More weight would not
+//! help it: it has one request waiting, so it gets one reply in a round, and every Byzantine seat can make a round a reply longer.
+//! A seat's first request for a block is therefore also served out of turn, unless its vote shows that it holds the block.
+//! Such replies take at most half of a busy server, and give no member more than the heaviest seat could have had in turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 
 use epochal_consensus::{BlockTree, Safety};
 use epochal_flow::{FairQueue, RateLimiter};
-use epochal_protocol::{BlockRef, PublicKey, Time};
+use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+use epochal_protocol::{BlockRef, PublicKey, Qc, Time};
 
 use super::pending::PendingBlocks;
 use crate::context::Context;
@@ -23,6 +25,8 @@ use crate::{Message, limits};
 const QUANTUM_BYTES: u32 = 64 << 10;
 /// What each message of a reply is charged beside its length, since even a small one takes time.
 const OVERHEAD_BYTES: usize = 4 << 10;
+/// The payloads in the largest reply.
+const REPLY_BYTES: usize = limits::PAGE_BYTES + MAX_PAYLOAD_BYTES;
 
 /// What a peer asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,14 +83,36 @@ fn held_blocks(tree: &BlockTree, pending: &PendingBlocks, newest: BlockRef, coun
     blocks
 }
 
+/// Whether a peer signed the high QC, at or above this block. A voter holds all that leads to its vote.
+fn has_voted_for(cx: &Context, high_qc: &Qc, peer: &PublicKey, block: BlockRef) -> bool {
+    block.height <= high_qc.vote_data.block.height
+        && high_qc.quorum.signers().any(|seat| cx.committee[seat].node_key == *peer)
+}
+
+/// What one seat has been sent.
+#[derive(Debug, Default)]
+struct Served {
+    /// The latest blocks, newest first.
+    blocks: VecDeque<BlockRef>,
+    /// The bytes out of turn in this period and the last, and the most that those may add up to.
+    out_of_turn: [usize; 2],
+    allowance: usize,
+}
+
 /// The requests that wait, and the rate at which they are answered.
 #[derive(Debug)]
 pub(crate) struct BlockServer {
     waiting: FairQueue<FlowKey, (PublicKey, BlockRequest)>,
     limiter: RateLimiter,
-    /// The latest blocks that each seat has been sent, newest first, and the weight of its request for any other.
-    sent: BTreeMap<PublicKey, VecDeque<BlockRef>>,
-    heaviest: u32,
+    seats: BTreeMap<PublicKey, Served>,
+    /// The seats that wait for blocks, and those of them that have done so since before this period. It ends when each of those
+    /// members has been answered. Any of its keys counts, or a seat could hide behind its observers and prolong the period for ever.
+    asking: BTreeMap<PublicKey, FlowKey>,
+    asking_earlier: BTreeMap<PublicKey, FlowKey>,
+    /// The seats whose waiting request may be served out of turn, oldest first.
+    urgent: VecDeque<(FlowKey, PublicKey)>,
+    /// The bytes to be served in turn before any more are served out of turn.
+    owed_in_turn: usize,
 }
 
 impl Default for BlockServer {
@@ -94,8 +120,11 @@ impl Default for BlockServer {
         Self {
             waiting: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::WAITING_PEER_REQUESTS),
             limiter: RateLimiter::new(limits::SERVED_BLOCKS_MIB_PER_SECOND),
-            sent: BTreeMap::new(),
-            heaviest: 0,
+            seats: BTreeMap::new(),
+            asking: BTreeMap::new(),
+            asking_earlier: BTreeMap::new(),
+            urgent: VecDeque::new(),
+            owed_in_turn: 0,
         }
     }
 }
@@ -103,25 +132,46 @@ impl Default for BlockServer {
 impl BlockServer {
     /// Takes the node keys of the committee, each with its member's flow.
     pub fn set_seats(&mut self, seats: impl Iterator<Item = (PublicKey, Flow)>) {
-        let mut earlier = std::mem::take(&mut self.sent);
-        self.heaviest = 0;
-        for (key, flow) in seats {
-            self.sent.insert(key, earlier.remove(&key).unwrap_or_default());
-            self.heaviest = self.heaviest.max(flow.weight);
+        let weights = Vec::from_iter(seats.map(|(key, flow)| (key, flow.weight.max(1) as usize)));
+        let heaviest = weights.iter().map(|&(_, weight)| weight).max().unwrap_or(1);
+        let lightest = weights.iter().map(|&(_, weight)| weight).min().unwrap_or(1);
+        let mut earlier = std::mem::take(&mut self.seats);
+        for (key, weight) in weights {
+            // How much more the heaviest seat can be sent in turn, while the lightest pays for one reply.
+            let allowance = REPLY_BYTES * (heaviest - weight) / lightest;
+            self.seats.insert(key, Served { allowance, ..earlier.remove(&key).unwrap_or_default() });
         }
     }
 
-    /// Queues a request, in place of the peer's earlier one of the same kind.
-    pub fn ask(&mut self, mut flow: Flow, peer: PublicKey, request: BlockRequest) {
-        if let BlockRequest::Blocks { newest, .. } = request
-            && self.sent.get(&peer).is_some_and(|sent| !sent.contains(&newest))
-        {
-            flow.weight = self.heaviest;
+    /// Like [`Self::ask`], for `count` blocks. A seat that may lack the newest can be served out of turn.
+    pub fn ask_for_blocks(
+        &mut self,
+        cx: &Context,
+        high_qc: &Qc,
+        flow: Flow,
+        peer: PublicKey,
+        newest: BlockRef,
+        count: u64,
+    ) {
+        if let Some(served) = self.seats.get(&peer) {
+            self.asking.insert(peer, flow.key);
+            if served.blocks.contains(&newest) || has_voted_for(cx, high_qc, &peer, newest) {
+                self.urgent.retain(|(_, seat)| *seat != peer);
+            } else if !self.urgent.contains(&(flow.key, peer)) {
+                self.urgent.push_back((flow.key, peer));
+            }
         }
+        self.ask(flow, peer, BlockRequest::Blocks { newest, count });
+    }
+
+    /// Queues a request, in place of the peer's earlier one of the same kind.
+    pub fn ask(&mut self, flow: Flow, peer: PublicKey, request: BlockRequest) {
         let kind = discriminant(&request);
         self.waiting
             .remove(flow.key, |(requester, earlier)| *requester == peer && discriminant(earlier) == kind);
-        self.waiting.push(flow, (peer, request), 1);
+        for (dropped, request) in self.waiting.push(flow, (peer, request), 1) {
+            self.on_left_queue(None, dropped, request);
+        }
     }
 
     /// Answers as many requests as the rate allows, each with the messages that `reply` makes for it.
@@ -132,22 +182,64 @@ impl BlockServer {
     ) -> Vec<(PublicKey, Message)> {
         let mut sends = Vec::new();
         while now >= self.limiter.ready_at()
-            && let Some((flow, (peer, request))) = self.waiting.pop()
+            && let Some((turn, (peer, request))) = self.pop()
         {
             let messages = reply(request);
             let bytes = OVERHEAD_BYTES * messages.len().max(1) + borsh::object_length(&messages).unwrap_or(0);
-            if let (BlockRequest::Blocks { newest, .. }, Some(Message::Block(_))) =
-                (request, messages.first())
-                && let Some(sent) = self.sent.get_mut(&peer).filter(|sent| !sent.contains(&newest))
-            {
-                sent.push_front(newest);
-                sent.truncate(limits::FETCH_BLOCKS as usize);
+            if let Some(served) = self.seats.get_mut(&peer) {
+                if let (BlockRequest::Blocks { newest, .. }, Some(Message::Block(_))) =
+                    (request, messages.first())
+                    && !served.blocks.contains(&newest)
+                {
+                    served.blocks.push_front(newest);
+                    served.blocks.truncate(limits::FETCH_BLOCKS as usize);
+                }
+                if turn.is_none() {
+                    served.out_of_turn[0] += bytes;
+                }
             }
-            self.waiting.charge(flow, bytes);
+            match turn {
+                Some(flow) => {
+                    self.waiting.charge(flow, bytes);
+                    self.owed_in_turn = self.owed_in_turn.saturating_sub(bytes);
+                }
+                None => self.owed_in_turn = bytes,
+            }
+            self.on_left_queue(turn, peer, request);
             self.limiter.charge(now, bytes);
             sends.extend(messages.into_iter().map(|message| (peer, message)));
         }
         sends
+    }
+
+    /// The next request to answer, with its flow if it is that flow's turn.
+    fn pop(&mut self) -> Option<(Option<Flow>, (PublicKey, BlockRequest))> {
+        let has_room = |it: &Served| it.out_of_turn.iter().sum::<usize>() + REPLY_BYTES <= it.allowance;
+        if self.owed_in_turn == 0
+            && let Some(place) =
+                self.urgent.iter().position(|(_, seat)| self.seats.get(seat).is_some_and(has_room))
+            && let Some((key, seat)) = self.urgent.remove(place)
+            && let Some(urgent) = self.waiting.remove(key, |(peer, request)| {
+                *peer == seat && matches!(request, BlockRequest::Blocks { .. })
+            })
+        {
+            return Some((None, urgent));
+        }
+        self.waiting.pop().map(|(flow, next)| (Some(flow), next))
+    }
+
+    /// A request has been answered, perhaps in a flow's `turn`, or has been dropped.
+    fn on_left_queue(&mut self, turn: Option<Flow>, peer: PublicKey, request: BlockRequest) {
+        if !matches!(request, BlockRequest::Blocks { .. }) {
+            return;
+        }
+        self.asking.remove(&peer);
+        self.urgent.retain(|(_, seat)| *seat != peer);
+        self.asking_earlier.retain(|seat, key| *seat != peer && turn.is_none_or(|flow| flow.key != *key));
+        if self.asking_earlier.is_empty() {
+            self.asking_earlier = self.asking.clone();
+            self.seats.values_mut().for_each(|it| it.out_of_turn = [0, it.out_of_turn[0]]);
+        }
     }
 
     /// When [`Self::serve`] next has something to do.
@@ -163,6 +255,7 @@ mod tests {
     use super::*;
     use crate::mempool::proposal_queue::tests::transfers;
     use crate::peers::member;
+    use crate::testing::{Fixture, node};
 
     const REQUEST: BlockRequest =
         BlockRequest::Blocks { newest: BlockRef { height: Height(1), id: BlockId::ZERO }, count: 1 };
@@ -184,5 +277,50 @@ mod tests {
         assert!((31..=34).contains(&sent.len()), "{} MiB in two seconds", sent.len());
         assert!(sent.iter().filter(|peer| **peer == honest).count() >= sent.len() / 2);
         assert!(server.waiting.waiting(member(0).key).count() <= 9);
+    }
+
+    /// Seat 0 is heavy, and asks for nothing. Seats 1 and 2 have signed the high QC, and seats 3 and 4 have not. Forty members
+    /// without a seat keep the server busy. Returns how many of the first 40 replies go to a light seat that keeps asking.
+    fn replies_to(seat: u16, heaviest: u32, mut height: impl FnMut(u64) -> u64) -> usize {
+        let mut fixture = Fixture::with_stakes(&[1, 10, 10, 1, 1]);
+        let root = fixture.root_qc();
+        let block = fixture.block(1, root.vote_data.block, &root);
+        let mut high_qc = fixture.qc(&block).into_inner();
+        high_qc.vote_data.block.height = Height(100);
+        let payload = Payload::new(&transfers(0, 0..26, 1024));
+        let reply = Message::Block(fixture.block_with(1, root.vote_data.block, &root, payload));
+
+        let (mut server, mut now, mut sent) = (BlockServer::default(), Time(1_000_000), Vec::new());
+        let flow = |seat: u16| Flow { weight: if seat == 0 { heaviest } else { 128 }, ..member(seat as u8) };
+        server.set_seats((0..5).map(|seat| (node(seat), flow(seat))));
+        (10..50).for_each(|other| server.ask(member(other), node(other.into()), REQUEST));
+        // This one waits throughout, since its turn is the last.
+        server.ask_for_blocks(&fixture.cx, &high_qc, member(99), node(2), block.header().reference(), 1);
+        while sent.len() < 40 {
+            let newest = BlockRef { height: Height(height(sent.len() as u64)), id: BlockId::ZERO };
+            server.ask_for_blocks(&fixture.cx, &high_qc, flow(seat), node(seat), newest, 1);
+            sent.extend(server.serve(now, |_| vec![reply.clone()]).into_iter().map(|(peer, _)| peer));
+            now = server.deadline();
+        }
+        sent.iter().filter(|peer| **peer == node(seat)).count()
+    }
+
+    #[test]
+    fn a_light_seat_that_lacks_blocks_has_every_other_reply_however_long_the_round() {
+        assert_eq!(replies_to(3, 100 * 128, |n| n), 21, "twenty out of turn, and one in turn");
+    }
+
+    #[test]
+    fn but_not_for_a_block_that_it_has_been_sent_or_has_voted_for() {
+        assert_eq!(replies_to(3, 100 * 128, |_| 1), 2);
+        assert_eq!(replies_to(1, 100 * 128, |n| n), 1);
+        assert_eq!(replies_to(1, 100 * 128, |n| 101 + n), 21);
+    }
+
+    #[test]
+    fn nor_beyond_what_the_heaviest_seat_could_have_while_another_waits() {
+        assert_eq!(replies_to(3, 128, |n| n), 1);
+        let replies = replies_to(3, 4 * 128, |n| n);
+        assert!((3..=10).contains(&replies), "{replies} MiB, of which nine may be out of turn");
     }
 }
