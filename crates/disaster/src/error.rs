@@ -93,6 +93,17 @@ pub enum Error {
         /// Its quorum.
         needed: u128,
     },
+    /// A plan with accepted loss lacks the approvals of a committee that may have been seated since its reports end.
+    #[error(
+        "a close that no survivor saw may have seated another committee, in which those that have signed this plan hold \
+         {approved} of the stake and the others {others}; gather the reports or approvals of members that have asked for seats"
+    )]
+    UnseenCommittee {
+        /// The least stake that the approving members would have had.
+        approved: u128,
+        /// The most that the others would have had.
+        others: u128,
+    },
     /// A checkpoint on this node's own disks is malformed.
     #[error(transparent)]
     Invalid(#[from] Invalid),

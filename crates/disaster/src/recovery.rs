@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Safety, SigningRecord};
-use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
+use epochal_ledger::{Change, Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
 use epochal_protocol::{
     BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, Entry, Epoch,
-    Invalid, LedgerHead, PublicKey, QuorumSignature, Time,
+    Invalid, LedgerHead, MemberId, PublicKey, QuorumSignature, Time,
 };
 use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task, TaskResult};
 
@@ -68,6 +68,8 @@ pub struct Recovery {
     committees: Vec<Committee>,
     tallies: Vec<Tally>,
     members: Vec<MemberStatus>,
+    /// If loss is accepted, every member as it was before the recovery's close. Another close may have followed from there.
+    before_close: Vec<MemberStatus>,
     /// What lies between the survivor's committed ledger and the recovery checkpoint.
     executions: Vec<Execution>,
     checkpoints: Vec<CertifiedCheckpoint>,
@@ -131,6 +133,7 @@ impl Recovery {
         if time + MAX_CLOCK_SKEW < own.time {
             return Err(Error::WrongTime);
         }
+        let before_close = if loss == Loss::Accepted { log.ledger.committed().members() } else { Vec::new() };
         let checkpoint = log.close(&reports, time)?;
         let Rebuilt { ledger, executions, checkpoints, opening, given_up, .. } = log;
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
@@ -139,6 +142,7 @@ impl Recovery {
             committees,
             tallies,
             members,
+            before_close,
             executions,
             checkpoints,
             falls_back_to: given_up.map(|_| opening),
@@ -160,7 +164,8 @@ impl Recovery {
         &self.members
     }
 
-    /// Fails unless operators with a quorum of each of those committees' stake have approved the plan.
+    /// Fails unless operators with a quorum of each of those committees' stake have approved the plan. With accepted loss, so
+    /// must those of any committee that a close could have seated without the survivors' knowing.
     pub fn approve(self, approvals: &[Approval]) -> Result<Approved, Error> {
         let valid = approvals.iter().filter(|approval| approval.approves(&self.plan.checkpoint));
         let keys: BTreeSet<_> = valid.map(|approval| approval.operator_key).collect();
@@ -173,6 +178,7 @@ impl Recovery {
                 return Err(Error::TooFewApprovals { epoch: committee.epoch(), approved, needed });
             }
         }
+        check_unseen_committees(&self.before_close, &approving)?;
         Ok(Approved(self))
     }
 }
@@ -444,6 +450,30 @@ fn signed_close(reports: &[&Report], committee: &Committee) -> Option<LedgerHead
         .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
         .find(|&certified| certified.clone().verify(committee).is_ok())
         .map(|certified| certified.checkpoint.ledger_head)
+}
+
+/// Fails unless these members are a quorum whether the pending changes of seats were made or not. Those that have not approved
+/// count with their bonds, which cover the most that they have asked for, since their joins may have been made and no others.
+fn check_unseen_committees(members: &[MemberStatus], approving: &BTreeSet<MemberId>) -> Result<(), Error> {
+    let (mut sitting, mut asked, mut others) = (0, 0, 0);
+    for member in members {
+        if approving.contains(&member.id) {
+            let stake = member.stake.unwrap_or_default();
+            sitting += u128::from(stake.0);
+            asked += u128::from(match member.asked {
+                Some(Change::Join(stake) | Change::Restake(stake)) => stake.0,
+                Some(Change::Leave) => 0,
+                None => stake.0,
+            });
+        } else {
+            others += u128::from(member.bond);
+        }
+    }
+    let approved = sitting.min(asked);
+    if others > 0 && approved <= 2 * others {
+        return Err(Error::UnseenCommittee { approved, others });
+    }
+    Ok(())
 }
 
 fn is_close(execution: &Execution) -> bool {

@@ -4,8 +4,10 @@
 //! *keeps* the close if a report has its entries, and otherwise *gives it up*. Several plans may be drafted, from the
 //! reports so far, and each operator signs one once its own validator has stopped. Until then the new committee may commit.
 //!
-//! Everyone is honest, and every plan is drafted from reports of which one has the checkpoint. A plan from reports that
-//! know nothing of it is an ordinary one, and `disaster.rs` covers it.
+//! A plan from reports that know nothing of the close *overlooks* it, which takes accepted loss. Its ledger has the requests
+//! to join and to leave. If it lacks those too, no rule can tell whom to ask (journal 386).
+//!
+//! Everyone is honest.
 
 use std::ops::Range;
 
@@ -23,6 +25,8 @@ pub enum Flaw {
     LossIsNotNamed,
     /// A plan that gives up the close needs no approval from the committee that the close seated.
     OnlyOldApprovals,
+    /// A plan that overlooks the close needs no approval from those who have asked for seats.
+    JoinersAreNotAsked,
     /// Blocks count only under a QC, although the checkpoint proves them too.
     BlocksNeedAQc,
     /// Only the old committee can be seated.
@@ -41,6 +45,7 @@ const BLOCKING: usize = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Holds {
     #[default]
+    Nothing,
     Checkpoint,
     /// The blocks too, without their QC.
     Blocks,
@@ -51,6 +56,7 @@ enum Holds {
 enum Plan {
     Keeps,
     GivesUp,
+    Overlooks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,9 +128,11 @@ impl Rules for GivenUp {
 
     fn moves(&self, state: &State) -> Vec<Move<State>> {
         let mut moves = Vec::new();
+        let may_overlook = state.reports(OLD, Holds::Nothing) > state.reports(OLD, Holds::Checkpoint);
         for (id, who) in NAMES.into_iter().enumerate() {
             let steps = match state.members[id] {
                 Member::Runs(holds) => vec![
+                    ("gets the checkpoint", Member::Runs(Holds::Checkpoint), holds < Holds::Checkpoint),
                     ("gets the blocks", Member::Runs(Holds::Blocks), holds < Holds::Blocks),
                     ("gets the entries", Member::Runs(Holds::Entries), holds < Holds::Entries),
                     ("reports", Member::Stopped(Some(holds), None), true),
@@ -133,6 +141,7 @@ impl Rules for GivenUp {
                 Member::Stopped(report, None) => vec![
                     ("signs to keep", Member::Stopped(report, Some(Plan::Keeps)), state.may_keep),
                     ("signs to give up", Member::Stopped(report, Some(Plan::GivesUp)), state.may_give_up),
+                    ("signs to overlook", Member::Stopped(report, Some(Plan::Overlooks)), may_overlook),
                 ],
                 Member::Stopped(..) => Vec::new(),
             };
@@ -153,9 +162,15 @@ impl Rules for GivenUp {
     fn broken(&self, state: &State) -> Option<&'static str> {
         let is_given_up = state.approves(OLD, Plan::GivesUp)
             && (state.approves(NEW, Plan::GivesUp) || self.has(Flaw::OnlyOldApprovals));
+        // The least that the signers would hold, against all that the others have or have asked for.
+        let overlooking =
+            |among| state.count(among, |it| matches!(it, Member::Stopped(_, Some(Plan::Overlooks))));
+        let is_overlooked = state.approves(OLD, Plan::Overlooks)
+            && (overlooking(OLD).min(overlooking(NEW)) > 2 * (6 - overlooking(0..6))
+                || self.has(Flaw::JoinersAreNotAsked));
         let still_commits = state.count(NEW, |member| member == Member::Runs(Holds::Entries)) >= QUORUM;
         let goes_on = still_commits || state.approves(NEW, Plan::Keeps);
-        state.fault.or((is_given_up && goes_on).then_some(FORK))
+        state.fault.or(((is_given_up || is_overlooked) && goes_on).then_some(FORK))
     }
 
     /// A recovery is driven by people, so there is no progress to check.

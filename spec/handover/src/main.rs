@@ -207,6 +207,7 @@ fn check_given_up(cases: &mut Cases) {
     for (flaw, failure) in [
         (LossIsNotNamed, SILENT),
         (OnlyOldApprovals, FORK),
+        (JoinersAreNotAsked, FORK),
         (BlocksNeedAQc, NEEDLESS),
         (NoNewcomers, NO_SEATS),
         (NewcomersAlways, DILUTED),

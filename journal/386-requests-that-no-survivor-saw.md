@@ -1,0 +1,12 @@
+# 386. X11: a plan from a ledger that lacks even the requests to join can fork the log
+
+It is open, and is what remains of [X10](385-a-close-that-no-survivor-saw.md). `leavers_that_missed_the_requests_too_cannot_recover_alone` is expected to fail.
+
+**How it shows.** As X10, but the one survivor of the old committee went down before the newcomers were admitted. It takes `--accept-loss`, and operators with over two thirds of the old stake
+who sign although they have left.
+
+**What was built.** X10's rule asks everyone whom the survivor's ledger knows to have asked for a seat. This ledger knows nobody.
+
+**Why no rule can do more.** Take a second history, in which the same three machines burn just after the survivor goes down, and nobody ever joins. The reports, the plan and the approvals are the same bytes in both, and the
+commands are offline. So a rule that refuses the first refuses the second, which is what `--accept-loss` is for. Nor can the later plan give way. The survivor may be any number of epochs behind, so that plan
+would need a quorum of every committee since genesis, and the new committee may need no plan at all. Only the operators know better, so the runbook has each compare the plan with the latest epoch that it has seen.
