@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
@@ -19,6 +17,9 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
+
+/// The file that makes a folder an archive. A mount point lacks it while its disk is not mounted, whatever else it holds.
+pub const MARKER: &str = "epochal-archive";
 
 /// A file is uploaded one part at a time. Parts are small to save memory, but S3 accepts none under 5 MiB.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
@@ -39,60 +40,17 @@ pub struct Bucket {
     location: String,
     store: Box<dyn ObjectStore>,
     prefix: Path,
-    /// The folder, unless this is S3.
-    folder: Option<Arc<Folder>>,
+    /// Unless this is S3, the path that must exist for the folder to be the archive.
+    marker: Option<PathBuf>,
     part_bytes: u64,
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
 }
 
-/// A local archive's place, which its disk can leave.
-struct Folder {
-    path: PathBuf,
-    /// The device and the inode of the directory that was last known to be the archive.
-    known: Mutex<Option<(u64, u64)>>,
-}
-
-impl Folder {
-    fn identity(&self) -> io::Result<(u64, u64)> {
-        self.path.metadata().map(|found| (found.dev(), found.ino()))
-    }
-
-    /// Fails if the folder is missing, or is an empty one that was never known to be the archive, as a mount point is
-    /// without its disk. An upload would go to the wrong disk, and a listing would show everything lost.
-    fn confirm(&self) -> io::Result<()> {
-        let has_entry = || self.path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        match self.identity() {
-            Ok(found) if *self.known.lock() == Some(found) => Ok(()),
-            Ok(found) if has_entry() => {
-                *self.known.lock() = Some(found);
-                Ok(())
-            }
-            _ => Err(io::Error::other(format!(
-                "the folder {} is missing or empty; mount its disk, or make the folder and put any file in it to begin \
-                 a new archive",
-                self.path.display()
-            ))),
-        }
-    }
-}
-
 impl Bucket {
-    /// Opens `s3://bucket/prefix` or a folder, which is created if it is missing. S3 is configured from the usual
-    /// `AWS_*` variables, and then from `settings`, such as `endpoint` or `region`.
+    /// Opens `s3://bucket/prefix` or a folder. S3 is configured from the usual `AWS_*` variables, and then from `settings`,
+    /// such as `endpoint` or `region`. A folder is out of reach while it lacks the [`MARKER`].
     pub fn open(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
-        if !location.contains("://") {
-            std::fs::create_dir_all(location)?;
-        }
-        let bucket = Self::open_existing(location, settings)?;
-        if let Some(folder) = &bucket.folder {
-            *folder.known.lock() = Some(folder.identity()?);
-        }
-        Ok(bucket)
-    }
-
-    /// Like [`Self::open`], but a folder that is missing or empty is out of reach until it holds something.
-    pub fn open_existing(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
@@ -116,12 +74,17 @@ impl Bucket {
             location: location.to_owned(),
             store,
             prefix,
-            folder: (!location.contains("://"))
-                .then(|| Arc::new(Folder { path: location.into(), known: Mutex::default() })),
+            marker: (!location.contains("://")).then(|| PathBuf::from(location).join(MARKER)),
             part_bytes,
             runtime,
             timed_out: Mutex::new(None),
         })
+    }
+
+    /// Like [`Self::open`], for a tool that only reads. A folder may be a copy of a bucket, and needs no marker.
+    pub fn open_copy(location: &str) -> io::Result<Self> {
+        let bucket = Self::open(location, &BTreeMap::new())?;
+        Ok(Self { marker: bucket.marker.as_ref().map(|_| location.into()), ..bucket })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -153,7 +116,7 @@ impl Bucket {
     /// Fails if the archive itself is missing. A mistyped bucket or an unmounted disk also answers "not found" for
     /// every object, but has lost none of them.
     async fn confirm_exists(&self, name: &str) -> io::Result<()> {
-        match &self.folder {
+        match &self.marker {
             Some(_) => self.confirm_folder().await,
             // Nothing lies under an object's name, so this listing is empty and cheap.
             None => self
@@ -165,15 +128,23 @@ impl Bucket {
         }
     }
 
-    /// Fails if the archive is a folder whose disk is not there. It looks on another thread, so that a timeout can end the wait.
+    /// Fails if the archive is a folder whose disk is not there. An upload would go to the wrong disk, and a listing would show
+    /// everything lost. It looks on another thread, so that a timeout can end the wait.
     async fn confirm_folder(&self) -> io::Result<()> {
-        let Some(folder) = self.folder.clone() else { return Ok(()) };
-        tokio::task::spawn_blocking(move || folder.confirm()).await?
+        let Some(marker) = self.marker.clone() else { return Ok(()) };
+        let look = move || match marker.metadata() {
+            Ok(_) => Ok(()),
+            Err(error) => Err(io::Error::other(format!(
+                "cannot find {}: {error}; mount its disk or, to begin a new archive there, create it",
+                marker.display()
+            ))),
+        };
+        tokio::task::spawn_blocking(look).await?
     }
 
     /// Takes one step of an upload or a listing, within [`FOLDER_TIMEOUT`] if the archive is a folder.
     async fn step<T, E: Into<io::Error>>(&self, step: impl Future<Output = Result<T, E>>) -> io::Result<T> {
-        let outcome = match self.folder {
+        let outcome = match self.marker {
             Some(_) => tokio::time::timeout(FOLDER_TIMEOUT, step).await.map_err(|_| self.silence())?,
             None => step.await,
         };
@@ -245,7 +216,7 @@ impl Archive for Bucket {
         })?;
         let named = objects.into_iter().filter_map(|object| {
             let name = object.location.filename()?;
-            (object.location == self.path(name)).then(|| (name.to_owned(), object.size))
+            (object.location == self.path(name) && name != MARKER).then(|| (name.to_owned(), object.size))
         });
         Ok(named.collect())
     }

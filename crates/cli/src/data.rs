@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use epochal_node::{History, Home};
+use epochal_node::Home;
 use epochal_protocol::{Hash, LedgerHead, Position};
 use epochal_storage::{Trusted, Verdict, verify_archive};
 use serde_json::json;
@@ -40,7 +40,7 @@ impl VerifyArgs {
         let archive = match self.archive {
             None => return report(home.verify(trusted)?, output),
             Some(None) => home.archive(&home.config()?.history)?,
-            Some(archive) => Home::at(".").archive(&History { archive, ..History::default() })?,
+            Some(Some(location)) => Some(Home::archive_at(&location)?),
         };
         report(verify_archive(archive.context("the home has no archive; say where it is")?, trusted)?, output)
     }

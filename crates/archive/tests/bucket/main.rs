@@ -36,13 +36,19 @@ fn assert_round_trip(bucket: &Bucket) {
     assert_eq!(bucket.get("absent", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
 }
 
+fn begin(folder: &std::path::Path) -> Bucket {
+    std::fs::create_dir_all(folder).unwrap();
+    std::fs::write(folder.join(epochal_archive::MARKER), "").unwrap();
+    Bucket::open(folder.to_str().unwrap(), &BTreeMap::new()).unwrap()
+}
+
 #[test]
 fn a_missing_bucket_or_folder_is_not_taken_for_a_missing_object() {
     let root = tempfile::tempdir().unwrap();
     let (_server, address) = s3::serve(root.path());
     let folder = root.path().join("unmounted");
-    let unmounted = Bucket::open(folder.to_str().unwrap(), &BTreeMap::new()).unwrap();
-    std::fs::remove_dir(folder).unwrap();
+    let unmounted = begin(&folder);
+    std::fs::remove_dir_all(folder).unwrap();
     for bucket in [unmounted, s3(address, "s3://mistyped", "secret"), s3(address, "s3://history", "wrong")] {
         assert_ne!(bucket.get("any", 0..1).unwrap_err().kind(), ErrorKind::NotFound, "{bucket:?}");
         assert!(bucket.size_of("any").is_err(), "{bucket:?}");
@@ -55,12 +61,12 @@ fn an_empty_mount_point_is_not_taken_for_an_archive_that_has_lost_everything() {
     let root = tempfile::tempdir().unwrap();
     let [folder, disk] = ["archive", "disk"].map(|name| root.path().join(name));
     let (location, file) = (folder.to_str().unwrap(), FaultyDisk::new(0).create("object").unwrap());
-    let running = Bucket::open(location, &BTreeMap::new()).unwrap();
+    let running = begin(&folder);
     running.put("object", &*file).unwrap();
 
     std::fs::rename(&folder, &disk).unwrap();
     std::fs::create_dir(&folder).unwrap();
-    let restarted = Bucket::open_existing(location, &BTreeMap::new()).unwrap();
+    let restarted = Bucket::open(location, &BTreeMap::new()).unwrap();
     for bucket in [&running, &restarted] {
         assert!(bucket.size_of("object").is_err() && bucket.objects().is_err());
         assert_ne!(bucket.get("object", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
@@ -82,7 +88,7 @@ fn a_folder_that_hangs_fails_an_upload_and_does_not_hold_it_for_ever() {
     let folder = tempfile::tempdir().unwrap();
     let pipe = folder.path().join("pipe");
     assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    let bucket = Bucket::open(folder.path().to_str().unwrap(), &BTreeMap::new()).unwrap();
+    let bucket = begin(folder.path());
     let (done, outcome) = std::sync::mpsc::channel();
     std::thread::scope(|scope| {
         // These take up every thread that the bucket has.
@@ -100,7 +106,7 @@ fn a_folder_that_hangs_fails_an_upload_and_does_not_hold_it_for_ever() {
 #[test]
 fn a_folder_gives_back_what_was_put() {
     let folder = tempfile::tempdir().unwrap();
-    assert_round_trip(&Bucket::open(folder.path().join("new").to_str().unwrap(), &BTreeMap::new()).unwrap());
+    assert_round_trip(&begin(&folder.path().join("new")));
 }
 
 #[test]

@@ -7,7 +7,7 @@ mod transcript;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use epochal_node::{History, Home};
+use epochal_node::Home;
 use epochal_protocol::{CurrencyStatus, Hash};
 use epochal_storage::ArchivedLog;
 
@@ -59,7 +59,7 @@ impl Args {
         let after = base.checkpoint.ledger_head.position;
         let mut replay = Replay::new(base, self.recoveries)?;
         let mut take = |item| Ok(replay.take(item)?);
-        let archive = Home::at(".").archive(&History { archive: self.archive, ..History::default() })?;
+        let archive = self.archive.as_deref().map(Home::archive_at).transpose()?;
         match (&self.log, archive) {
             (Some(path), _) => transcript::read(path, after, take)?,
             (None, Some(archive)) => {

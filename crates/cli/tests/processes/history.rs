@@ -274,17 +274,17 @@ fn wait_until(cluster: &Cluster, node: usize, condition: &str) {
     assert!(command::eventually(&line, || waiting.0.try_wait().unwrap()).success());
 }
 
-/// Follows "Replace a disk" in `docs/runbooks.md` for each validator. Every other one comes back from an early backup.
-fn replace_every_disk(prunes: bool) {
+/// Follows "Replace a disk" in `docs/runbooks.md` for each validator. Those that are `restored` come back from an early backup.
+fn replace_every_disk(prunes: bool, restored: &[usize]) {
     let (mut cluster, traffic) = with_slow_backfill(prunes);
-    (1..4)
-        .step_by(2)
-        .for_each(|node| _ = cluster.succeeds(&format!("backup --home node-{node} --to backup-{node}")));
+    for node in restored {
+        cluster.succeeds(&format!("backup --home node-{node} --to backup-{node}"));
+    }
     for node in 0..4 {
         wait_until(&cluster, node, "spare");
         cluster.kill(node);
         fs::remove_dir_all(cluster.path().join(format!("node-{node}/data"))).unwrap();
-        if node % 2 == 1 {
+        if restored.contains(&node) {
             cluster.succeeds(&format!("restore --home node-{node} --from backup-{node}"));
         }
         cluster.start(node);
@@ -299,18 +299,47 @@ fn replace_every_disk(prunes: bool) {
 
 #[test]
 fn every_disk_is_replaced_in_turn_and_no_entry_is_lost() {
-    replace_every_disk(false);
+    replace_every_disk(false, &[1, 3]);
 }
 
 #[test]
 fn every_disk_is_replaced_in_turn_and_no_entry_is_lost_by_nodes_that_prune() {
-    replace_every_disk(true);
+    replace_every_disk(true, &[1, 3]);
 }
 
-/// `membership` has the same without pruning.
+#[test]
+fn every_disk_is_emptied_in_turn_and_no_entry_is_lost() {
+    replace_every_disk(false, &[]);
+}
+
+#[test]
+fn every_disk_is_emptied_in_turn_and_no_entry_is_lost_by_nodes_that_prune() {
+    replace_every_disk(true, &[]);
+}
+
+#[test]
+fn every_node_is_restored_in_turn_and_no_entry_is_lost() {
+    replace_every_disk(false, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn every_node_is_restored_in_turn_and_no_entry_is_lost_by_nodes_that_prune() {
+    replace_every_disk(true, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn founders_hand_every_entry_over_to_a_wholly_new_committee() {
+    replace_the_committee(false);
+}
+
 #[test]
 fn founders_that_prune_hand_every_entry_over_to_a_wholly_new_committee() {
-    let (mut cluster, traffic) = with_slow_backfill(true);
+    replace_the_committee(true);
+}
+
+/// Follows "Join" and "Leave" in `docs/runbooks.md`. Each founder erases its home as soon as it is told that it may.
+fn replace_the_committee(prunes: bool) {
+    let (mut cluster, traffic) = with_slow_backfill(prunes);
     let saved = traffic.finish(&cluster);
     for newcomer in 4..7 {
         crate::membership::admit(&cluster, newcomer, 1000);
@@ -363,6 +392,7 @@ fn an_archive_in_the_data_folder_is_refused_by_any_name() {
 #[test]
 fn an_archive_of_another_network_is_not_written_to() {
     let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("epochal-archive"), "").unwrap();
     let start = || {
         let mut cluster = Cluster::found(&[1000], "");
         let archive = Some(folder.path().to_str().unwrap().into());

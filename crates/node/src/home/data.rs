@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use epochal_archive::Bucket;
+use epochal_archive::{Bucket, MARKER};
 use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
@@ -23,8 +23,6 @@ use crate::{Config, Error, History, Home, Result};
 
 /// In a home: the folders of public archives that it has published to, one on each line.
 const PUBLISHED: &str = "published-to";
-/// In a public archive's folder, so that it is never empty, as a mount point is.
-const MARKER: &str = "epochal-archive";
 
 /// An archive that could not be opened. Every call fails with the reason.
 #[derive(Debug)]
@@ -97,11 +95,19 @@ impl Home {
 
     /// Opens the archive that the settings name, if any.
     ///
-    /// A folder is made only while `data/` records no upload. After that, a missing or empty one is a disk that is not mounted.
+    /// A folder is begun only while `data/` records no upload.
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
         let Some(location) = &history.archive else { return Ok(None) };
-        let may_create = !self.data().is_dir() || !epochal_storage::has_archived(&existing(&self.data())?)?;
-        self.open_bucket(location, &history.s3, may_create).map(Some)
+        let archive = self.open_bucket(location, &history.s3)?;
+        if !self.data().is_dir() || !epochal_storage::has_archived(&existing(&self.data())?)? {
+            self.begin_folder(location).map_err(StoreError::Archive)?;
+        }
+        Ok(Some(archive))
+    }
+
+    /// Opens an archive, or a copy of one, that is only to be read.
+    pub fn archive_at(location: &str) -> Result<Arc<dyn Archive>> {
+        Ok(Arc::new(Bucket::open_copy(location).map_err(StoreError::Archive)?))
     }
 
     /// Opens the public archives that the settings name. One that cannot be opened counts as unreachable, since the
@@ -110,7 +116,7 @@ impl Home {
         let open = |location: &String| {
             let is_published_to = history.publish_to.contains(location);
             let s3 = history.public_s3.get(location).cloned().unwrap_or_default();
-            let opened = self.open_bucket(location, &s3, false);
+            let opened = self.open_bucket(location, &s3);
             if is_published_to
                 && opened.is_ok()
                 && !location.contains("://")
@@ -124,30 +130,39 @@ impl Home {
         history.public_archives.iter().map(open).collect()
     }
 
-    /// Makes a public archive's folder, unless this home has published there before. A missing or empty one is then a
-    /// disk that is not mounted.
+    /// Makes an archive's folder if it is missing, and would lie in the home or beside it. Any other may belong on a disk
+    /// that is not mounted, so only an operator can mark it as an archive.
+    fn begin_folder(&self, location: &str) -> io::Result<()> {
+        let (folder, home) = (self.path().join(location), self.path().canonicalize()?);
+        let parent = folder.parent().and_then(|parent| parent.canonicalize().ok());
+        let parent = parent.filter(|parent| home.ancestors().take(2).any(|near| near == parent));
+        let is_missing = !location.contains("://") && folder.symlink_metadata().is_err();
+        let Some(parent) = parent.filter(|_| is_missing) else { return Ok(()) };
+        // It gets its name only with its marker, since no later start would add that.
+        let mut unfinished = parent.join(folder.file_name().unwrap_or_default()).into_os_string();
+        unfinished.push(".unfinished");
+        std::fs::create_dir_all(&unfinished)?;
+        File::create(Path::new(&unfinished).join(MARKER))?;
+        File::open(&unfinished)?.sync_all()?;
+        std::fs::rename(&unfinished, &folder)?;
+        File::open(parent)?.sync_all()
+    }
+
+    /// Begins a public archive's folder, unless this home has been its publisher before.
     fn begin_public_folder(&self, location: &str) -> io::Result<()> {
-        let (folder, record) = (self.path().join(location), self.path().join(PUBLISHED));
+        let record = self.path().join(PUBLISHED);
         let mut record = File::options().read(true).append(true).create(true).open(record)?;
         if io::read_to_string(&record)?.lines().any(|line| line == location) {
             return Ok(());
         }
-        std::fs::create_dir_all(&folder)?;
-        File::create(folder.join(MARKER))?;
-        // The folder must outlast a power loss if the record does.
-        folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        self.begin_folder(location)?;
         // The first line break ends a line that was cut short.
         record.write_all(format!("\n{location}\n").as_bytes())?;
         record.sync_all()?;
         File::open(self.path())?.sync_all()
     }
 
-    fn open_bucket(
-        &self,
-        location: &str,
-        s3: &BTreeMap<String, String>,
-        may_create: bool,
-    ) -> Result<Arc<dyn Archive>> {
+    fn open_bucket(&self, location: &str, s3: &BTreeMap<String, String>) -> Result<Arc<dyn Archive>> {
         let folder = self.path().join(location);
         if !location.contains("://") && is_within(&folder, &self.data()) {
             return Err(Error::bad_file(
@@ -156,8 +171,7 @@ impl Home {
             ));
         }
         let location = if location.contains("://") { location.into() } else { folder.to_string_lossy() };
-        let open = if may_create { Bucket::open } else { Bucket::open_existing };
-        Ok(Arc::new(open(&location, s3).map_err(StoreError::Archive)?))
+        Ok(Arc::new(Bucket::open(&location, s3).map_err(StoreError::Archive)?))
     }
 
     /// Checks the stored log and state against what is trusted. The node must be stopped.

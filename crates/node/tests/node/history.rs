@@ -109,3 +109,28 @@ fn a_public_archive_whose_disk_is_not_mounted_at_a_start_is_not_made_anew() {
     std::fs::rename(&aside, &folder).unwrap();
     assert!(waiting.size_of("volume").is_ok());
 }
+
+/// A mount point is a folder like any other while its disk is not mounted, and so is one that has yet to be made on it.
+#[test]
+fn a_folder_is_no_archive_until_it_is_marked_as_one_even_at_a_first_start() {
+    let root = tempfile::tempdir().unwrap();
+    let [home, empty, littered] = ["home", "mnt/empty", "mnt/littered"].map(|name| root.path().join(name));
+    [&home, &empty, &littered].into_iter().for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+    std::fs::write(littered.join(".keep"), "").unwrap();
+    let home = epochal_node::Home::at(home);
+    for folder in [empty.join("within"), empty, littered] {
+        let location = vec![folder.to_str().unwrap().to_owned()];
+        let own = History { archive: location.first().cloned(), ..History::default() };
+        let public =
+            History { public_archives: location.clone(), publish_to: location, ..History::default() };
+        let archives =
+            [home.archive(&own).unwrap().unwrap(), home.public_archives(&public).remove(0).archive];
+        let reach = || archives.each_ref().map(|archive| archive.objects().is_ok());
+        assert_eq!(reach(), [false; 2], "{folder:?}");
+
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("epochal-archive"), "").unwrap();
+        assert_eq!(reach(), [true; 2], "{folder:?}");
+        std::fs::remove_dir_all(folder).unwrap();
+    }
+}
