@@ -10,9 +10,9 @@ use std::sync::Arc;
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch};
 use parking_lot::Mutex;
 
-use crate::disk::frame::{self, Frames};
+use crate::disk::frame::{self, Frame, Frames};
 use crate::error::Result;
-use crate::{Disk, DiskFile, disk};
+use crate::{Disk, DiskFile, StoreError, disk};
 
 const PREFIX: &str = "checkpoint-";
 
@@ -123,8 +123,9 @@ impl Checkpoints {
         }
         drop(held);
         let name = file_name(epoch);
-        let read = self.disk.open(&name)?.map(|file| frame::load::<Kept>(&*file, 0)).transpose()?;
-        let checkpoint = read.flatten().filter(|kept| kept.checkpoint.epoch() == epoch);
+        let frame = self.disk.open(&name)?.map(|file| Frame::read(&*file, 0)).transpose()?.flatten();
+        let read = frame.map(|frame| frame.decode::<Kept>().ok_or_else(|| StoreError::Foreign(name.clone())));
+        let checkpoint = read.transpose()?.filter(|kept| kept.checkpoint.epoch() == epoch);
         if checkpoint.is_none() {
             tracing::warn!("{name} is damaged, and will not be served");
             self.disk.remove(&name)?;

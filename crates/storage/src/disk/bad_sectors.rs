@@ -56,6 +56,12 @@ fn is_eio(error: &io::Error) -> bool {
     cause.unwrap_or(error).raw_os_error() == Some(EIO)
 }
 
+/// Whether the disk itself gives a sector. The kernel answers without it for an empty file, and for one that is cached.
+fn reads_from_disk(file: &dyn DiskFile, sector: u64) -> bool {
+    file.advise(Advice::Done);
+    file.size().is_ok_and(|size| size > 0) && file.read_at(sector * SECTOR_BYTES, &mut [0]).is_ok()
+}
+
 impl File {
     /// Reads within one sector.
     fn read_sector(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
@@ -86,15 +92,14 @@ impl File {
         let segments = self.folder.disk.list()?.into_iter().filter_map(|name| SegmentName::parse(&name));
         let log = BTreeSet::from_iter(segments.filter(|segment| segment.kind == Kind::Log));
         let last = self.file.size()?.saturating_sub(1) / SECTOR_BYTES;
-        let can_read = |sector| self.file.read_at(sector * SECTOR_BYTES, &mut [0]).is_ok();
         let can_read_other = |segment: &SegmentName| {
             let file = self.folder.disk.open(&segment.to_string());
-            file.is_ok_and(|file| file.is_some_and(|file| file.read_at(0, &mut [0]).is_ok()))
+            file.is_ok_and(|file| file.is_some_and(|file| reads_from_disk(&*file, 0)))
         };
         // A file of one sector cannot show that the disk still works, so the latest segments must.
         let disk_works = match last {
             0 => log.iter().rev().take(WITNESSES).any(can_read_other),
-            _ => [0, last / 2, last].into_iter().any(can_read),
+            _ => [0, last / 2, last].into_iter().any(|sector| reads_from_disk(&*self.file, sector)),
         };
         if !disk_works || log.last().is_some_and(|newest| newest.to_string() == self.name) {
             return Ok(false);

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochal_protocol::Position;
-use epochal_storage::{Disk, DiskFile, FaultyDisk, Lane, Options};
+use epochal_storage::{Advice, Disk, DiskFile, FaultyDisk, Lane, Options};
 
 use crate::archive::{archived, pruning};
 use crate::chain::BLOCKS;
@@ -148,4 +148,72 @@ fn a_disk_that_can_read_nothing_for_a_while_loses_no_short_file() {
     is_out.store(true, Relaxed);
     assert!((0..100).any(|_| node.store.scrub().is_err()));
     assert_eq!(disk.list().unwrap(), files);
+}
+
+/// A disk in an outage, as the kernel shows it: an empty file is read without the disk, and so is a segment that is cached.
+struct Cached(Arc<dyn Disk>, FaultyDisk);
+struct CachedFile {
+    on_disk: Arc<dyn DiskFile>,
+    in_memory: Arc<dyn DiskFile>,
+    is_cached: AtomicBool,
+}
+
+impl Disk for Cached {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        let is_cached = AtomicBool::new(name.starts_with("log-"));
+        let both = self.0.open(name)?.zip(self.1.open(name)?);
+        Ok(both.map(|(on_disk, in_memory)| Arc::new(CachedFile { on_disk, in_memory, is_cached }) as _))
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_dir(&self) -> io::Result<()> {
+        self.0.sync_dir()
+    }
+}
+
+impl DiskFile for CachedFile {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let needs_disk = !self.is_cached.load(Relaxed) && offset < self.size()?;
+        if needs_disk { self.on_disk.read_at(offset, into) } else { self.in_memory.read_at(offset, into) }
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.on_disk.write_at(offset, bytes)
+    }
+    fn size(&self) -> io::Result<u64> {
+        self.on_disk.size()
+    }
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.on_disk.set_size(size)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.on_disk.sync()
+    }
+    fn advise(&self, advice: Advice) {
+        self.is_cached.fetch_and(advice != Advice::Done, Relaxed);
+    }
+}
+
+#[test]
+fn neither_an_empty_file_nor_the_page_cache_shows_that_a_disk_works() {
+    let (disk, is_out) = (finished(), Arc::new(AtomicBool::new(false)));
+    let bad = failing(&disk, {
+        let is_out = is_out.clone();
+        move |_, _| is_out.load(Relaxed)
+    });
+    let node = Node::open_on(Arc::new(Cached(bad, disk.clone())), options()).unwrap();
+    let files = disk.list().unwrap();
+    is_out.store(true, Relaxed);
+    let has_stopped = (0..100).any(|_| node.store.scrub().is_err());
+    assert_eq!(disk.list().unwrap(), files);
+    assert!(has_stopped);
 }
