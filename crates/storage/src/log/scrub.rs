@@ -2,11 +2,12 @@
 //!
 //! It reads as a client would. So damage puts a segment up for repair in the usual way, on the disk or in the archive.
 
+use std::ops::Range;
+
 use epochal_protocol::Epoch;
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
-use crate::file_names::Kind;
 use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
 
@@ -20,8 +21,11 @@ const ARCHIVE_REST_STEPS: u32 = 7;
 
 /// How far the scrub has got.
 pub struct Scrub {
-    /// The next leaf to read. The first is chosen at random, so that frequent restarts neglect no part of the log.
-    next: Option<u64>,
+    /// The leaves that the present pass has yet to read. It ends where the log did when it began, since the log can grow
+    /// faster than the scrub reads.
+    pass: Option<Range<u64>>,
+    /// The first pass begins at random, so that frequent restarts neglect no part of the log.
+    is_first: bool,
     rest: u32,
     /// The checkpoint that was read last.
     epoch: Epoch,
@@ -29,7 +33,7 @@ pub struct Scrub {
 
 impl Default for Scrub {
     fn default() -> Self {
-        Self { next: None, rest: REST_STEPS, epoch: Epoch(0) }
+        Self { pass: None, is_first: true, rest: REST_STEPS, epoch: Epoch(0) }
     }
 }
 
@@ -43,9 +47,12 @@ impl Scrub {
         self.epoch = dir.checkpoints().next_filed(self.epoch).unwrap_or_default();
         dir.checkpoints().read(self.epoch)?;
         let catalog = dir.catalog();
-        let next = self.next.unwrap_or_else(|| dir.options().salt % catalog.written().0.max(1));
+        let Range { start: next, end: until } = self.pass.take().unwrap_or_else(|| {
+            let (length, is_first) = (catalog.written().0, std::mem::take(&mut self.is_first));
+            (if is_first { dir.options().salt % length.max(1) } else { 0 })..length
+        });
         let Some(segment) = catalog.holding(next).or_else(|| catalog.at_or_after(next)).cloned() else {
-            (self.next, self.rest) = (Some(0), REST_STEPS);
+            self.rest = REST_STEPS;
             return Ok(());
         };
         drop(catalog);
@@ -56,10 +63,9 @@ impl Scrub {
         } else {
             Reader::new(dir).scrub(first..end, STEP_BYTES)?
         };
-        self.next = Some(reached.unwrap_or(segment.leaves.end));
-        if segment.is_growing() && self.next == Some(segment.leaves.end) && segment.name.kind == Kind::Log {
-            // It would otherwise follow the head of the log, and never begin again.
-            (self.next, self.rest) = (Some(0), REST_STEPS);
+        self.pass = Some(reached.unwrap_or(segment.leaves.end)..until).filter(|left| !left.is_empty());
+        if self.pass.is_none() {
+            self.rest = REST_STEPS;
         } else if is_pruned {
             self.rest = ARCHIVE_REST_STEPS;
         }

@@ -1,10 +1,10 @@
 //! Damage is never served, never stops a start, and mends once peers supply what was lost.
 
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
-use epochal_storage::{Disk, FaultyDisk, Lane, Task};
+use epochal_storage::{Disk, FaultyDisk, Lane, Options, StoreError, Task};
 
 use crate::chain::{BLOCKS, CHAIN};
-use crate::node::{Node, finished, founded};
+use crate::node::{Node, finished, founded, options};
 
 /// Reads, lets the store repair what that showed up, and fills the gaps, until all is served.
 fn mend(node: &mut Node, height: usize) {
@@ -126,4 +126,41 @@ fn bad_page_hashes_are_rebuilt_and_a_bad_page_is_never_read() {
         }
     }
     assert_eq!(started, [2, 4], "a start must survive damage to the pages that it does not need");
+}
+
+/// At the full rate of transfers the log grows faster than the scrub reads, so a pass that followed its head would never end.
+#[test]
+fn the_growth_of_the_log_does_not_keep_the_scrub_from_its_beginning() {
+    let steps_to_find_rot = |grown_to: usize| {
+        let disk = founded(0);
+        // The first pass begins at the last entry.
+        let salt = CHAIN.ledger_head(8).position.0 - 1;
+        Node::open(&disk).unwrap().run_to(8).unwrap();
+        let mut node = Node::open_with(&disk, Options { salt, ..options() }).unwrap();
+        let index = crate::archive::indexes(&disk).remove(0);
+        let oldest = index.split('.').next().unwrap();
+        (0..8000).step_by(500).for_each(|offset| _ = disk.corrupt(oldest, offset));
+        // It rests for 30 steps after a start.
+        (0..31).for_each(|_| node.store.scrub().unwrap());
+        node.run_to(grown_to).unwrap();
+        let found = (0..200).find(|_| {
+            node.store.scrub().unwrap();
+            node.run(Lane::Background, Vec::new()).unwrap();
+            node.gap.is_some()
+        });
+        found.expect("it finds the rot")
+    };
+    assert_eq!(steps_to_find_rot(BLOCKS), steps_to_find_rot(8));
+}
+
+/// A mistake in an upgrade would otherwise delete every validator's checkpoints at once.
+#[test]
+fn a_checkpoint_that_is_intact_but_not_understood_stops_the_node_and_is_kept() {
+    let disk = finished();
+    let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with("checkpoint-")).unwrap();
+    // An index begins with an intact frame that is no checkpoint.
+    disk.rename(&crate::archive::indexes(&disk)[0], &name).unwrap();
+    let opened = Node::open(&disk).map(drop);
+    assert!(matches!(&opened, Err(StoreError::Foreign(it)) if *it == name), "{opened:?}");
+    assert!(disk.open(&name).unwrap().is_some());
 }
