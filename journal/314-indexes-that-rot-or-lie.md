@@ -1,9 +1,13 @@
-# 314. Y5 and Y6: a public archive's request index can rot unnoticed, or make a search dear
+# 314. Y5 and Y6: a public archive's request index could rot unnoticed, or make a search dear
 
-Both are open. An index is only a hint, so neither loses an entry or gives a false receipt.
+An index is only a hint, so neither lost an entry or gave a false receipt.
 
-**Y5.** A publisher asks only whether an index is there. If the same one rots in every archive, its receipts cannot be found by their requests, once no node holds them. To repair it, delete
-it and restart the publisher. A fix must read the indexes back, in turn. `a_publisher_replaces_an_index_that_has_rotted` is expected to fail.
+**How it showed.** Y5: the same index rotted in every archive, and its receipts could no longer be found by their requests. Y6: an archive that lied made one receipt cost 480 MiB.
 
-**Y6.** A search opens up to 448 indexes of up to 256 MiB in one archive before it tries the next, with no budget of bytes or of time.
-`a_lying_archive_costs_a_search_no_more_than_the_largest_index` is expected to fail: one receipt costs 480 MiB.
+**Cause.** A publisher asked only whether an index was there. A search opened up to 448 indexes of up to 256 MiB in one archive before it tried the next.
+
+**Fix.** A publisher reads its indexes back in turn, and replaces one that fails its checksums. In a search the archives take turns of 16 indexes. A lookup reads at most 4 MiB, and a search 512 MiB from one archive.
+
+**Tests.** `a_publisher_replaces_an_index_that_has_rotted`, `a_lying_archive_costs_a_search_no_more_than_the_largest_index` and `a_lying_archive_that_is_asked_first_has_one_turn_before_a_true_one`.
+
+**Cost.** A publisher reads one volume's indexes every eight seconds. A long search asks every archive, where one would have done. A search for a request that no archive has still waits for each to reach its limit.

@@ -30,6 +30,7 @@ pub fn open(dir: &DataDir, segment: &Segment, name: &str, meter: &Meter) -> Resu
         digest: Some(digest),
         held: dir.archive_cache().clone(),
         meter: meter.clone(),
+        max_bytes: u64::MAX,
     })))
 }
 
@@ -45,24 +46,41 @@ pub struct Remote {
     held: Arc<ArchiveCache>,
     /// Counts whole chunks as they are fetched, however little of them is used.
     meter: Meter,
+    /// Once the meter has reached this, the rest of the object counts as damaged.
+    max_bytes: u64,
 }
 
 impl Remote {
     /// Opens an object without a manifest, for a reader that verifies what it finds by other means.
     pub fn unchecked(archive: Arc<dyn Archive>, name: String, size: u64) -> Self {
-        Self { archive, name, size, digest: None, held: Arc::default(), meter: Meter::default() }
+        Self {
+            archive,
+            name,
+            size,
+            digest: None,
+            held: Arc::default(),
+            meter: Meter::default(),
+            max_bytes: u64::MAX,
+        }
+    }
+
+    /// Counts what it fetches on this meter, and fetches no more than so many bytes further.
+    pub fn limited(self, meter: &Meter, bytes: u64) -> Self {
+        Self { meter: meter.clone(), max_bytes: meter.total() + bytes, ..self }
     }
 
     fn fetch(&self, start: u64) -> Result<Vec<u8>> {
         let end = self.size.min(start + CHUNK_BYTES);
+        let damaged = || StoreError::Damaged(format!("the archive's {}", self.name));
+        if self.meter.total() >= self.max_bytes {
+            return Err(damaged());
+        }
         self.meter.add(end - start);
         let chunk = match &self.digest {
             Some(digest) => digest.fetch(&*self.archive, start, 1)?,
             None => Some(self.archive.get(&self.name, start..end).map_err(StoreError::Archive)?),
         };
-        chunk
-            .filter(|chunk| chunk.len() as u64 == end - start)
-            .ok_or_else(|| StoreError::Damaged(format!("the archive's {}", self.name)))
+        chunk.filter(|chunk| chunk.len() as u64 == end - start).ok_or_else(damaged)
     }
 }
 

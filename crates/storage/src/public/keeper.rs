@@ -29,6 +29,8 @@ const SAMPLES: u32 = 64;
 const MIN_SOUND_ARCHIVES: usize = 2;
 /// How many old volumes a publisher looks for in one round, so that new ones do not wait long.
 const SEARCHED_AT_ONCE: usize = 16;
+/// A publisher reads one volume's indexes back in so many rounds, since reads cost money.
+const ROUNDS_PER_SCRUB: u64 = 8;
 
 /// What this node has seen of one public archive.
 pub struct Keeper {
@@ -38,6 +40,9 @@ pub struct Keeper {
     /// The volume that was built last, which the archive may not have yet.
     built: Option<(u64, Arc<dyn DiskFile>)>,
     draws: u64,
+    /// How many rounds it has done as a publisher, and the volumes whose indexes the present pass has yet to read back.
+    rounds: u64,
+    unscrubbed: Option<Range<u64>>,
     /// As of the present round.
     policy: HistoryPolicy,
 }
@@ -117,6 +122,8 @@ impl Keeper {
             seen: Seen { lost, is_untried: true, ..Seen::default() },
             built: None,
             draws: 0,
+            rounds: 0,
+            unscrubbed: None,
             policy: HistoryPolicy::default(),
         }
     }
@@ -198,6 +205,9 @@ impl Keeper {
             && self.indexer(dir, layout, public).ensure(next, |run| run.end == next + 1)?;
         seen.unchecked += u64::from(has_advanced);
         self.restore_missing(dir, &mut reader, layout, public, &mut seen.unsearched)?;
+        if public.is_published_to {
+            self.scrub_indexes(dir, layout, public, seen.unchecked)?;
+        }
 
         // While recent history is missing here, a proof could need volumes that have yet to be published.
         let (under, has_gap) = {
@@ -247,6 +257,25 @@ impl Keeper {
             Err(Fault::Lost(volume)) if self.is_waived(layout.leaves(volume)) => Ok(()),
             outcome => outcome.map(drop),
         }
+    }
+
+    /// Now and then reads back the indexes of one more of the first so many volumes. The first pass begins at random, so that
+    /// frequent restarts neglect none.
+    fn scrub_indexes(
+        &mut self,
+        dir: &DataDir,
+        layout: Layout,
+        public: &PublicArchive,
+        volumes: u64,
+    ) -> Result<(), Fault> {
+        self.rounds += 1;
+        if volumes == 0 || !self.rounds.is_multiple_of(ROUNDS_PER_SCRUB) {
+            return Ok(());
+        }
+        let pass = self.unscrubbed.take().unwrap_or(dir.options().salt % volumes..volumes);
+        let pass = if pass.is_empty() { 0..volumes } else { pass };
+        self.unscrubbed = Some(pass.start + 1..pass.end);
+        self.indexer(dir, layout, public).scrub(pass.start)
     }
 
     fn indexer<'a>(&'a self, dir: &'a DataDir, layout: Layout, public: &'a PublicArchive) -> Indexer<'a> {

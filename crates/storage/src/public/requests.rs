@@ -4,9 +4,10 @@
 //! The index of a volume gives each request's leaf. That of a run of 16 volumes, or of 16 such runs, gives only each sender's
 //! lowest and highest sequence. Sequences rise with the log, so a search enters about one run of each tier.
 //!
-//! An index is only a hint. What it leads to is proved like any other entry, and if it leads nowhere the next archive is tried.
+//! An index is only a hint. What it leads to is proved like any other entry, and the archives take turns in a search, so
+//! one that lies costs about as many lookups as a true one needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use super::reading::{self, Fault, PART_BYTES};
 use super::volume::Layout;
 use crate::archive::Remote;
 use crate::data_dir::{DataDir, PublicArchive};
+use crate::disk::frame;
+use crate::disk::meter::Meter;
 use crate::disk::sorted_table::{self, SortedTable, TableWriter};
 use crate::error::Result;
 use crate::file_names::UNFINISHED;
@@ -30,6 +33,12 @@ const TOP_TIER: u32 = 6;
 const MAX_INDEX_BYTES: u64 = 256 << 20;
 /// The most indexes that one search opens in one archive. That is four whole descents.
 const MAX_OPENED: u32 = 4 * (TOP_TIER + 1) * FAN_OUT as u32;
+/// A lookup in a true index reads its first frame, its head and a frame of each table, which is at most eight chunks.
+const MAX_LOOKUP_BYTES: u64 = 4 << 20;
+/// The most that one search reads from one archive. That is more than a whole descent of such lookups.
+const MAX_SEARCH_BYTES: u64 = 512 << 20;
+/// How many indexes a search opens in one archive before the next has its turn.
+const OPENED_IN_A_TURN: u32 = FAN_OUT as u32;
 
 /// Each sender's lowest and highest sequence and, for a single volume, each request's leaf.
 type Head = (SortedTable<Sender>, SortedTable<RequestId>);
@@ -43,11 +52,16 @@ struct Run {
 }
 
 impl Run {
+    /// The runs that hold a volume, from the lowest tier up.
+    fn around(volume: u64) -> impl Iterator<Item = Self> {
+        (0..=TOP_TIER).map(move |tier| Self { tier, nth: volume / FAN_OUT.pow(tier) })
+    }
+
     fn volumes(self) -> Range<u64> {
         self.nth * FAN_OUT.pow(self.tier)..(self.nth + 1) * FAN_OUT.pow(self.tier)
     }
 
-    fn parts(self) -> impl DoubleEndedIterator<Item = Self> {
+    fn parts(self) -> impl Iterator<Item = Self> {
         (self.nth * FAN_OUT..(self.nth + 1) * FAN_OUT).map(move |nth| Self { tier: self.tier - 1, nth })
     }
 
@@ -55,16 +69,18 @@ impl Run {
         format!("volumes-{}-{}-{:012}.requests", layout.level, self.tier, self.nth)
     }
 
-    /// Reads from this run's index. Gives `None` if that is missing or damaged, and fails only if the archive is out of reach.
+    /// Reads from this run's index, and counts the bytes. Gives `None` if that is missing or damaged, or would take more than
+    /// `max_bytes`. It fails only if the archive is out of reach.
     fn read<T>(
         self,
         archive: &Arc<dyn Archive>,
         layout: Layout,
+        (meter, max_bytes): (&Meter, u64),
         read: impl FnOnce(Head, &Remote) -> Result<T>,
     ) -> Result<Option<T>, Fault> {
         let size = archive.size_of(&self.name(layout)).map_err(Fault::Unreachable)?;
         let Some(size) = size.filter(|&size| size <= MAX_INDEX_BYTES) else { return Ok(None) };
-        let file = Remote::unchecked(archive.clone(), self.name(layout), size);
+        let file = Remote::unchecked(archive.clone(), self.name(layout), size).limited(meter, max_bytes);
         match sorted_table::read_head(&file).and_then(|head| read(head, &file)) {
             Err(StoreError::Archive(error)) => Err(Fault::Unreachable(error)),
             found => Ok(found.ok()),
@@ -85,14 +101,29 @@ pub struct Indexer<'a> {
 impl Indexer<'_> {
     /// Whether the archive has the index of this volume, and of each run round it that `is_due`, given the run's volumes.
     pub fn ensure(&self, volume: u64, is_due: impl Fn(Range<u64>) -> bool) -> Result<bool, Fault> {
-        let runs = (0..=TOP_TIER).map(|tier| Run { tier, nth: volume / FAN_OUT.pow(tier) });
-        for run in runs.take_while(|run| is_due(run.volumes())) {
+        for run in Run::around(volume).take_while(|run| is_due(run.volumes())) {
             let size = self.public.archive.size_of(&run.name(self.layout)).map_err(Fault::Unreachable)?;
             if size.is_none() && !(self.public.is_published_to && self.publish(run)?.is_some()) {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Reads back the indexes of the runs that end with this volume, and replaces those that are missing or have rotted.
+    pub fn scrub(&self, volume: u64) -> Result<(), Fault> {
+        for run in Run::around(volume).take_while(|run| run.volumes().end == volume + 1) {
+            if self.read(run, |_, file| frame::is_whole(file))? != Some(true) {
+                tracing::warn!("the public archive {} has lost {}", self.public.name, run.name(self.layout));
+                self.publish(run)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads as much as all of an index, and its head besides.
+    fn read<T>(&self, run: Run, read: impl FnOnce(Head, &Remote) -> Result<T>) -> Result<Option<T>, Fault> {
+        run.read(&self.public.archive, self.layout, (&Meter::default(), 2 * MAX_INDEX_BYTES), read)
     }
 
     /// Builds and uploads an index, and gives its senders. `None` if some of its entries cannot be read.
@@ -108,9 +139,7 @@ impl Indexer<'_> {
             leaves.keys().for_each(|id| note(id.sender, (id.sequence, id.sequence)));
         } else {
             for part in run.parts() {
-                let rows =
-                    part.read(&self.public.archive, self.layout, |(senders, _), file| senders.rows(file))?;
-                let rows = match rows {
+                let rows = match self.read(part, |(senders, _), file| senders.rows(file))? {
                     Some(rows) => rows,
                     None => match self.publish(part)? {
                         Some(rebuilt) => Vec::from_iter(rebuilt),
@@ -162,10 +191,25 @@ pub fn find_receipt(
     let Some(under) = commit_proof.ledger_head().filter(|_| has_hole).map(|head| head.position) else {
         return Ok(None);
     };
-    for nth in dir.archive_order().ranked(archives.len()) {
-        let (archive, volumes) = (&archives[nth].archive, archived.0 / layout.entries());
-        let mut search = Search { archive, layout, volumes, id, opened: 0 };
-        let Ok(Some(leaf)) = search.within(Run { tier: TOP_TIER, nth: 0 }) else { continue };
+    let begin = |nth: usize| Search {
+        archive: &archives[nth].archive,
+        layout,
+        volumes: archived.0 / layout.entries(),
+        id,
+        unopened: vec![Run { tier: TOP_TIER, nth: 0 }],
+        opened: 0,
+        meter: Meter::default(),
+    };
+    let mut searches = VecDeque::from_iter(dir.archive_order().ranked(archives.len()).into_iter().map(begin));
+    while let Some(mut search) = searches.pop_front() {
+        let leaf = match search.take_turn() {
+            Ok(Some(leaf)) => leaf,
+            Ok(None) if !search.is_over() => {
+                searches.push_back(search);
+                continue;
+            }
+            _ => continue,
+        };
         let proved = reading::proved_entries(dir, reader, Position(leaf.saturating_add(1)), under, 1, 0)?;
         if let Some(ProvedEntries { mut entries, proof }) = proved
             && let Some(entry) = entries.pop()
@@ -184,28 +228,44 @@ struct Search<'a> {
     /// How many volumes have been indexed.
     volumes: u64,
     id: RequestId,
+    /// The runs that may hold the request. The last is opened next.
+    unopened: Vec<Run>,
     opened: u32,
+    meter: Meter,
 }
 
 impl Search<'_> {
-    /// The leaf at which the indexes say that the request is. A run whose index is missing is searched part by part.
-    fn within(&mut self, run: Run) -> Result<Option<u64>, Fault> {
-        let id = self.id;
-        if run.volumes().start >= self.volumes || self.opened == MAX_OPENED {
-            return Ok(None);
-        } else if run.volumes().end <= self.volumes {
-            self.opened += 1;
-            let said = run.read(self.archive, self.layout, |(senders, leaves), file| {
-                let ranges = senders.get_each::<(Sequence, Sequence)>(file, &[id.sender])?;
-                let may_hold = ranges.iter().any(|&(_, (low, high))| (low..=high).contains(&id.sequence));
-                let leaf = if may_hold { leaves.get_each::<u64>(file, &[id])?.pop() } else { None };
-                Ok((may_hold, leaf.map(|(_, leaf)| leaf)))
-            })?;
-            let (may_hold, leaf) = said.unwrap_or((true, None));
-            if run.tier == 0 || !may_hold {
-                return Ok(leaf);
+    fn is_over(&self) -> bool {
+        self.unopened.is_empty() || self.opened >= MAX_OPENED || self.meter.total() >= MAX_SEARCH_BYTES
+    }
+
+    /// Opens a few more indexes, and gives the leaf at which they say that the request is. A run whose index is missing is
+    /// searched part by part.
+    fn take_turn(&mut self) -> Result<Option<u64>, Fault> {
+        let (id, until) = (self.id, self.opened + OPENED_IN_A_TURN);
+        while self.opened < until
+            && !self.is_over()
+            && let Some(run) = self.unopened.pop()
+        {
+            let mut said = None;
+            if run.volumes().start >= self.volumes {
+                continue;
+            } else if run.volumes().end <= self.volumes {
+                self.opened += 1;
+                let budget = (&self.meter, MAX_LOOKUP_BYTES);
+                said = run.read(self.archive, self.layout, budget, |(senders, leaves), file| {
+                    let ranges = senders.get_each::<(Sequence, Sequence)>(file, &[id.sender])?;
+                    let may_hold = ranges.iter().any(|&(_, (low, high))| (low..=high).contains(&id.sequence));
+                    let leaf = if may_hold { leaves.get_each::<u64>(file, &[id])?.pop() } else { None };
+                    Ok((may_hold, leaf.map(|(_, leaf)| leaf)))
+                })?;
+            }
+            match said.unwrap_or((true, None)) {
+                (_, Some(leaf)) => return Ok(Some(leaf)),
+                (true, None) if run.tier > 0 => self.unopened.extend(run.parts()),
+                _ => {}
             }
         }
-        run.parts().rev().find_map(|part| self.within(part).transpose()).transpose()
+        Ok(None)
     }
 }

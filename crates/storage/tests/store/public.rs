@@ -411,7 +411,6 @@ fn an_index_that_points_far_beyond_its_end_stops_no_node() {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("Y5")]
 fn a_publisher_replaces_an_index_that_has_rotted() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, end) = forgetful(&archives);
@@ -463,7 +462,6 @@ impl Archive for Bloated {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("Y6")]
 fn a_lying_archive_costs_a_search_no_more_than_the_largest_index() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, mut options, end) = forgetful(&archives);
@@ -475,4 +473,44 @@ fn a_lying_archive_costs_a_search_no_more_than_the_largest_index() {
     let oldest = ids.find(|id| !matches!(id.sender, epochal_protocol::Sender::Node(_))).unwrap();
     assert!(node.receipt(oldest, BLOCKS).is_some());
     assert!(liar.1.load(Relaxed) <= 256 << 20, "it sent {} MiB", liar.1.load(Relaxed) >> 20);
+}
+
+/// An archive that says that every index is missing, so that each run is searched part by part. It counts the questions.
+#[derive(Debug)]
+struct Indexless(FaultyDisk, AtomicUsize);
+
+impl Archive for Indexless {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.0.put(name, file)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.0.get(name, range)
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        let is_index = name.ends_with(".requests");
+        self.1.fetch_add(usize::from(is_index), Relaxed);
+        Ok(self.0.size_of(name)?.filter(|_| !is_index))
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.objects()
+    }
+}
+
+/// A liar may take five seconds over each question.
+#[test]
+fn a_lying_archive_that_is_asked_first_has_one_turn_before_a_true_one() {
+    let archives = [0, 1].map(FaultyDisk::new);
+    let (disk, mut options, _) = forgetful(&archives);
+    let end = CHAIN.ledger_head(BLOCKS).position;
+    assert!(end.0 > 17 * VOLUME_ENTRIES, "one turn would take in every index");
+    let liar = Arc::new(Indexless(archives[0].clone(), AtomicUsize::new(0)));
+    options.public_archives[0].archive = liar.clone();
+    let mut node = Node::open_with(&disk, options).unwrap();
+    node.run(Lane::Background, vec![checked_through(end)]).unwrap();
+    let id = CHAIN.entries[5 * VOLUME_ENTRIES as usize].request().unwrap().0.id();
+    assert!(node.receipt(id, BLOCKS).is_some());
+    assert_eq!(liar.1.load(Relaxed), 16);
 }
