@@ -24,7 +24,7 @@ Milder forms of the second rule were considered, and each lets attackers who hol
 | Absent leavers go | Whoever can make a newcomer absent can make a leaver absent, a few at each close |
 | Leaves go as far as the committee that was asked for | The attackers ask to leave too, which lowers that floor, and are held back themselves |
 
-The rule that is left needs no state, and has no constant. It does not bound what Byzantine members gain by rising while honest newcomers are kept out. Their ceilings do that.
+The rule that is left needs no state, and has no constant. It does not bound what Byzantine members gain by rising while honest newcomers are kept out. [Another rule](251-a-join-is-taken-while-another-is-missing.md) does that.
 
 **Tests.** `sim/tests/scenarios/blinded_newcomers.rs` has the attack, with its halt and its fork, and shows each rule alone: a newcomer that gets no block is seated, one that is far
 behind or is summoned by a minority does not answer, 33% stays 33% over eight closes, and a cancellation frees a leaver. `ledger/src/epoch/seating.rs` checks the bound for

@@ -18,6 +18,8 @@ pub(crate) struct Members {
     rekey_requested: bool,
     /// Whether the open roll call is such a one.
     rekeys_only: bool,
+    /// Whether the next close is that of a recovery.
+    is_recovering: bool,
     /// Those that the open roll call has called.
     called: BTreeSet<MemberId>,
     answers: BTreeMap<MemberId, Answer>,
@@ -33,6 +35,12 @@ pub(crate) struct Members {
     being_removed: BTreeSet<MemberId>,
     /// The ceilings that the log has set. The history does not give those of genesis.
     ceilings: BTreeMap<MemberId, Stake>,
+    /// How many roll calls have opened that could change a stake.
+    roll_calls: u64,
+    /// The first of those after a motion last set each ceiling.
+    ceiling_dates: BTreeMap<MemberId, u64>,
+    /// The first of those to freeze each join or rise that has yet to be made.
+    awaited_since: BTreeMap<MemberId, u64>,
 }
 
 struct Answer {
@@ -53,14 +61,20 @@ impl Members {
                 self.rekeys_only = std::mem::take(&mut self.rekey_requested);
                 if !self.rekeys_only {
                     self.frozen = self.asked.clone();
+                    self.roll_calls += 1;
+                    let since = |member| *self.awaited_since.get(&member).unwrap_or(&self.roll_calls);
+                    self.awaited_since = self.gains().map(|member| (member, since(member))).collect();
                 }
                 self.called = self.seats.keys().chain(self.frozen.keys()).copied().collect();
             }
-            Content::Close { next, .. } => self.seat(next),
+            Content::Close { next, .. } => {
+                self.settle_gains(next);
+                self.seat(next)
+            }
             // Those that a recovery unseats keep their bonds, and are taken to ask for their seats back.
             Content::DisasterRecovery => {
                 self.called.clear();
-                self.rekeys_only = false;
+                (self.rekeys_only, self.is_recovering) = (false, true);
                 for seat in self.seats.values() {
                     self.asked.entry(seat.member).or_insert(seat.stake);
                 }
@@ -73,6 +87,20 @@ impl Members {
                 }
                 _ => self.admit(&request.operation(), outcome),
             },
+        }
+    }
+
+    /// A gain that is made is no longer awaited, and the return of a member that a recovery unseats never is.
+    fn settle_gains(&mut self, next: &[Seat]) {
+        for seat in next {
+            if seat.stake > self.stake(seat.member) {
+                self.awaited_since.remove(&seat.member);
+            }
+        }
+        if std::mem::take(&mut self.is_recovering) {
+            for &lost in self.seats.keys().filter(|&&member| next.iter().all(|seat| seat.member != member)) {
+                self.awaited_since.entry(lost).or_insert(u64::MAX);
+            }
         }
     }
 
@@ -108,10 +136,12 @@ impl Members {
     }
 
     fn admit(&mut self, operation: &Operation, outcome: &Outcome) {
-        if let Operation::Approve(Motion::Admit { ceiling: Some(ceiling), .. }) = operation
+        if let Operation::Approve(Motion::Admit { ceiling, .. }) = operation
             && let Outcome::Created(member) = outcome
         {
-            self.ceilings.insert(MemberId(*member as u32), *ceiling);
+            let member = MemberId(*member as u32);
+            self.ceilings.extend(ceiling.map(|ceiling| (member, ceiling)));
+            self.ceiling_dates.insert(member, self.roll_calls + 1);
         }
     }
 
@@ -135,6 +165,7 @@ impl Members {
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
                 self.capped.remove(&member);
                 self.ceilings.insert(member, ceiling);
+                self.ceiling_dates.insert(member, self.roll_calls + 1);
             }
             (_, Operation::Approve(Motion::CancelJoin { member })) => {
                 self.capped.insert(member);
@@ -171,12 +202,47 @@ impl Members {
         wishes.filter(|&(member, wish)| wish < self.stake(member)).collect()
     }
 
-    /// Whether some member that is not on its way out asked for more stake, and did not answer.
-    fn is_stake_missing(&self) -> bool {
-        self.frozen.iter().any(|(member, &wish)| {
-            let is_going = self.evicted.contains(member) || self.being_removed.contains(member);
-            wish > self.stake(*member) && !self.answers.contains_key(member) && !is_going
-        })
+    /// Those whose frozen request is a join or a rise.
+    fn gains(&self) -> impl Iterator<Item = MemberId> {
+        self.frozen.iter().filter(|&(&member, &wish)| wish > self.stake(member)).map(|(&member, _)| member)
+    }
+
+    /// The joins and rises that must wait: those that are unanswered, and those whose ceilings may count on one that waits,
+    /// unless all that were answered could give no minority a third.
+    fn missing(&self, next: &BTreeMap<MemberId, &Seat>) -> BTreeSet<MemberId> {
+        let is_expelled = |member: &MemberId| {
+            self.evicted.contains(member)
+                || self.being_removed.contains(member)
+                    && !self.answers.contains_key(member)
+                    && !next.contains_key(member)
+        };
+        let gains = || self.gains().filter(|member| !is_expelled(member));
+        let mut missing: BTreeSet<_> = gains().filter(|member| !self.answers.contains_key(member)).collect();
+        let weigh = |stake: Stake| u128::from(stake.0);
+        let answered = gains().filter(|member| !missing.contains(member));
+        let gained: u128 =
+            answered.map(|member| weigh(self.frozen[&member]) - weigh(self.stake(member))).sum();
+        let kept = self.seats.values().filter(|seat| !is_expelled(&seat.member));
+        if 3 * (self.largest_minority() + gained) < kept.map(|seat| weigh(seat.stake)).sum::<u128>() + gained
+        {
+            return missing;
+        }
+        while let Some(since) = missing.iter().filter_map(|member| self.awaited_since.get(member)).min()
+            && let Some(member) = gains()
+                .find(|member| !missing.contains(member) && self.ceiling_dates.get(member) >= Some(since))
+        {
+            missing.insert(member);
+        }
+        missing
+    }
+
+    /// The stake of the largest seats, taking as many as could hold under a third.
+    fn largest_minority(&self) -> u128 {
+        let mut stakes: Vec<_> = self.seats.values().map(|seat| u128::from(seat.stake.0)).collect();
+        stakes.sort();
+        let total = |stakes: &[u128]| stakes.iter().sum::<u128>();
+        let seats = (0..stakes.len()).rfind(|&seats| 3 * total(&stakes[..seats]) < total(&stakes));
+        total(&stakes[stakes.len() - seats.unwrap_or(0)..])
     }
 
     fn stake(&self, member: MemberId) -> Stake {
@@ -187,7 +253,7 @@ impl Members {
     /// postponed, so this checks that it was requested and not made too soon, but not that it was made in time.
     pub fn judge(&self, next: &[Seat], mut wrong: impl FnMut(MemberId, &str)) {
         let next: BTreeMap<_, _> = next.iter().map(|seat| (seat.member, seat)).collect();
-        let is_stake_missing = self.is_stake_missing();
+        let missing = self.missing(&next);
         let everyone: BTreeSet<_> = self.seats.keys().chain(next.keys()).chain(self.frozen.keys()).collect();
         for &member in everyone.into_iter().filter(|member| !self.evicted.contains(member)) {
             let (before, after) = (self.stake(member), next.get(&member).map_or(Stake(0), |seat| seat.stake));
@@ -203,13 +269,15 @@ impl Members {
                 wrong(member, "got a stake, or lost a seat, without asking");
             } else if after > before && answer.is_none() {
                 wrong(member, "gained weight without answering the roll call");
-            } else if after < wish && answer.is_some() {
+            } else if after > before && missing.contains(&member) {
+                wrong(member, "gained weight while stake on which its ceiling may count was missing");
+            } else if after < wish && answer.is_some() && !missing.contains(&member) {
                 wrong(member, "asked and answered, and did not get its stake");
             } else if next.get(&member).is_some_and(|seat| Some(seat.voting_key) != key) {
                 wrong(member, "was seated with a voting key other than its latest");
             } else if next.get(&member).is_some_and(|seat| Some(seat.node_key) != node_key) {
                 wrong(member, "was seated with a node key other than that of the node with its voting key");
-            } else if after < before && !is_removed && is_stake_missing {
+            } else if after < before && !is_removed && !missing.is_empty() {
                 wrong(member, "gave up stake while stake that was asked for was missing");
             }
         }

@@ -326,6 +326,7 @@ impl Founder {
         Member {
             seat: Some(Tenure { stake: self.stake, key: self.voting_key }),
             bond: self.stake.0,
+            ceiling_dates_from: Some(Epoch(0)),
             ..Member::new(
                 self.name.clone(),
                 self.operator_key,

@@ -17,6 +17,10 @@ pub struct Member {
     pub ceiling: Stake,
     /// How often the ceiling has been set, by a motion or a removal. Approvals are for one revision.
     pub ceiling_revision: u64,
+    /// The epoch of the first ordinary roll call after the governors last set its ceiling, once that has opened.
+    pub ceiling_dates_from: Option<Epoch>,
+    /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
+    pub awaited_since: Option<Epoch>,
     /// What the governors have done to its ceiling since they last set it.
     pub sanction: Option<Sanction>,
     pub quota: Quota,
@@ -156,6 +160,8 @@ impl Member {
             name,
             ceiling,
             ceiling_revision: 0,
+            ceiling_dates_from: None,
+            awaited_since: None,
             sanction: None,
             quota: Quota::default(),
             quota_revision: 0,

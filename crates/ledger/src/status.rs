@@ -199,7 +199,7 @@ pub enum Wait {
     /// It would have left over a tenth of the stake with members that did not answer or, if it is overdue, no
     /// quorum that answered.
     AbsentMembers,
-    /// A join or a rise went unanswered, and may have been meant to replace this stake.
+    /// A join or a rise went unanswered, and may have been meant to replace this stake, or to outweigh it.
     AbsentNewcomers,
     /// It would have emptied the committee.
     Successor,

@@ -5,6 +5,7 @@
 mod closing;
 mod disaster;
 mod explore;
+mod gains;
 mod given_up;
 mod history;
 mod keys;
@@ -24,6 +25,7 @@ fn main() -> ExitCode {
     check_roll_call(&mut cases);
     check_summons(&mut cases);
     check_seating(&mut cases);
+    check_gains(&mut cases);
     check_node_keys(&mut cases);
     check_keys(&mut cases);
     check_closing(&mut cases);
@@ -85,6 +87,16 @@ fn check_summons(cases: &mut Cases) {
     cases.check("summons", Summons(None), None);
     for (flaw, failure) in [(NoSummons, KEPT_OUT), (OneSummons, EARLY), (AnswerFromAfar, UNFIT)] {
         cases.check(&format!("summons/{flaw:?}"), Summons(Some(flaw)), Some(failure));
+    }
+}
+
+fn check_gains(cases: &mut Cases) {
+    use gains::{BARRED, Flaw::*, Gains, THIRD};
+    cases.check("gains", Gains(None), None);
+    for (flaw, failure) in
+        [(NeverWait, THIRD), (WaitForAll, BARRED), (WaitOnce, THIRD), (OnlyUnansweredIsMissing, THIRD)]
+    {
+        cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw)), Some(failure));
     }
 }
 

@@ -44,6 +44,20 @@ fn a_leave_while_a_rise_is_unanswered_is_named() {
 }
 
 #[test]
+fn a_rise_is_made_unless_its_ceiling_may_count_on_one_that_is_unanswered() {
+    let rise = |member| operator(member, SetStake { stake: Stake(20), account: AccountId(0) });
+    let raise = governors(Motion::SetCeiling { member: MemberId(3), ceiling: Stake(20) });
+    let call = [rise(0), rise(3), Content::RollCall, answer(3)];
+    let kept = Seat { voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let verdicts = |before: &[Content]| {
+        let risen = Seat { stake: Stake(20), ..kept.clone() };
+        [kept.clone(), risen].map(|seat| allows(&[before, &call].concat(), Some(seat)))
+    };
+    assert_eq!(verdicts(&[]), [false, true]);
+    assert_eq!(verdicts(&[raise]), [true, false]);
+}
+
+#[test]
 fn a_seat_whose_two_keys_are_on_different_nodes_is_named() {
     let rotation = operator(3, Operation::rotate_node_key(MemberId(3), &key(7)));
     let moved = Seat { node_key: key(7).public(), ..seat(3) };

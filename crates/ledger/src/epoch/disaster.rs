@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
 
 use crate::context::ExecutionContext;
-use crate::epoch::{history, roll_call};
+use crate::epoch::{history, roll_call, seating};
 use crate::member::{Departure, Member, MembershipRequest, Tenure};
 use crate::registry::Registry;
 use crate::state::Damage;
@@ -82,15 +82,18 @@ fn is_committee_lost(registry: &Registry, keys: &FreshKeys) -> bool {
 fn seat_newcomer(member: &mut Member, key: VotingKey) {
     if let Some(request) = member.asked.take_if(|request| request.stake > Stake(0)) {
         (member.seat, member.left) = (Some(Tenure { stake: request.stake, key }), None);
+        member.awaited_since = None;
     }
 }
 
 /// A member that was only lost is taken to ask for its seat back, and gets it at the first roll call that it answers.
+/// It may be lost for good, so it holds up none of the joins that repair the committee.
 fn unseat(member: &mut Member, stake: Stake, departure: Departure) {
     (member.seat, member.left, member.holds) = (None, Some(departure), Position(0));
     if member.removal.is_some() {
         member.remove();
     } else if !member.evicted {
         member.asked.get_or_insert(MembershipRequest::new(stake));
+        member.awaited_since.get_or_insert(seating::NEVER);
     }
 }

@@ -15,7 +15,7 @@ use epochal_protocol::{Content, Epoch, MemberId, Outcome, Position, Refusal, Sta
 
 use crate::RollCall;
 use crate::context::{ExecutionContext, Verdict, require};
-use crate::epoch::seating::{self, Candidate, Decision};
+use crate::epoch::seating::{self, Candidate, Decision, NEVER};
 use crate::epoch::{evidence, history};
 use crate::member::{Call, Departure, Member, Offer, Removal, Sanction, Tenure};
 use crate::registry::{Phase, Registry};
@@ -76,7 +76,20 @@ pub fn open(registry: &mut Registry) -> Content {
         member.call = Some(Call { frozen: member.asked.take(), ..Call::default() });
         member.removal = member.removal.map(|_| Removal::Due);
     }
+    date_gains(registry);
     Content::RollCall
+}
+
+/// Notes which ceilings and which requests for more stake this roll call is the first to see.
+fn date_gains(registry: &mut Registry) {
+    let epoch = registry.header.epoch;
+    for id in registry.select(|member| member.ceiling_dates_from.is_none()) {
+        registry[id].ceiling_dates_from = Some(epoch);
+    }
+    let gains = |member: &Member| member.frozen().is_some_and(|request| request.stake > member.stake());
+    for id in registry.select(|member| gains(member) != member.awaited_since.is_some()) {
+        registry[id].awaited_since = gains(&registry[id]).then_some(epoch);
+    }
 }
 
 /// Whether the member has been called in this epoch's roll call, and has not answered.
@@ -142,7 +155,7 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
 
     let called = registry.select(|member| member.call.is_some());
-    let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id])).collect();
+    let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id], departure.epoch)).collect();
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
     for (&id, decision) in called.iter().zip(decisions) {
         take_seat(&mut registry[id], decision, departure);
@@ -206,7 +219,7 @@ fn moves_node(member: &Member, rekeys_only: bool) -> bool {
     }
 }
 
-fn candidate(member: &Member) -> Candidate {
+fn candidate(member: &Member, epoch: Epoch) -> Candidate {
     let (frozen, answered) = (member.frozen(), member.offer().is_some());
     Candidate {
         stake: member.stake(),
@@ -214,6 +227,8 @@ fn candidate(member: &Member) -> Candidate {
         answered,
         expelled: member.evicted || (member.removal == Some(Removal::Due) && !answered),
         waited_for_members: frozen.map_or(0, |request| request.waited_for_members),
+        ceiling_dates_from: member.ceiling_dates_from.unwrap_or(epoch),
+        awaited_since: member.awaited_since.unwrap_or(NEVER),
     }
 }
 
@@ -222,6 +237,9 @@ fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
     // A change that waits is kept, unless the member has since asked for another.
     let postponed = member.frozen().zip(decision.waits_for).map(|(request, wait)| request.postponed(wait));
     member.asked = member.asked.or(postponed);
+    if decision.stake > member.stake() {
+        member.awaited_since = None;
+    }
 
     let key = member.offer().map(|offer| offer.key).or(member.seat.map(|seat| seat.key));
     let seat = key.filter(|_| decision.stake > Stake(0)).map(|key| Tenure { stake: decision.stake, key });

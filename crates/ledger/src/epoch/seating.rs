@@ -1,13 +1,16 @@
 //! Who sits in the next committee: a pure function of the seats, the frozen changes and the answers.
 //!
-//! Ceilings play no part here. They are checked when a stake is asked for, so they cannot hold back a leave, a
-//! cut or an eviction. `spec/handover/src/seating.rs` models these rules, and shows what each one prevents.
+//! The amount of a ceiling plays no part here. It is checked when a stake is asked for, so it cannot hold back a leave, a
+//! cut or an eviction. `seating.rs` and `gains.rs` in `spec/handover/src` model these rules, and show what each one prevents.
 
 use std::cmp::Reverse;
 
-use epochal_protocol::Stake;
+use epochal_protocol::{Epoch, Stake};
 
 use crate::Wait;
+
+/// Stake that is awaited since this epoch holds up no join or rise.
+pub const NEVER: Epoch = Epoch(u64::MAX);
 
 /// A sitting member or a newcomer, at the end of a roll call.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +24,10 @@ pub struct Candidate {
     pub expelled: bool,
     /// At how many closes its leave or cut has waited for absent members.
     pub waited_for_members: u32,
+    /// The first roll call after its ceiling was set.
+    pub ceiling_dates_from: Epoch,
+    /// The first roll call that froze its join or rise.
+    pub awaited_since: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +43,9 @@ pub struct Decision {
 /// A leave or a cut that has waited for absent members at `patience` closes is overdue.
 pub fn seat(candidates: &[Candidate], patience: u32) -> Vec<Decision> {
     let mut decisions: Vec<_> = candidates.iter().map(before_cuts).collect();
+    if !are_gains_harmless(candidates, &decisions) {
+        hold_back_gains(candidates, &mut decisions);
+    }
     if decisions.iter().all(|decision| decision.stake == Stake(0)) {
         // Everyone is expelled and no one can replace them. Keep the seats, since an empty committee
         // could never hand over to a better one.
@@ -81,6 +91,10 @@ pub fn seat(candidates: &[Candidate], patience: u32) -> Vec<Decision> {
 }
 
 impl Candidate {
+    fn gains(&self) -> bool {
+        !self.expelled && self.wants > self.stake
+    }
+
     fn cuts(&self) -> bool {
         !self.expelled && self.wants < self.stake
     }
@@ -96,6 +110,43 @@ fn before_cuts(candidate: &Candidate) -> Decision {
         Candidate { stake, .. } => (*stake, Some(Wait::OwnAnswer)),
     };
     Decision { stake, waits_for }
+}
+
+/// Whether Byzantine members with under a third of the stake would stay under it, even if all the gains were theirs.
+///
+/// They can have no more seats than the smallest that stay under a third, and so no more stake than as many of the largest.
+fn are_gains_harmless(candidates: &[Candidate], decisions: &[Decision]) -> bool {
+    let mut stakes: Vec<_> = candidates.iter().map(|c| c.stake).filter(|&stake| stake > Stake(0)).collect();
+    stakes.sort();
+    let (sitting, mut smallest) = (sum(stakes.iter().copied()), 0);
+    let is_minority = |stake: &&Stake| {
+        smallest += u128::from(stake.0);
+        3 * smallest < sitting
+    };
+    let seats = stakes.iter().take_while(is_minority).count();
+    let gains =
+        candidates.iter().zip(decisions).map(|(c, next)| Stake(next.stake.0.saturating_sub(c.stake.0)));
+    3 * sum(stakes.into_iter().rev().take(seats).chain(gains)) < sum(decisions.iter().map(|next| next.stake))
+}
+
+/// Puts off each join or rise whose ceiling may count on stake that is missing.
+///
+/// The governors may have raised a ceiling only because other stake was coming, and Byzantine members that kept that stake
+/// out could pass a third. It is the stake that had been asked for by the next roll call. Later requests hold nothing back,
+/// or Byzantine members could keep a bank out by asking and staying away in turn.
+fn hold_back_gains(candidates: &[Candidate], decisions: &mut [Decision]) {
+    let mut gains: Vec<_> = candidates.iter().zip(decisions).filter(|(c, _)| c.gains()).collect();
+    // A gain that is put off is missing too, so the newest ceilings, which wait for most, are judged first.
+    gains.sort_by_key(|(candidate, _)| (candidate.answered, Reverse(candidate.ceiling_dates_from)));
+    let mut missing_since = NEVER;
+    for (candidate, decision) in gains {
+        if candidate.answered && missing_since <= candidate.ceiling_dates_from {
+            *decision = Decision { stake: candidate.stake, waits_for: Some(Wait::AbsentNewcomers) };
+        }
+        if decision.waits_for.is_some() {
+            missing_since = missing_since.min(candidate.awaited_since);
+        }
+    }
 }
 
 /// Whether any join or rise went unanswered. It may have been meant to replace a leaver, whose leave would then raise
@@ -127,6 +178,8 @@ mod tests {
             answered,
             expelled: false,
             waited_for_members: 0,
+            ceiling_dates_from: Epoch(0),
+            awaited_since: Epoch(1),
         }
     }
 
@@ -183,6 +236,34 @@ mod tests {
         assert_eq!(wait(&[candidate(10, 0, true), candidate(10, 0, false), candidate(10, 10, true)]), None);
     }
 
+    fn join(ceiling_dates_from: u64, awaited_since: u64, answered: bool) -> Candidate {
+        let (ceiling_dates_from, awaited_since) = (Epoch(ceiling_dates_from), Epoch(awaited_since));
+        Candidate { ceiling_dates_from, awaited_since, ..candidate(0, 10, answered) }
+    }
+
+    #[test]
+    fn a_gain_waits_only_for_stake_that_was_asked_for_by_the_first_roll_call_of_its_ceiling() {
+        let wait = |other| wait(&[join(5, 9, true), other, candidate(10, 10, true)]);
+        assert_eq!(wait(join(0, 5, false)), Some(Wait::AbsentNewcomers));
+        assert_eq!(wait(join(0, 6, false)), None);
+        assert_eq!(wait(join(0, 5, true)), None);
+        assert_eq!(wait(Candidate { expelled: true, ..join(0, 5, false) }), None);
+    }
+
+    #[test]
+    fn a_gain_waits_for_one_that_waits() {
+        let all = [join(5, 5, true), join(7, 5, true), join(7, 7, false), candidate(10, 10, true)];
+        assert_eq!(wait(&all), Some(Wait::AbsentNewcomers));
+    }
+
+    #[test]
+    fn a_gain_does_not_wait_if_it_could_give_no_minority_a_third() {
+        let wait = |stake| {
+            wait(&[&[join(1, 1, true), join(1, 1, false)][..], &[candidate(stake, stake, true); 4]].concat())
+        };
+        assert_eq!([21, 20].map(wait), [None, Some(Wait::AbsentNewcomers)]);
+    }
+
     fn candidates() -> impl Strategy<Value = Vec<Candidate>> {
         let stake = || prop_oneof![3 => Just(0), 9 => 1..100u64, 1 => Just(u64::MAX)];
         let one = (
@@ -224,6 +305,26 @@ mod tests {
                     member.waited_for_members += u32::from(decision.waits_for == Some(Wait::AbsentMembers));
                 }
                 prop_assert!(sum(members.iter().map(|c| c.stake)) >= least);
+            }
+        }
+
+        /// All the ceilings are new, and any set of members may be the Byzantine one.
+        #[test]
+        fn while_stake_is_missing_no_minority_reaches_a_third(
+            sitting in prop::collection::vec((20..24u64, prop_oneof![4 => Just(0), 1 => 1..9u64]), 1..8),
+            joins in prop::collection::vec(1..15u64, 0..3),
+        ) {
+            let wishes = sitting.into_iter().chain(joins.into_iter().map(|stake| (0, stake)));
+            let new = |(stake, more)| Candidate { ceiling_dates_from: Epoch(1), ..candidate(stake, stake + more, true) };
+            let all: Vec<_> = wishes.map(new).chain([join(1, 1, false)]).collect();
+            let before: Vec<_> = all.iter().map(|c| c.stake).collect();
+            let after: Vec<_> = seat(&all, PATIENCE).iter().map(|decision| decision.stake).collect();
+            for set in 0..1u32 << all.len() {
+                let is_minority = |stakes: &[Stake]| {
+                    let theirs = (0..stakes.len()).filter(|m| set >> m & 1 == 1).map(|m| stakes[m]);
+                    3 * sum(theirs) < sum(stakes.iter().copied())
+                };
+                prop_assert!(!is_minority(&before) || is_minority(&after));
             }
         }
 

@@ -241,8 +241,9 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
             registry.governors[governor.0 as usize] = Arc::new(Governor { key, approvals: Vec::new() });
         }
         Motion::SetCeiling { member, ceiling } => {
-            registry[member].set_ceiling(ceiling);
-            registry[member].sanction = None;
+            let member = &mut registry[member];
+            member.set_ceiling(ceiling);
+            (member.sanction, member.ceiling_dates_from) = (None, None);
         }
         Motion::SetQuota { member, quota } => {
             registry[member].quota = quota;

@@ -33,6 +33,15 @@ fn a_lost_member_keeps_its_bond_and_gets_its_seat_back_when_it_answers() {
 }
 
 #[test]
+fn a_member_that_stays_lost_holds_up_no_join_and_no_return() {
+    let mut net = Net::new(&[10, 20, 30, 5]);
+    recover(&mut net, &[0, 1]);
+    let newcomer = net.newcomer(30);
+    net.hand_over_without(&[2]);
+    assert_eq!(net.seats(), [(0, 10), (1, 20), (3, 5), (newcomer, 30)]);
+}
+
+#[test]
 fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
     let mut net = Net::new(&[10, 20, 30, 40]);
     let newcomer = net.newcomer(5);

@@ -128,6 +128,73 @@ fn leaves_wait_for_absent_newcomers_who_wait_until_they_answer() {
     assert_eq!((net.seats(), waiting(&net, newcomer)), (vec![(1, 10), (2, 10), (3, 10), (4, 2)], None));
 }
 
+#[test]
+fn a_join_waits_for_stake_on_which_its_admission_may_have_counted() {
+    let mut net = Net::new(&[30, 70]);
+    net.does(operator(1), set_stake(120, 1));
+    net.hand_over_without(&[1]);
+    let newcomer = net.newcomer(15);
+    for more in 0..5 {
+        net.does(operator(1), set_stake(120 + more, 1));
+        net.hand_over_without(&[1]);
+        assert_eq!(waiting(&net, newcomer), Some((Change::Join(Stake(15)), Wait::AbsentNewcomers)));
+    }
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats(), [(0, 30), (1, 124), (2, 15)]);
+}
+
+#[test]
+fn a_rise_waits_like_a_join_unless_its_ceiling_is_older_than_the_missing_request() {
+    let mut net = Net::new(&[10; 4]);
+    let raise = |member| Motion::SetCeiling { member: MemberId(member), ceiling: Stake(20) };
+    net.enact(raise(0));
+    net.hand_over_without(&[]);
+    let newcomer = net.newcomer(50);
+    net.enact(raise(1));
+    (0..3).for_each(|id| net.does(operator(id), set_stake(20, id.into())));
+    net.hand_over_without(&[newcomer]);
+    assert_eq!(net.seats(), [(0, 20), (1, 10), (2, 20), (3, 10)]);
+}
+
+#[test]
+fn a_gain_waits_at_every_close_and_also_for_a_gain_that_waits() {
+    let mut net = Net::new(&[30, 70]);
+    let [byzantine, honest] = [15, 50].map(|stake| net.newcomer(stake));
+    (0..3).for_each(|_| net.hand_over_without(&[honest]));
+    let late = net.newcomer(10);
+    net.enact(Motion::SetCeiling { member: MemberId(honest), ceiling: Stake(55) });
+    net.hand_over_without(&[late]);
+    assert_eq!(net.seats(), [(0, 30), (1, 70)]);
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats()[2..], [(byzantine, 15), (honest, 50), (late, 10)]);
+}
+
+/// Members 0 and 1 are Byzantine, and ask for stake and stay away, one after the other.
+#[test]
+fn one_round_of_cancellations_frees_a_newcomer_for_good() {
+    let mut net = Net::new(&[10, 10, 100]);
+    let newcomer = net.newcomer(10);
+    net.does(operator(0), set_stake(11, 0));
+    net.hand_over_without(&[0]);
+    assert_eq!(waiting(&net, newcomer), Some((Change::Join(Stake(10)), Wait::AbsentNewcomers)));
+    net.enact(cancel_join(0));
+    net.does(operator(1), set_stake(11, 1));
+    net.hand_over_without(&[1]);
+    assert_eq!(net.seats(), [(0, 10), (1, 10), (2, 100), (3, 10)]);
+}
+
+#[test]
+fn a_rise_that_was_made_holds_up_nobody_when_its_member_asks_for_more() {
+    let mut net = Net::new(&[10, 100]);
+    net.enact(Motion::SetCeiling { member: MemberId(1), ceiling: Stake(110) });
+    net.does(operator(0), set_stake(11, 0));
+    net.hand_over_without(&[]);
+    net.does(operator(0), set_stake(12, 0));
+    net.does(operator(1), set_stake(110, 1));
+    net.hand_over_without(&[0]);
+    assert_eq!(net.seats(), [(0, 11), (1, 110)]);
+}
+
 fn cancel_join(member: u32) -> Motion {
     Motion::CancelJoin { member: MemberId(member) }
 }

@@ -20,6 +20,12 @@ pub struct Seating {
     node_keys: BTreeMap<MemberId, PublicKey>,
     /// Those whose join or rise the governors have cancelled, and that may ask for no more than they have.
     capped: BTreeSet<MemberId>,
+    /// How many ordinary roll calls have opened.
+    roll_calls: u64,
+    /// The first of them after the governors last set each ceiling. Those of genesis are older than any.
+    allowed_at: BTreeMap<MemberId, u64>,
+    /// The first of them to freeze each join or rise that has yet to be made.
+    awaited_since: BTreeMap<MemberId, u64>,
     open: Option<RollCall>,
     /// Whether a validator asked for this epoch's close, which then changes no stake and makes no leave older.
     rekeys_only: bool,
@@ -46,10 +52,21 @@ impl Seating {
             Content::Request { request, outcome: Outcome::Done | Outcome::Moved(_) } => {
                 self.note(request.id().sender, request.key(), request.operation(), sitting)?
             }
+            Content::Request { request, outcome: Outcome::Created(member) }
+                if matches!(request.operation(), Operation::Approve(Motion::Admit { .. })) =>
+            {
+                self.allowed_at.insert(MemberId(*member as u32), self.roll_calls + 1);
+            }
             Content::Request { .. } | Content::Expired(_) | Content::DayEnd { .. } => {}
             Content::RollCall => {
                 ensure!(self.open.is_none(), Committees, "epoch {epoch} has two roll calls");
                 let frozen = if self.rekeys_only { BTreeMap::new() } else { self.asked.clone() };
+                if !self.rekeys_only {
+                    self.roll_calls += 1;
+                    let gains = frozen.iter().filter(|&(&member, &stake)| stake > stake_of(sitting, member));
+                    let since = |member| *self.awaited_since.get(member).unwrap_or(&self.roll_calls);
+                    self.awaited_since = gains.map(|(member, _)| (*member, since(member))).collect();
+                }
                 let unchanged =
                     self.put_off.iter().filter(|(member, (stake, _))| frozen.get(member) == Some(stake));
                 let waited = unchanged.map(|(&member, &(_, closes))| (member, closes)).collect();
@@ -73,18 +90,22 @@ impl Seating {
                 }
                 for lost in sitting.iter().filter(|seat| stake_of(next, seat.member) == 0) {
                     self.asked.entry(lost.member).or_insert(lost.stake.0);
+                    self.awaited_since.entry(lost.member).or_insert(u64::MAX);
                 }
                 self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
             }
             Content::Close { next, .. } => {
                 let call =
                     self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
-                if let Some(flaw) = call.flaw(sitting, next, evicted) {
+                if let Some(flaw) =
+                    call.flaw(sitting, next, evicted).or(self.hasty_gain(&call, sitting, next, evicted))
+                {
                     return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
                 }
                 if std::mem::take(&mut self.rekeys_only) {
                     return Ok(());
                 }
+                self.awaited_since.retain(|&member, _| stake_of(next, member) <= stake_of(sitting, member));
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
                 self.put_off =
                     unmet.map(|(&member, &stake)| (member, (stake, call.waited(member) + 1))).collect();
@@ -95,6 +116,35 @@ impl Seating {
             }
         }
         Ok(())
+    }
+
+    /// Finds a gain that was made without stake on which its ceiling may have counted.
+    fn hasty_gain(
+        &self,
+        call: &RollCall,
+        sitting: &[Seat],
+        next: &[Seat],
+        evicted: &BTreeSet<MemberId>,
+    ) -> Option<String> {
+        let is_missing = |member: &MemberId| {
+            let got = stake_of(next, *member).max(stake_of(sitting, *member));
+            call.frozen.get(member).is_some_and(|&stake| stake > got) && !evicted.contains(member)
+        };
+        let missing = self.awaited_since.iter().filter(|(member, _)| is_missing(member));
+        let (absentee, since) = missing.min_by_key(|&(_, since)| since)?;
+        let mut gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
+        let Seat { member, .. } = gains.find(|seat| self.allowed_at.get(&seat.member) >= Some(since))?;
+
+        let mut stakes: Vec<_> = sitting.iter().map(|seat| seat.stake.0).collect();
+        stakes.sort();
+        let total = |stakes: &[u64]| stakes.iter().sum::<u64>();
+        let seats = (0..stakes.len()).rfind(|&seats| 3 * total(&stakes[..seats]) < total(&stakes))?;
+        let gained: u64 =
+            next.iter().map(|seat| seat.stake.0.saturating_sub(stake_of(sitting, seat.member))).sum();
+        let worst = total(&stakes[stakes.len() - seats..]) + gained;
+        (3 * worst >= next.iter().map(|seat| seat.stake.0).sum()).then(|| {
+            format!("raises the stake of member {member} while that of member {absentee} is missing")
+        })
     }
 
     fn note(&mut self, sender: Sender, signer: PublicKey, operation: Operation, sitting: &[Seat]) -> Verdict {
@@ -128,6 +178,7 @@ impl Seating {
             }
             (_, Operation::Approve(Motion::SetCeiling { member, .. }), _) => {
                 self.capped.remove(&member);
+                self.allowed_at.insert(member, self.roll_calls + 1);
             }
             (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
                 call.said_close.insert(member);

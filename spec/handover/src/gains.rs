@@ -1,0 +1,185 @@
+//! Joins and rises that count on one another, over any number of roll calls.
+//!
+//! A Byzantine member has 30 of 100. Two honest members ask for stake at any time, one of them twice, and so do two
+//! Byzantine ones, which may also take their requests back. Any of them may miss any roll call. The governors raise
+//! ceilings at any time, and count on all the honest stake that has been asked for, whether or not it sits.
+//!
+//! The flaws `NeverWait` and `WaitForAll` are the two rules that need no record of the past. One breaks the bound, and
+//! the other lets each Byzantine member in turn keep a bank out.
+
+use crate::explore::{Move, Rules};
+
+pub const THIRD: &str = "those who decide who is absent get a third of the stake";
+pub const BARRED: &str =
+    "a gain is held up by stake that was asked for too late for any ceiling to count on it";
+
+const MEMBERS: usize = 4;
+const HONEST: [usize; 2] = [0, 1];
+const BYZANTINE: [usize; 2] = [2, 3];
+/// The stakes that each can be allowed, one after the other.
+const STEPS: [&[u32]; MEMBERS] = [&[25, 30], &[25], &[15], &[2]];
+/// The honest and the Byzantine stake that sits throughout.
+const FOUNDERS: (u32, u32) = (70, 30);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    /// Every gain that was answered is made.
+    NeverWait,
+    /// A gain waits for any other, however late that was asked for.
+    WaitForAll,
+    /// Stake is awaited only since the latest roll call.
+    WaitOnce,
+    /// A gain waits for stake that is unanswered, but not for stake that itself waits.
+    OnlyUnansweredIsMissing,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Member {
+    stake: u32,
+    wants: u32,
+    ceiling: u32,
+    /// The first roll call after its ceiling was raised, once that has opened.
+    ceiling_dates_from: Option<usize>,
+    /// The first roll call of those that have frozen its gain.
+    awaited_since: Option<usize>,
+    /// For the promises only: it has asked for its gain ever since the first roll call after any ceiling was last raised.
+    is_early: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub struct State {
+    members: [Member; MEMBERS],
+    broken: Option<&'static str>,
+}
+
+impl State {
+    /// Whether the Byzantine stake is under a third, if the two sides are weighed like this.
+    fn is_sound(&self, honest: fn(Member) -> u32, byzantine: fn(Member) -> u32) -> bool {
+        let weigh = |side: [usize; 2], weight: fn(Member) -> u32| side.map(|m| weight(self.members[m]));
+        let honest = FOUNDERS.0 + weigh(HONEST, honest).iter().sum::<u32>();
+        2 * (FOUNDERS.1 + weigh(BYZANTINE, byzantine).iter().sum::<u32>()) < honest
+    }
+
+    /// Only the order of roll calls matters, so they are numbered from zero with no gaps. The date of a ceiling that is
+    /// used up does not matter at all.
+    fn renumber(&mut self) {
+        for member in self.members.iter_mut().filter(|member| member.stake == member.ceiling) {
+            member.ceiling_dates_from = Some(0);
+        }
+        let dates = |member: &Member| [member.ceiling_dates_from, member.awaited_since];
+        let mut used: Vec<_> = self.members.iter().flat_map(dates).flatten().collect();
+        used.sort();
+        used.dedup();
+        for member in &mut self.members {
+            for date in [&mut member.ceiling_dates_from, &mut member.awaited_since].into_iter().flatten() {
+                *date = used.binary_search(date).expect("it is in use");
+            }
+        }
+    }
+}
+
+pub struct Gains(pub Option<Flaw>);
+
+impl Gains {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.0 == Some(flaw)
+    }
+
+    fn open(&self, state: &mut State) {
+        let now = 2 * MEMBERS;
+        let is_first = state.members.iter().any(|member| member.ceiling_dates_from.is_none());
+        for member in &mut state.members {
+            let gains = member.wants > member.stake;
+            member.ceiling_dates_from.get_or_insert(now);
+            let since = member.awaited_since.filter(|_| !self.has(Flaw::WaitOnce));
+            member.awaited_since = gains.then(|| since.unwrap_or(now));
+            member.is_early = gains && (is_first || member.is_early);
+        }
+    }
+
+    fn close(&self, state: &mut State, answered: [bool; MEMBERS]) {
+        let members = state.members;
+        let is_absent = |m: usize| members[m].awaited_since.is_some() && !answered[m];
+        let counts_on = |m: usize, other: usize| match self.0 {
+            Some(Flaw::NeverWait) => false,
+            Some(Flaw::WaitForAll) => true,
+            _ => members[other].awaited_since <= members[m].ceiling_dates_from,
+        };
+        let mut waits: [bool; MEMBERS] = std::array::from_fn(is_absent);
+        for _ in 0..if self.has(Flaw::OnlyUnansweredIsMissing) { 1 } else { MEMBERS } {
+            waits = std::array::from_fn(|m| {
+                let is_held = (0..MEMBERS).any(|other| waits[other] && counts_on(m, other));
+                waits[m] || members[m].awaited_since.is_some() && is_held
+            });
+        }
+        let is_early_absent = (0..MEMBERS).any(|m| is_absent(m) && members[m].is_early);
+        for (m, member) in state.members.iter_mut().enumerate() {
+            if !waits[m] {
+                (member.stake, member.awaited_since, member.is_early) = (member.wants, None, false);
+            } else if answered[m] && !is_early_absent {
+                state.broken = Some(BARRED);
+            }
+        }
+    }
+}
+
+impl Rules for Gains {
+    type State = State;
+
+    fn start(&self) -> State {
+        State {
+            members: [Member { ceiling_dates_from: Some(0), ..Member::default() }; MEMBERS],
+            broken: None,
+        }
+    }
+
+    fn moves(&self, state: &State) -> Vec<Move<State>> {
+        let mut moves = Vec::new();
+        let mut step = |who, does, mut next: State| {
+            next.renumber();
+            moves.push(Move { who, does, fair: false, next });
+        };
+        for (m, member) in state.members.into_iter().enumerate() {
+            let who = if HONEST.contains(&m) { "an honest member" } else { "a Byzantine member" };
+            let with = |changed| {
+                let mut next = *state;
+                next.members[m] = changed;
+                next
+            };
+            if let Some(&ceiling) = STEPS[m].iter().find(|&&ceiling| ceiling > member.ceiling) {
+                let next = with(Member { ceiling, ceiling_dates_from: None, ..member });
+                if next.is_sound(|member| member.wants, |member| member.ceiling) {
+                    step(who, "has its ceiling raised", next);
+                }
+            }
+            step(who, "asks for all that it may", with(Member { wants: member.ceiling, ..member }));
+            if BYZANTINE.contains(&m) {
+                step(who, "takes its request back", with(Member { wants: member.stake, ..member }));
+            }
+        }
+        for absent in 0..1 << MEMBERS {
+            let mut next = *state;
+            self.open(&mut next);
+            self.close(&mut next, std::array::from_fn(|m| absent >> m & 1 == 0));
+            step(
+                "a roll call",
+                if absent == 0 { "ends with every answer" } else { "ends with absences" },
+                next,
+            );
+        }
+        moves
+    }
+
+    fn broken(&self, state: &State) -> Option<&'static str> {
+        let is_sound = state.is_sound(|member| member.stake, |member| member.stake);
+        state.broken.or((!is_sound).then_some(THIRD))
+    }
+
+    fn settled(&self, _: &State) -> bool {
+        true
+    }
+
+    fn headway(&self, _: &State) -> Vec<usize> {
+        Vec::new()
+    }
+}
