@@ -14,5 +14,5 @@ The move also shuts out the old node. So a node whose key waits answers only onc
 **Tests.** `sim/tests/scenarios/new_node_keys.rs`, `ledger/tests/rules/members.rs` and `rekeying.rs`. The simulator's seeds now change node keys, and both checkers hold each seat's node key against the
 answer. The model is `node_keys.rs`.
 
-**Cost.** A member whose new key runs on no node misses each roll call, and so keeps its voting key. A node still has one node key: a bank that swaps the file in place has no vote from the restart until the
-close that its node asks for, so banks do that one at a time, as they upgrade. No format changes.
+**Cost.** A member whose new key runs on no node misses each roll call, and so keeps its voting key. A bank that swaps the file in place
+[keeps its vote](253-a-third-replaces-node-keys-at-once.md). No format changes.

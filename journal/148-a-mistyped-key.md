@@ -9,7 +9,8 @@ It covers the governors' keys of K31 too.
 **Fix.** Operator, recovery and governor keys carry a [proof of possession](147-proofs-of-possession.md). `keygen` prints it after the key, and every option that takes such a key demands and checks
 it, those of `genesis founder`, `genesis assemble` and `apply` included. `genesis.json` has no such proofs: the commands that make it check them.
 
-These proofs name no role or member, unlike a node key's. Naming another's signing key takes nothing from its holder, so there is nothing to front-run. And the proof can be made with the key,
+These proofs name no role or member, unlike a node key's. Naming another's signing key takes nothing from its holder, so there is nothing to front-run: a request names its sender, nothing looks a member up by such a key, and a member that
+copies an operator key only lends its stake to that operator's approval of a disaster plan, which it could have signed itself. And the proof can be made with the key,
 offline or in a hardware module, before the bank has a number. It does not catch an operator who pastes another real key.
 
 K31 also had approvals to replace a governor's key count again if that key came back. Replacing a governor now ends them.

@@ -116,6 +116,11 @@ impl Safety {
         *self = Self::begin(committee, self.node_key, self.keyring.clone());
     }
 
+    /// Takes this for the node key by which the committee knows this node. The record is of the voting key, and stays.
+    pub fn set_node_key(&mut self, node_key: PublicKey) {
+        self.node_key = node_key;
+    }
+
     /// Erases the keys that checkpoints have retired, and returns whether there were any. The next pledge persists it.
     pub fn erase_retired_keys(&mut self) -> bool {
         let has_erased = self.keyring.erase_retired();

@@ -101,11 +101,9 @@ fn judge_node(
 ) -> Result<Result<Pass, Skip>, Damage> {
     let Some(member) = registry.member(id) else { return Ok(Err(Skip::UnknownSender)) };
     let operation = request.operation();
-    let key = match operation {
-        Operation::Answer { .. } | Operation::RequestRekey { .. } => member.answering_key(),
-        _ => member.node_key,
-    };
-    if key != request.key() {
+    // While a node key waits, the node that votes may have either key.
+    let may_be_old = !matches!(operation, Operation::Answer { .. } | Operation::RequestRekey { .. });
+    if request.key() != member.answering_key() && !(may_be_old && request.key() == member.node_key) {
         return Ok(Err(Skip::WrongKey));
     }
     let matters = match operation {

@@ -1,10 +1,13 @@
 //! The ledger's decoded state after one block, and the questions that need no record to be read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::{Checkpoint, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey};
+use epochal_protocol::{
+    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey,
+};
 
 use crate::epoch::{history, roll_call};
 use crate::operations::motions;
@@ -56,6 +59,15 @@ impl Snapshot {
     /// The member for which the node with this key answers roll calls, if there is one.
     pub fn answered_for_by(&self, node_key: PublicKey) -> Option<MemberId> {
         self.registry.members().find(|(_, member)| member.answering_key() == node_key).map(|(id, _)| id)
+    }
+
+    /// Each node key that is to replace one of the committee's, and that one. A ledger of an earlier epoch names none, since
+    /// it would take retired keys for them.
+    pub fn waiting_node_keys(&self, committee: &Committee) -> BTreeMap<PublicKey, PublicKey> {
+        let seats = committee.seats().iter().filter(|_| self.registry.header.epoch >= committee.epoch());
+        let keys = seats
+            .filter_map(|seat| Some((self.registry.member(seat.member)?.answering_key(), seat.node_key)));
+        keys.filter(|(waiting, seated)| waiting != seated).collect()
     }
 
     /// The node keys that must answer the open roll call, and have no answer on the log.

@@ -13,7 +13,7 @@ use crate::Tuning;
 pub(crate) struct Context {
     pub now: Time,
     pub node_key: SecretKey,
-    /// The public half of `node_key`.
+    /// The name by which its peers know it: the public half of `node_key`, or the key of the seat for which it stands in.
     pub me: PublicKey,
     pub tuning: Tuning,
     /// The checkpoint that began this epoch, and the committee that it names.
@@ -28,6 +28,11 @@ pub(crate) struct Context {
 impl Context {
     pub fn epoch(&self) -> Epoch {
         self.committee.epoch()
+    }
+
+    /// Whether this node votes for a seat that has yet to move to its node key.
+    pub fn stands_in(&self) -> bool {
+        self.me != self.node_key.public()
     }
 
     /// The number of validators in the committee.

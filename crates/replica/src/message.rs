@@ -134,6 +134,8 @@ pub enum Message {
         /// How far the sender has committed.
         position: Position,
     },
+    /// The sender has the node key that waits for a seat, and also that seat's voting key. So its link is the seat's.
+    StandIn,
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

@@ -27,7 +27,9 @@ use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
-use crate::peers::{MAX_ROUND_TRIP, Participation, Peers, Prober, Strangers, Suspicion};
+use crate::peers::{
+    LinkChange, MAX_ROUND_TRIP, Participation, Peers, Prober, StandIns, Strangers, Suspicion,
+};
 use crate::queries::{Balances, Gate, GateInputs, GateKeeper, OpenCall, Reads, Routed};
 use crate::status_sources::StatusSources;
 use crate::sync::{
@@ -80,6 +82,7 @@ pub struct Replica {
     balances: Balances,
 
     peers: Peers,
+    stand_ins: StandIns,
     strangers: Strangers,
     prober: Prober,
     participation: Participation,
@@ -147,6 +150,7 @@ impl Replica {
             reads: Reads::default(),
             balances: Balances::default(),
             peers: Peers::new(seeds),
+            stand_ins: StandIns::default(),
             strangers: Strangers::default(),
             prober: Prober::default(),
             participation: Participation::default(),
@@ -165,6 +169,7 @@ impl Replica {
             trust,
         };
         replica.out.store(Task::Keep(latest));
+        replica.find_stand_ins();
         replica.stop_if_in_doubt();
         replica.record_epoch();
         replica.on_governance();
@@ -187,10 +192,10 @@ impl Replica {
         self.cx.now = now;
         self.out.begin_event(now);
         match event {
-            Event::Message { from, message } => self.receive(from, message),
+            Event::Message { from, message } => self.on_message(from, message),
             Event::Stranger { from, message } => self.on_stranger(from, message),
-            Event::Connected(peer) => self.on_connected(peer),
-            Event::Disconnected(peer) => self.on_disconnected(peer),
+            Event::Connected(peer) => self.change_links(|stand_ins| stand_ins.on_connected(peer)),
+            Event::Disconnected(peer) => self.change_links(|stand_ins| stand_ins.on_disconnected(peer)),
             Event::Call { call_id, connection, call } => {
                 self.reads.on_call(OpenCall::new(call_id, connection, call, now))
             }
@@ -214,7 +219,9 @@ impl Replica {
         {
             self.on_fatal(fatal);
         }
-        self.out.take_actions()
+        let mut actions = self.out.take_actions();
+        actions.iter_mut().for_each(|action| self.stand_ins.address(action));
+        actions
     }
 
     /// When to call [`Self::advance`] if nothing happens before.
@@ -325,6 +332,15 @@ impl Replica {
         }
     }
 
+    fn on_message(&mut self, peer: PublicKey, message: Message) {
+        match (&message, self.stand_ins.name_of(peer)) {
+            // These two speak of the sender's own key.
+            (Message::StandIn | Message::Answer(_), Some(_)) => self.receive(peer, message),
+            (_, Some(name)) => self.receive(name, message),
+            (_, None) => {}
+        }
+    }
+
     fn receive(&mut self, from: PublicKey, message: Message) {
         self.peers.on_message(&from, self.cx.now);
         self.startup.on_message(&from);
@@ -385,6 +401,7 @@ impl Replica {
                     self.timing.on_backlog();
                 }
             }
+            Message::StandIn => self.change_links(|stand_ins| stand_ins.on_claim(from)),
             Message::Collect => self.election.on_request(&self.cx, from),
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
 
@@ -557,7 +574,7 @@ impl Replica {
                 self.epoch.handover.on_signed(&self.cx, digest, share);
             }
             Signed::Answer(answer) => {
-                self.on_answer(self.cx.me, answer.clone()).expect("it is an answer");
+                self.on_answer(self.cx.node_key.public(), answer.clone()).expect("it is an answer");
                 self.epoch.governance.own_requests.add(answer, self.cx.now, &mut self.out);
             }
             _ => {}
@@ -1301,11 +1318,39 @@ impl Replica {
 
     /// The committee has changed, or members or what they have said on the log.
     fn on_governance(&mut self) {
+        self.find_stand_ins();
         self.choose_peers();
         self.state_server.share_with(self.cx.seats());
         let seats = self.cx.committee.seats().iter();
         self.block_server.set_seats(seats.map(|seat| (seat.node_key, self.peers.flow(&seat.node_key))));
         self.read_governance();
+    }
+
+    /// Finds out which node keys may stand in for a seat, and stands in if ours is one and we have the voting key. That lasts
+    /// for the rest of the epoch, so that no signature on its way to the disk finds the seat gone.
+    fn find_stand_ins(&mut self) {
+        let ledger = self.mode.executor().map(ExecutorHandle::committed);
+        let allowed = ledger.map(|ledger| ledger.waiting_node_keys(&self.cx.committee)).unwrap_or_default();
+        self.change_links(|stand_ins| stand_ins.allow(allowed));
+        if let Some(seat_key) = self.stand_ins.seat_key_for(&self.cx.me)
+            && let Some(seat) = self.cx.committee.seat_of(&seat_key)
+            && self.safety.holds_key_of(self.cx.committee[seat].member)
+        {
+            self.go_by(seat_key);
+            self.startup.ask_again(&mut self.out.rng);
+            self.claim_seat(self.peers.connected());
+        }
+    }
+
+    fn go_by(&mut self, name: PublicKey) {
+        self.cx.me = name;
+        self.safety.set_node_key(name);
+    }
+
+    fn claim_seat(&mut self, peers: Vec<PublicKey>) {
+        if self.cx.stands_in() {
+            self.out.send_all(peers, Message::StandIn);
+        }
     }
 
     fn read_governance(&mut self) {
@@ -1352,7 +1397,7 @@ impl Replica {
         roll_call.summon(&self.cx, executor.position(), &mut self.out);
         let directory = executor.directory();
         let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
-        if self.safety.seat().is_none() {
+        if self.safety.seat().is_none() || self.cx.stands_in() {
             own_requests.ask_for_rekeying(&self.cx, &self.safety, directory.committed(), &mut self.out);
         }
         roll_call.work_towards_close(&self.cx, directory, has_changed, own_requests, &mut self.out);
@@ -1512,7 +1557,10 @@ impl Replica {
         self.cx.committee = self.trust.light_client().committee().clone();
         self.cx.checkpoint = Arc::new(certified.clone());
         self.safety.begin_epoch(certified, self.cx.committee.clone());
-        let early = self.epoch.begin_next(&self.cx, &self.safety);
+        let early = self.epoch.begin_next(&self.cx, &self.safety).into_messages();
+        let early = Vec::from_iter(early.map(|(name, message)| (self.stand_ins.peer_named(name), message)));
+        self.go_by(self.cx.node_key.public());
+        self.find_stand_ins();
         self.out.store(Task::Keep(self.cx.checkpoint.clone()));
         if let Some(executor) = self.mode.executor_mut()
             && executor.head() == self.cx.initial_head()
@@ -1528,7 +1576,7 @@ impl Replica {
         self.on_governance();
         self.out.reached(Milestone::EnteredEpoch(self.cx.epoch()));
         self.out.wake();
-        early.into_messages().for_each(|(from, message)| self.receive(from, message));
+        early.into_iter().for_each(|(peer, message)| self.on_message(peer, message));
     }
 
     /// A checkpoint that was only heard may be forged, and the true one may seat the very key that it retires. So the key
@@ -1587,7 +1635,7 @@ impl Replica {
             && let Some(pledge) = self.safety.detect_roll_back(view, signers)
         {
             self.out.pledge(pledge);
-            self.startup.on_roll_back(&mut self.out.rng);
+            self.startup.ask_again(&mut self.out.rng);
             self.out.reached(Milestone::FoundRollBack);
         }
     }
@@ -1844,11 +1892,28 @@ impl Replica {
 
     fn choose_peers(&mut self) {
         let contacts = self.mode.executor().map(|executor| executor.committed().contacts());
-        let contacts = contacts.unwrap_or_else(|| epoch::leavers(&self.cx, &self.trust));
+        let mut contacts = contacts.unwrap_or_else(|| epoch::leavers(&self.cx, &self.trust));
+        // Nobody dials a waiting key, so two stand-ins would never meet.
+        for contact in contacts.iter_mut().filter(|_| self.cx.stands_in()) {
+            let seat_key = self.stand_ins.seat_key_for(&contact.node_key);
+            if let Some(seat) = seat_key.and_then(|key| self.cx.committee.seat_of(&key)) {
+                contact.address = Some(self.cx.committee[seat].address.clone());
+            }
+        }
         self.peers.choose(&self.cx, contacts, &mut self.out);
     }
 
+    fn change_links(&mut self, change: impl FnOnce(&mut StandIns) -> Vec<LinkChange>) {
+        for change in change(&mut self.stand_ins) {
+            match change {
+                LinkChange::Up(name) => self.on_connected(name),
+                LinkChange::Down(name) => self.on_disconnected(name),
+            }
+        }
+    }
+
     fn on_connected(&mut self, peer: PublicKey) {
+        self.claim_seat(vec![peer]);
         if !self.peers.is_measured(&peer) {
             self.prober.on_new_peer(peer);
         }
@@ -1887,6 +1952,9 @@ impl Replica {
         };
         if self.peers.expire_retired(self.cx.now) {
             self.choose_peers();
+        }
+        if self.cx.stands_in() {
+            self.claim_seat(self.peers.connected());
         }
         self.ping(watched);
         self.timing.measure_quorum(&self.cx, &self.peers, self.epoch.view_timer.clock_allowance());

@@ -57,7 +57,7 @@ impl StatusSources<'_> {
             height: self.epoch.tree.root().height,
             position: self.mode.position(),
             time: self.mode.executor().map(|executor| executor.head().time).unwrap_or_default(),
-            node_key: cx.me,
+            node_key: cx.node_key.public(),
             member: self.epoch.governance.own_requests.member(),
             role: self.role(),
             whole: self.is_whole,

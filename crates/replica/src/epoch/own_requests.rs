@@ -83,7 +83,7 @@ impl OwnRequests {
         let ours =
             ledger.contacts().into_iter().find(|contact| contact.node_key == cx.me && !contact.observer);
         (self.member, self.is_stale) = (ours.map(|contact| contact.member), true);
-        self.answers_for = ledger.answered_for_by(cx.me);
+        self.answers_for = ledger.answered_for_by(cx.node_key.public());
     }
 
     /// If the ledger or what is `vouchable` has changed, drops the requests that are of no more use or no longer true,
@@ -139,7 +139,7 @@ impl OwnRequests {
         (checked >= closed_at).then_some(Operation::VouchArchives { epoch, revision })
     }
 
-    /// For a node that has no voting key. If it has a seat, or the node key that waits for one, it asks for a rekeying
+    /// For a node that has no voting key, or that stands in. If it has a seat, or the node key that waits for one, it asks for a rekeying
     /// close as soon as the ledger allows one.
     pub fn ask_for_rekeying(&mut self, cx: &Context, safety: &Safety, ledger: &Snapshot, out: &mut Outbox) {
         let epoch = cx.epoch();
@@ -187,7 +187,7 @@ impl OwnRequests {
         if self.sent_to.replace(leader) == Some(leader) && !is_due {
             return None;
         }
-        let is_own_answer = |request: &&Request| is_answer(request) && request.key() == cx.me;
+        let is_own_answer = |request: &&Request| is_answer(request) && request.key() == cx.node_key.public();
         let (own_answers, mut others): (Vec<_>, Vec<_>) = self.uncommitted.iter().partition(is_own_answer);
         if is_due {
             for answer in own_answers {
@@ -275,7 +275,7 @@ mod tests {
     #[test]
     fn a_node_that_is_no_members_validator_signs_nothing() {
         let mut fixture = Fixture::new();
-        fixture.cx.me = node(9);
+        (fixture.cx.me, fixture.cx.node_key) = (node(9), crate::testing::node_key(9));
         let mut own = own_requests(&fixture);
         own.sign(&fixture.cx, &CLOSE, &mut fixture.out);
         assert!(own.is_empty());

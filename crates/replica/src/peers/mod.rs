@@ -2,6 +2,7 @@
 
 mod participation;
 mod prober;
+mod stand_ins;
 mod strangers;
 mod table;
 mod weights;
@@ -9,6 +10,7 @@ mod weights;
 pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
+pub(crate) use stand_ins::{LinkChange, StandIns};
 pub(crate) use strangers::Strangers;
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
 #[cfg(test)]

@@ -151,7 +151,7 @@ impl Peers {
             .chain(cx.committee.seats().iter().map(of_seat))
             .chain(self.seeds.iter().map(|(seed, _)| (seed.key, None, seed.address.clone())));
         let mut wanted = BTreeMap::new();
-        for (key, member, address) in all.filter(|(key, ..)| *key != cx.me) {
+        for (key, member, address) in all.filter(|(key, ..)| ![cx.me, cx.node_key.public()].contains(key)) {
             let peer = wanted.entry(key).or_insert(Peer { key, member, address: None });
             peer.address = address.or(peer.address.take());
         }

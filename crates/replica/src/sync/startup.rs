@@ -157,8 +157,9 @@ impl Startup {
         self.absent.remove(from);
     }
 
-    /// The signing record has turned out to be old. Whatever this node concluded from its own report is void.
-    pub fn on_roll_back(&mut self, rng: &mut SeededRng) {
+    /// What this node has concluded from reports is void: its signing record has turned out to be old, or it asked as an
+    /// observer and now has a vote.
+    pub fn ask_again(&mut self, rng: &mut SeededRng) {
         if !matches!(self.stage, Stage::Asking { .. }) {
             self.stage = Stage::asking(rng);
         }

@@ -42,7 +42,8 @@ impl World {
             held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
         }
         let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
-        let (epoch, node_key) = (committee.epoch(), self.machines[id].node_key);
+        let (epoch, node_key) =
+            (committee.epoch(), self.safety_checker.name_of(self.machines[id].node_key, committee.seats()));
         let rival = Checkpoint { previous: Hash::ZERO, ..certified.checkpoint.clone() };
 
         let seated = committee.seat_of(&node_key).map(|seat| committee[seat].voting_key);

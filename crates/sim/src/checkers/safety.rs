@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochal_consensus::Signed;
 use epochal_protocol::{
     BlockId, BlockRef, BlsSignature, Commit, Epoch, Hash, Header, LedgerHead, Operation, PublicKey, Rank,
-    Timeout, View, Vote, VoteData, VotingKey,
+    Seat, Timeout, View, Vote, VoteData, VotingKey,
 };
 
 use crate::{History, Verdict};
@@ -33,6 +33,8 @@ pub struct SafetyChecker {
     tainted: BTreeMap<BlockId, &'static str>,
     /// The false signatures that it put in justifies.
     forgeries: BTreeSet<BlsSignature>,
+    /// Each node key that was put in place of another, and that one.
+    replaced_keys: BTreeMap<PublicKey, PublicKey>,
     /// Whether signatures go unchecked, so that a script can show what follows from an improper one.
     is_off: bool,
 }
@@ -119,6 +121,17 @@ impl SafetyChecker {
             let seat = seats.find(|(_, seat)| seat.node_key == node).map(|(index, _)| index);
             self.voters.entry(header.id()).or_default().extend(seat);
         }
+    }
+
+    /// The node with the `new` key has taken over the disks of the one with the `old`.
+    pub fn saw_key_replaced(&mut self, old: PublicKey, new: PublicKey) {
+        self.replaced_keys.insert(new, old);
+    }
+
+    /// The key by which these seats know a node.
+    pub fn name_of(&self, node: PublicKey, seats: &[Seat]) -> PublicKey {
+        let old = self.replaced_keys.get(&node).copied();
+        old.filter(|&old| seats.iter().any(|seat| seat.node_key == old)).unwrap_or(node)
     }
 
     pub fn header(&self, block: BlockId) -> Option<&Header> {
@@ -297,6 +310,7 @@ impl SafetyChecker {
     }
 
     pub fn count_vote(&mut self, vote_data: &VoteData, node: PublicKey, history: &History) {
+        let node = self.name_of(node, history.seats(vote_data.epoch));
         let mut seats = (0..).zip(history.seats(vote_data.epoch));
         let voter = seats.find(|(_, seat)| seat.node_key == node).map(|(index, _)| index);
         self.voters.entry(vote_data.block.id).or_default().extend(voter);

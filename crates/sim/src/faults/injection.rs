@@ -352,6 +352,7 @@ impl World {
     pub fn swap_node_key(&mut self, id: MachineId, successor: MachineId) {
         self.crash(id, Crash::Kill);
         self.copy_disks(id, successor);
+        self.safety_checker.saw_key_replaced(self.machines[id].node_key, self.machines[successor].node_key);
     }
 
     fn copy_disks(&mut self, from: MachineId, to: MachineId) {

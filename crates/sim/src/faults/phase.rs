@@ -172,7 +172,7 @@ impl FaultPhase {
         Ok(())
     }
 
-    /// Perhaps has a member ask for a node key on a new machine, a thief accuse anyone with a retired key, or the
+    /// Perhaps has a member ask for a node key, on a new machine or in place, a thief accuse anyone with a retired key, or the
     /// governor decide on such an accusation.
     fn meddle_with_keys(&mut self, world: &mut World) {
         let (rng, rate) = &mut self.keys;
@@ -186,8 +186,13 @@ impl FaultPhase {
         let mover = rng.pick(founders.clone().filter(may_move));
         let accused = rng.pick(founders.filter(|&id| world.history.was_accused(world.member(id))));
         match (rng.within(0..=5), mover, accused) {
-            (0 | 1, Some(id), _) if world.machines().len() < self.max_machines => {
-                _ = world.rotate_node_key(id)
+            (how @ (0 | 1), Some(id), _) if world.machines().len() < self.max_machines => {
+                let (successor, _) = world.rotate_node_key(id);
+                if how == 1 {
+                    // Whoever starts the old machine again is a thief of the node key alone.
+                    world.swap_node_key(id, successor);
+                    world.lose_keys(id);
+                }
             }
             (2, _, Some(id)) => {
                 let member = world.member(id).expect("a founder");
