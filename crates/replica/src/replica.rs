@@ -2066,7 +2066,6 @@ impl Replica {
             readiness: self.readiness(),
             position: self.mode.position(),
             committed_at: self.mode.executor().map(ExecutorHandle::committed_at).unwrap_or_default(),
-            log_time: self.mode.executor().map(|executor| executor.head().time).unwrap_or_default(),
             known_position: ordering::committed_position(&self.cx, &self.safety),
             turn: term.saturating_add(self.peer_timeout().saturating_mul(2)),
             least_turn: Duration::from_millis(self.cx.tuning.term_ms)

@@ -13,7 +13,7 @@ use crate::sync::Readiness;
 
 /// After so many leaders' turns without a commit, the node may be cut off from a network that goes on.
 const SILENT_TURNS: u32 = 5;
-/// A commit that seems older than so many turns has the node ask the validators where they are, and this often.
+/// When a quorum's latest word is so many turns old, the node asks the validators where they are, and this often.
 const INQUIRY_TURNS: u32 = 2;
 const INQUIRY_PERIOD: Duration = Duration::from_millis(300);
 
@@ -36,8 +36,6 @@ pub(crate) struct GateInputs {
     pub position: Position,
     /// When it last did. Even an idle network commits in every turn.
     pub committed_at: Time,
-    /// The log's time at that commit.
-    pub log_time: Time,
     /// How far the log is known to be committed.
     pub known_position: Position,
     /// A leader's turn, with the back-off. Without that, no sequence could be read on a slow network.
@@ -55,8 +53,8 @@ pub(crate) struct GateKeeper {
     floor: Option<Position>,
     /// The commit after which the silence began. Only a later one ends it, however long turns grow meanwhile.
     silent_since: Option<Time>,
-    /// The latest time at which the others are known to have been no further than this node is now. A commit says so only
-    /// of the time that it bears, since it may have lain in a socket or been held back.
+    /// The latest time at which the others are known to have been no further than this node is now. Only pings show that.
+    /// A commit may have lain in a socket or been held back, and the time that it bears is not by our clock.
     level_at: Time,
     /// A time that pings vouch for, and how far the log was then known to be committed. They vouch for the node's view,
     /// which may be far ahead of its ledger, so the time counts only once the ledger has got there.
@@ -87,15 +85,13 @@ impl Gate {
 impl GateKeeper {
     /// Follows the inputs. It must be called before reads are served, in every step.
     ///
-    /// The log's time is enough while it agrees with our clock. Otherwise `level_by_pings` is asked, which needs no clock
-    /// but ours, so that a wrong clock cannot keep the gate shut.
+    /// `level_by_pings` needs no clock but ours, and only its rate. So no error in any clock opens the gate, or keeps it shut.
     pub fn update(&mut self, inputs: GateInputs, level_by_pings: impl FnOnce() -> Time) {
         self.silent_since = self.is_silent(inputs).then_some(inputs.committed_at);
         let turn = self.real_turn(inputs);
         if self.turn.is_zero() {
             self.turn = turn;
         }
-        self.level_at = self.level_at.max(inputs.committed_at.min(inputs.log_time));
         self.count_awaited(inputs);
         if self.awaited.is_none() && self.needs_pings(inputs) {
             self.awaited =
@@ -135,10 +131,11 @@ impl GateKeeper {
     }
 
     fn needs_pings(&self, inputs: GateInputs) -> bool {
-        let seems_old = inputs.committed_at - self.level_at > self.turn.saturating_mul(INQUIRY_TURNS);
+        let vouched_at = self.awaited.map_or(self.level_at, |(at, _)| at);
+        let is_old = inputs.committed_at - vouched_at > self.turn.saturating_mul(INQUIRY_TURNS);
         inputs.readiness == Readiness::Readable
             && !self.is_silent(inputs)
-            && (seems_old || self.has_lapsed(inputs))
+            && (is_old || self.has_lapsed(inputs))
     }
 
     fn has_lapsed(&self, inputs: GateInputs) -> bool {
@@ -178,7 +175,6 @@ mod tests {
         readiness: Readiness::Readable,
         position: Position(7),
         committed_at: Time(0),
-        log_time: Time(0),
         known_position: Position(7),
         turn: TURN,
         least_turn: TURN,
@@ -208,8 +204,8 @@ mod tests {
     fn a_commit_that_seems_old_opens_it_only_with_fresh_word_from_a_quorum() {
         let keeper = &mut GateKeeper::default();
         assert!(step(keeper, CAUGHT_UP).is_open());
-        let (now, log_time) = (Time(0) + 60 * TURN, Time(0) + TURN);
-        let resumed = GateInputs { now, committed_at: now, log_time, turn: 60 * TURN, ..CAUGHT_UP };
+        let now = Time(0) + 60 * TURN;
+        let resumed = GateInputs { now, committed_at: now, turn: 60 * TURN, ..CAUGHT_UP };
         for (pinged_at, is_open) in [(Time(0), false), (Time(0) + 50 * TURN, false), (now, true)] {
             keeper.update(resumed, || pinged_at);
             assert_eq!(keeper.gate(resumed).is_open(), is_open);
