@@ -1,13 +1,15 @@
-# 312. Y3: root kept its rights in a home that another user had swapped for a link
+# 312. Y3 and Y7: root kept its rights in a home that another user had swapped for a link
 
 **How it showed.** In an attack on the fix for R1. The owner of the folder above a home put a link to a home of root's in its place, and root's command changed that home's config.
 
-**Cause.** Root asked who owned the folder that the path led to, and not who had chosen where it led.
+If the home was root's or missing, that user could also put the link there once the command had begun (Y7).
 
-**Fix.** Root acts as the owner of the first link on the way that is not its own.
+**Cause.** Root asked who owned the folder that the path led to, and not who could choose where it led. The first fix looked for another user's link, but only once, as the command began.
 
-**Test.** `root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_link`, which checks nothing unless it runs as root.
+**Fix.** Root acts as the owner of the first folder or link on the way that is not its own, so whatever that user swaps later is followed with that user's rights. It refuses a home that belongs to somebody
+else than that user, and a path through a folder in which others may write. A sticky folder such as `/tmp` will do for what is already there.
 
-**Cost.** Root must name a home by its real path, and not by a third user's link. If the home is root's or missing when the command begins, and lies in another user's folder,
-that user can still put a link there while the command runs. That is Y7, which is open:
-`root_follows_no_link_that_takes_a_homes_place_once_the_command_has_begun` is expected to fail. The packaged home lies in a folder of root's.
+**Tests.** `root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_link`, `root_follows_no_link_that_takes_a_homes_place_once_the_command_has_begun` and
+`root_refuses_a_home_that_somebody_other_than_its_owner_could_swap`. They check nothing unless they run as root.
+
+**Cost.** A home that root makes in another user's folder belongs to that user. Root must make a home's folder first if it is to lie directly in `/tmp`. Access control lists are seen only through a folder's group bits.
