@@ -11,4 +11,4 @@ Asking several at once was not built. Each request names the gap that the last a
 
 **Tests.** `sync/state/tests/dawdlers.rs`, which now also demand an end within ten minutes.
 
-**Cost.** None among honest peers. Chunks keep their shared timeout, since many are asked for at once.
+**Cost.** None among honest peers. Chunks kept their shared timeout, which slow peers could still [stretch](404-u9-slow-peers-take-the-window.md).

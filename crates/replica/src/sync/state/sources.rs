@@ -6,6 +6,9 @@
 //! Turns alone would let slow peers take nearly all the time, while the log grows. So after a turn that was slow, or
 //! that left a gap, the peer that has lately supplied effects fastest is asked, until the gap is closed or it has had
 //! twice as long. To keep that place, a Byzantine peer must supply proved effects faster than any honest one.
+//!
+//! Slow peers also raise the timeout for chunks, and in their turns would come to hold the whole window. So one that has been
+//! slow is asked for a chunk only when no other has room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -25,7 +28,7 @@ pub enum Subject {
 
 /// Chooses whom to ask, matches answers to requests, and times requests out.
 pub struct Sources {
-    /// A peer that is backed off stays here when it disconnects, so that reconnecting does not clear it.
+    /// A peer that is backed off or slow stays here when it disconnects, so that reconnecting does not clear it.
     peers: BTreeMap<PublicKey, Source>,
     /// The last peer asked. It starts at our own key, so that newcomers do not all start at one server.
     cursor: PublicKey,
@@ -56,6 +59,8 @@ struct Source {
     was_late: bool,
     /// It failed, or was no quicker than a far peer. It waits its turn with those, until it does better.
     is_demoted: bool,
+    /// The longest that a request for a chunk has stayed open with it. Each later request takes an eighth off.
+    chunk_latency: Duration,
     /// The bytes a second of its last answer with effects, or zero if it has failed since.
     effects_rate: u64,
     /// How long it is given for effects, if longer than the least. Only its own lateness raises that.
@@ -63,6 +68,10 @@ struct Source {
 }
 
 impl Source {
+    fn is_slow(&self) -> bool {
+        self.chunk_latency > TIMEOUT.0
+    }
+
     fn is_free(&self, now: Time) -> bool {
         self.connected && self.backoff_until <= now
     }
@@ -104,7 +113,7 @@ impl Sources {
 
     pub fn disconnected(&mut self, now: Time, peer: PublicKey) {
         self.peers.entry(peer).or_default().connected = false;
-        self.peers.retain(|_, source| source.connected || source.backoff_until > now);
+        self.peers.retain(|_, source| source.connected || source.backoff_until > now || source.is_slow());
         for request in self.requests.values_mut().filter(|request| request.peer == peer) {
             request.expires = request.expires.and(Some(now));
         }
@@ -156,10 +165,14 @@ impl Sources {
     fn next_in_turn(&mut self, now: Time, subject: Subject) -> Option<PublicKey> {
         let helpful = self.helpful.filter(|_| self.after_timeout);
         let out_of_turn = helpful.and_then(|peer| self.peers.get_key_value(&peer));
-        let (&peer, _) =
+        let first = |may_be_slow: bool| {
             out_of_turn.into_iter().chain(self.rotation(self.cursor)).find(|(peer, source)| {
-                source.is_free(now) && (subject == Subject::Effects || self.has_room(peer))
-            })?;
+                source.is_free(now)
+                    && (subject == Subject::Effects
+                        || ((may_be_slow || !source.is_slow()) && self.has_room(peer)))
+            })
+        };
+        let (&peer, _) = first(false).or_else(|| first(true))?;
         if helpful != Some(peer) {
             self.cursor = peer;
         }
@@ -214,6 +227,7 @@ impl Sources {
             source.effects_rate = 0;
         } else {
             self.mean_latency = (7 * self.mean_latency + (now - asked).min(TIMEOUT.1)) / 8;
+            source.chunk_latency = (now - asked).max(source.chunk_latency * 7 / 8);
             source.is_demoted =
                 !backoff.is_zero() || (self.near.contains(&peer) && now - asked > self.from_afar);
         }
