@@ -7,6 +7,8 @@ use epochal_flow::CreditLimits;
 // Unauthenticated connections, on any port.
 /// Connections on one port that have not yet authenticated.
 pub const PENDING_CONNECTIONS: usize = 1024;
+/// A port remembers at least so many of the addresses that last authenticated, and at most twice as many.
+pub const FAMILIAR_ADDRESSES: usize = 8192;
 /// How long a connection has to authenticate.
 pub const HANDSHAKE: Duration = Duration::from_secs(10);
 /// What is read from a caller, apart from TLS, before it has shown a credential. The headers of its first call must fit.
@@ -43,6 +45,8 @@ pub const STRANGER_VISIT: Duration = Duration::from_secs(30);
 pub const STRANGER_STAY: Duration = Duration::from_secs(2);
 /// A quiet link is probed after this long, and is dead when nothing is acknowledged for twice as long.
 pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
+/// A link that has had nothing to send for this long sends an empty frame.
+pub const LINK_HEARTBEAT: Duration = Duration::from_secs(15);
 
 // Clients.
 /// Credit for submissions, in units of one transfer. A connection's floor lets a light client in at once whatever the
@@ -72,6 +76,8 @@ pub const HEADER_BYTES: usize = 16 << 10;
 pub const STREAMS_PER_CONNECTION: u32 = 256;
 /// Calls that a caller may make while nothing can be written to it. Most of so many it must have withdrawn.
 pub const UNHEEDED_CALLS: u32 = 4 * STREAMS_PER_CONNECTION;
+/// Refusals on one connection whose reasons may wait to be read. Further ones have only a status.
+pub const UNREAD_REFUSALS: usize = 8;
 /// What HTTP/2 lets a caller send on one connection ahead of what the node has read.
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
 /// The same for one stream. It is less, so that a stream which is not being read leaves room for the other calls.

@@ -1,11 +1,13 @@
 //! Starts a node: opens its home and ports, builds the replica, and connects the parts. Also stops it on a signal.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use epochal_protocol::{Invalid, Time};
 use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust};
 use epochal_storage::Store;
+use signal_hook::flag;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -34,13 +36,25 @@ use crate::{Error, Home, Result, api, limits};
 ///
 /// [`Error::ClockSetBack`] means that it must start again, and can do so only in a new process.
 pub fn run(home: &Home) -> Result<()> {
+    // Nothing else listens between two runs.
+    let [is_told_to_stop, is_over] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        flag::register(signal, is_told_to_stop.clone())
+            .and_then(|_| flag::register_conditional_default(signal, is_over.clone()))
+            .map_err(Error::System)?;
+    }
     let mut has_run = false;
     loop {
-        match run_with(home, Replica::new) {
+        match run_once(home, &is_told_to_stop, Replica::new) {
             // The replica's time never goes back, and all its timers are set by it, so only a new one can follow.
+            Err(Error::ClockSetBack) if is_told_to_stop.load(SeqCst) => return Ok(()),
             Err(Error::ClockSetBack) => has_run = true,
             // A thread that waits for an archive keeps the home locked, and ends only with the process.
-            Err(Error::HomeInUse(_)) if has_run => return Err(Error::ClockSetBack),
+            Err(Error::HomeInUse(_)) if has_run => {
+                // A new process would not know of a signal that this one had only noted, so from now on it is fatal.
+                is_over.store(true, SeqCst);
+                return if is_told_to_stop.load(SeqCst) { Ok(()) } else { Err(Error::ClockSetBack) };
+            }
             outcome => return outcome,
         }
     }
@@ -49,6 +63,14 @@ pub fn run(home: &Home) -> Result<()> {
 /// Like [`run()`], but drives whatever `build` makes in place of a plain [`Replica`]. The lab and tests wrap one.
 pub fn run_with<M: Machine>(
     home: &Home,
+    build: impl FnOnce(Setup, Recovered, Time) -> Result<M, Invalid>,
+) -> Result<()> {
+    run_once(home, &AtomicBool::new(false), build)
+}
+
+fn run_once<M: Machine>(
+    home: &Home,
+    is_told_to_stop: &AtomicBool,
     build: impl FnOnce(Setup, Recovered, Time) -> Result<M, Invalid>,
 ) -> Result<()> {
     // Check the home and claim the ports first, so that mistakes show before a recovery that may take a while.
@@ -68,6 +90,9 @@ pub fn run_with<M: Machine>(
         .build()
         .map_err(Error::System)?;
     let signalled = within(&peer_runtime, stop_signal).map_err(Error::System)?;
+    if is_told_to_stop.load(SeqCst) {
+        return Ok(());
+    }
     let hangups = within(&peer_runtime, || signal(SignalKind::hangup())).map_err(Error::System)?;
     let (mut disks, (data, keys)) = (DiskMetrics::new(home), home.folders()?);
     let (data, keys) = (disks.timed("data", data), disks.timed("keys", keys));

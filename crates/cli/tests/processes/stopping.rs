@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use epochal_node::{Config, Home, LogFormat};
 use epochal_replica::Role;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::Value;
 
 use crate::cluster::Cluster;
@@ -189,6 +189,22 @@ fn a_silent_archive_does_not_end_a_node_whose_clock_is_set_back() {
         log.matches("started").count() > 1
     });
     cluster.await_role(3, Role::Voting);
+}
+
+/// The archive's thread keeps the node between two runs for seconds.
+#[test]
+fn a_node_that_is_told_to_stop_while_it_starts_again_stops() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (mut node, cluster) = with_a_faulty_node("clock", |cluster| archive_at(cluster, 3, &silent));
+    cluster.await_role(3, Role::Voting);
+    let (_unanswered, fault) = (silent.accept().unwrap(), cluster.path().join("fault"));
+    fs::write(&fault, "").unwrap();
+    cluster.status(3);
+    fs::remove_file(&fault).unwrap();
+    // The replica reads the clock at least once a second, and then waits three for that thread.
+    std::thread::sleep(Duration::from_millis(1500));
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    eventually("it stops", || node.0.try_wait().unwrap());
 }
 
 #[test]

@@ -31,8 +31,10 @@ impl Index {
     pub fn new(home: &Home, settings: &Statements) -> Result<Arc<Self>, Error> {
         let path = home.path().join(&settings.genesis);
         let text = std::fs::read(&path).map_err(Error::file("read", &path))?;
+        let folder = home.path().join("statements");
+        crate::home::create_private(&folder)?;
         Ok(Arc::new(Self {
-            folder: home.path().join("statements"),
+            folder,
             genesis: serde_json::from_slice(&text).map_err(|flaw| Error::bad_file(&path, flaw))?,
             accounts_csv: settings.accounts_csv.as_ref().map(|csv| home.path().join(csv)),
             store: OnceLock::new(),

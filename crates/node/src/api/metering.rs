@@ -7,7 +7,7 @@
 //! - a response, until it has been written to the socket;
 //! - what the caller has sent and the call has not yet read, because it has no credit or its response is unread.
 //!
-//! A call that finds no room fails at once, which frees what it held.
+//! A call that finds no room fails at once, which frees what it held. What it is told is bounded by [`Refusals`].
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +16,9 @@ use std::task::{Context, Poll, ready};
 use axum::body::Body;
 use axum::http::{Request, Response};
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
+use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
@@ -86,6 +88,24 @@ impl Meter {
     pub fn respond(self, response: Response<Body>, call: Charge) -> Response<Body> {
         response
             .map(|inner| Body::new(ResponseBody { inner, meter: self, is_first: true, call: Arc::new(call) }))
+    }
+}
+
+/// Bounds one connection's refusals that wait for the caller to read them. They have no call's charge to cover them.
+pub struct Refusals(Arc<Semaphore>);
+
+impl Refusals {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(limits::UNREAD_REFUSALS)))
+    }
+
+    /// Leaves the body out if too many are unread. The status and the headers need no window, so nothing then waits.
+    pub fn bound(&self, refusal: Response<Body>) -> Response<Body> {
+        let Ok(place) = self.0.clone().try_acquire_owned().map(Arc::new) else {
+            return refusal.map(|_| Body::empty());
+        };
+        let hold = move |bytes| Bytes::from_owner(Unsent { bytes, _charge: None, _call: place.clone() });
+        refusal.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&hold))))
     }
 }
 
@@ -220,14 +240,14 @@ struct ResponseBody {
 }
 
 /// Bytes of a response, which stay charged until the HTTP library has written and dropped them.
-struct Unsent {
+struct Unsent<C> {
     bytes: Bytes,
     _charge: Option<Charge>,
     /// They keep their stream and the codec's buffer, though the call's task may have ended.
-    _call: Arc<Charge>,
+    _call: Arc<C>,
 }
 
-impl AsRef<[u8]> for Unsent {
+impl<C> AsRef<[u8]> for Unsent<C> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -276,7 +296,6 @@ impl HttpBody for ResponseBody {
 mod tests {
     use std::convert::Infallible;
 
-    use http_body_util::BodyExt;
     use tokio::sync::mpsc;
     use tokio::time::{Instant, timeout};
 

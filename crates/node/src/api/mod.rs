@@ -39,7 +39,7 @@ pub use self::auth::Auth;
 use self::auth::{Budgets, ConnectionGuard};
 use self::budget::Charge;
 pub use self::codes::outcome_name;
-use self::metering::{Kind, Meter};
+use self::metering::{Kind, Meter, Refusals};
 pub use self::responses::account_in;
 use crate::limits;
 use crate::runtime::dispatcher::{Caller, Dispatcher};
@@ -66,6 +66,7 @@ struct Session {
 struct Connection {
     authenticated: Authenticated,
     sessions: Mutex<Vec<Session>>,
+    refusals: Refusals,
     /// Gets the budgets of each credential that is shown, so that the connection ends with any of them.
     shown: UnboundedSender<Arc<Budgets>>,
 }
@@ -90,7 +91,8 @@ pub async fn serve(listener: TcpListener, strangers: usize, auth: Arc<Auth>, dis
         };
         let task = |authenticated| {
             let (shown, credentials) = unbounded_channel();
-            let connection = Connection { authenticated, sessions: Mutex::default(), shown };
+            let connection =
+                Connection { authenticated, sessions: Mutex::default(), refusals: Refusals::new(), shown };
             if let Some(session) = session {
                 connection.add(&mut connection.sessions.lock(), session);
             }
@@ -155,7 +157,7 @@ impl Api {
                 Verdict::Answer(Either::Left(response.map_ok(|response| meter.respond(response, charge))))
             }
             Err(status) if connection.authenticated.is_set() => {
-                Verdict::Answer(Either::Right(ready(Ok(refuse(status)))))
+                Verdict::Answer(Either::Right(ready(Ok(connection.refusals.bound(refuse(status))))))
             }
             Err(status) => Verdict::Dismiss(refuse(status)),
         }

@@ -253,7 +253,7 @@ fn found_state(data: Arc<dyn Disk>, genesis: &Genesis, mut import: Option<Import
     bad_row.map_or(founded.map_err(Error::from), Err)
 }
 
-fn create_private(path: &Path) -> Result<()> {
+pub(crate) fn create_private(path: &Path) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
     created.and_then(|()| sync_folder_of(path)).map_err(Error::file("create", path))
 }
@@ -264,7 +264,8 @@ pub(crate) fn replace(path: &Path, content: &[u8]) -> Result<()> {
     let write = || {
         // A draft that is there already may be a link to any file.
         _ = fs::remove_file(&draft);
-        let mut file = File::create_new(&draft)?;
+        // A config may hold an archive's secrets, and a home that was there already may be open to all.
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         // When root edits a home, the node's own user must still be able to read the file.
         if let Some(old) = fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file) {
             _ = std::os::unix::fs::fchown(&file, Some(old.uid()), Some(old.gid()));

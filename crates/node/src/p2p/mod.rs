@@ -52,7 +52,7 @@ use self::strangers::Strangers;
 pub use self::traffic::Traffic;
 pub use self::wire::{WIRE_VERSION, WIRE_VERSIONS, WireVersion};
 use crate::runtime::listen;
-use crate::runtime::pending::PendingConnections;
+use crate::runtime::pending::{Authenticated, PendingConnections};
 use crate::{Config, Seed, limits};
 
 /// News of a peer. `Connected` and `Disconnected` alternate, and refer to its consensus link.
@@ -264,11 +264,14 @@ impl Peers {
             }
             pending.set_patience(slowest.handshake());
             let peers = self.clone();
-            let handshake = |_| async move {
+            let handshake = |authenticated: Authenticated| async move {
                 let is_known = |key: &PublicKey| peers.known.lock().contains_key(key);
                 let hears_strangers = peers.strangers.lock().is_open();
                 match peers.handshaker.answer(socket, is_known, hears_strangers).await {
-                    Ok(connection) if is_known(&connection.peer) => peers.install(connection, None),
+                    Ok(connection) if is_known(&connection.peer) => {
+                        peers.install(connection, None);
+                        authenticated.set();
+                    }
                     Ok(connection) => peers.install_stranger(connection, from.ip()),
                     Err(error) if error.kind() == OVERTAKEN => {}
                     Err(error) => {
@@ -402,7 +405,9 @@ impl Peers {
         let task = self.spawn(channel, async move {
             let deliver =
                 |message: &[u8], credit| (peers.deliver)(key, Arrival::Message(wire, message, credit));
-            let error = link::carry(stream, unsent, inbound, peers.traffic.on(channel), deliver).await;
+            let patience = peers.slowest.get().silence();
+            let error =
+                link::carry(stream, patience, unsent, inbound, peers.traffic.on(channel), deliver).await;
             peers.forget_own_link(key, channel, &error);
         });
         *peer.link(channel) = Some(Link { outbox, id: Some(id), task });
@@ -419,7 +424,14 @@ impl Peers {
             let task = self.spawn(Channel::Bulk, async move {
                 let deliver =
                     |message: &[u8], credit| (peers.deliver)(key, Arrival::Stranger(wire, message, credit));
-                let carry = link::carry(stream, unsent, inbound, peers.traffic.on(channel), deliver);
+                let carry = link::carry(
+                    stream,
+                    limits::STRANGER_VISIT,
+                    unsent,
+                    inbound,
+                    peers.traffic.on(channel),
+                    deliver,
+                );
                 _ = timeout(limits::STRANGER_VISIT, carry).await;
             });
             Link { outbox, id: Some(id), task }

@@ -25,6 +25,11 @@ impl RoundTrip {
         limits::HANDSHAKE.max(5 * self.0)
     }
 
+    /// How long a link may bring no byte, not even a heartbeat.
+    pub fn silence(self) -> Duration {
+        3 * limits::LINK_HEARTBEAT + self.handshake()
+    }
+
     /// When a quiet link is probed. It is dead after twice as long without an acknowledgement.
     pub fn keepalive(self) -> Duration {
         limits::PEER_KEEPALIVE.max(2 * self.0)

@@ -77,7 +77,9 @@ impl<L> Strangers<L> {
         if visit(weakest).is_some_and(|(since, _)| since.elapsed() < limits::STRANGER_STAY) {
             // The caller comes first, so it loses a tie.
             let held = by_age.iter().filter_map(|&nth| visit(nth)).map(|(_, from)| from);
-            let Some(crowded @ 1..) = most_crowded([from].into_iter().chain(held)) else { return };
+            let Some(crowded @ 1..) = most_crowded([from].into_iter().chain(held), |place| place) else {
+                return;
+            };
             weakest = by_age[crowded - 1];
         }
         let place = &mut self.places[weakest];

@@ -8,8 +8,12 @@ use std::net::IpAddr;
 /// The lengths of the IPv6 prefixes of a provider, a site, a link and a host.
 const PREFIXES: [u32; 4] = [32, 48, 64, 128];
 
-/// Of connections from these addresses, oldest first, the place of the oldest from the source that has most.
-pub fn most_crowded(addresses: impl Iterator<Item = IpAddr>) -> Option<usize> {
+/// Of connections from these addresses, oldest first, the place of the oldest from the source that has most. Of sources
+/// that have as many, it is the one for whose oldest place `tie_break` is least.
+pub fn most_crowded(
+    addresses: impl Iterator<Item = IpAddr>,
+    mut tie_break: impl FnMut(usize) -> usize,
+) -> Option<usize> {
     // An IPv4 address is a network of its own.
     let key = |address: IpAddr| match address.to_canonical() {
         IpAddr::V4(address) => (false, u128::from(address.to_bits()) << 96),
@@ -21,7 +25,8 @@ pub fn most_crowded(addresses: impl Iterator<Item = IpAddr>) -> Option<usize> {
     for bits in PREFIXES {
         let network = |(is_v6, address): (bool, u128)| (is_v6, address >> (128 - bits));
         let networks = crowd.chunk_by(|a, b| network(a.0) == network(b.0));
-        crowd = networks.max_by_key(|all| (all.len(), Reverse(all.iter().map(|(_, place)| *place).min())))?;
+        let oldest = |all: &[(_, usize)]| all.iter().map(|(_, place)| *place).min();
+        crowd = networks.max_by_key(|all| (all.len(), Reverse(oldest(all).map(&mut tie_break))))?;
     }
     crowd.first().map(|(_, place)| *place)
 }

@@ -3,30 +3,44 @@
 //! When there are too many, the oldest from the source that has most is closed. Refusing new ones instead would
 //! let anyone block the port with a few idle sockets.
 //!
+//! A flood may have more addresses than there are places. So addresses that have authenticated before and those that have
+//! not are each sure of half the places. Ties are broken by lot, since by age no handshake would outlast a fast flood.
+//!
 //! An aborted task keeps its socket until its runtime next turns to it, which a busy one may not do for seconds. So a
 //! socket counts until it is closed, and new connections meanwhile wait in the kernel's queue, where they take no descriptor.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 
 use super::crowding::most_crowded;
+use crate::limits;
 
 /// Owns the tasks of one port's unauthenticated connections, oldest first.
 pub struct PendingConnections {
-    connections: VecDeque<(IpAddr, Authenticated, AbortHandle)>,
+    connections: VecDeque<Pending>,
+    /// The addresses that have lately authenticated, and those from before. The second set is dropped when the first is full.
+    familiar: [HashSet<IpAddr>; 2],
     most: usize,
     /// One for each socket that is open, evicted or not. There is an eighth more than `most`, so that accepting need not wait
     /// for each eviction in turn.
     sockets: Arc<Semaphore>,
     patience: Duration,
+}
+
+struct Pending {
+    from: IpAddr,
+    is_familiar: bool,
+    authenticated: Authenticated,
+    task: AbortHandle,
 }
 
 /// A flag that a connection's task sets once the other end has authenticated.
@@ -64,7 +78,7 @@ impl PendingConnections {
     /// Keeps at most `most`, each for as long as `patience`.
     pub fn new(most: usize, patience: Duration) -> Self {
         let sockets = Arc::new(Semaphore::new(most + most.div_ceil(8)));
-        Self { connections: VecDeque::new(), most, sockets, patience }
+        Self { connections: VecDeque::new(), familiar: Default::default(), most, sockets, patience }
     }
 
     /// Sets the time that later connections have.
@@ -80,7 +94,7 @@ impl PendingConnections {
         from: IpAddr,
         task: impl FnOnce(Authenticated) -> F,
     ) {
-        self.connections.retain(|(_, authenticated, task)| !authenticated.is_set() && !task.is_finished());
+        self.sweep();
         if self.connections.len() >= self.most {
             self.evict();
         }
@@ -96,25 +110,44 @@ impl PendingConnections {
                 (&mut running.task).await;
             }
         });
-        self.connections.push_back((from, authenticated, task.abort_handle()));
+        let is_familiar = self.familiar.iter().any(|set| set.contains(&from));
+        self.connections.push_back(Pending { from, is_familiar, authenticated, task: task.abort_handle() });
+    }
+
+    /// Forgets the connections that have ended or authenticated, and remembers where the latter came from.
+    fn sweep(&mut self) {
+        let [lately, before] = &mut self.familiar;
+        self.connections.retain(|Pending { from, authenticated, task, .. }| {
+            let (has_ended, has_authenticated) = (task.is_finished(), authenticated.is_set());
+            if has_authenticated && lately.insert(*from) && lately.len() >= limits::FAMILIAR_ADDRESSES {
+                *before = std::mem::take(lately);
+            }
+            !has_authenticated && !has_ended
+        });
     }
 
     fn evict(&mut self) {
-        let oldest = most_crowded(self.connections.iter().map(|(from, ..)| *from));
-        if let Some((.., task)) = oldest.and_then(|place| self.connections.remove(place)) {
-            task.abort();
+        let (familiar, strange): (Vec<_>, Vec<_>) =
+            (0..self.connections.len()).partition(|&place| self.connections[place].is_familiar);
+        let (places, mut rng) =
+            (if familiar.len() > strange.len() { familiar } else { strange }, crate::rng());
+        let addresses = places.iter().map(|&place| self.connections[place].from);
+        let loser = most_crowded(addresses, |_| rng.random::<u32>() as usize);
+        if let Some(pending) = loser.and_then(|nth| self.connections.remove(places[nth])) {
+            pending.task.abort();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use futures_util::FutureExt;
     use tokio::sync::oneshot;
     use tokio::time::Instant;
 
     use super::*;
-    use crate::limits;
 
     const MOST: usize = 64;
 
@@ -201,5 +234,42 @@ mod tests {
             }
             assert!(honest.into_iter().all(|evicted| evicted.now_or_never().is_none()), "{}", flood(0));
         }
+    }
+
+    /// Whether a handshake outlasts so many connections, each from an address of its own.
+    async fn outlasts(pending: &mut PendingConnections, from: [u8; 4], flood: Range<u32>) -> bool {
+        let honest = connection(pending, from, false).await;
+        for nth in flood {
+            _ = connection(pending, nth.to_be_bytes(), false).await;
+        }
+        tokio::time::timeout(Duration::from_millis(1), honest).await.is_err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_more_addresses_than_places_does_not_displace_one_that_has_authenticated() {
+        let mut pending = PendingConnections::new(MOST, limits::HANDSHAKE);
+        _ = connection(&mut pending, [10, 0, 0, 1], true).await;
+        assert!(outlasts(&mut pending, [10, 0, 0, 1], 0..50 * MOST as u32).await);
+    }
+
+    /// Each try has about one chance in seven.
+    #[tokio::test(start_paused = true)]
+    async fn a_new_caller_that_keeps_trying_gets_through_such_a_flood() {
+        let mut pending = PendingConnections::new(MOST, limits::HANDSHAKE);
+        for start in (0..1000).map(|nth| nth << 8) {
+            if outlasts(&mut pending, [10, 0, 0, 1], start..start + 2 * MOST as u32).await {
+                return;
+            }
+        }
+        panic!("it was displaced every time");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn addresses_that_have_authenticated_cannot_take_every_place() {
+        let (mut pending, flood) = (PendingConnections::new(MOST, limits::HANDSHAKE), 0..4 * MOST as u32);
+        for nth in flood.clone() {
+            _ = connection(&mut pending, nth.to_be_bytes(), true).await;
+        }
+        assert!(outlasts(&mut pending, [10, 0, 0, 1], flood).await);
     }
 }

@@ -91,6 +91,26 @@ async fn unfinished_calls_are_bounded_for_each_credential() {
     }
 }
 
+/// The credential has no room for more calls, and the caller grants no window for what it is told.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refusals_that_are_not_read_do_not_pile_up() {
+    let solo = with_two_credentials(|config| config.call_memory_mib = 4);
+    let socket = tokio::net::TcpStream::connect(solo.config.api_listen).await.unwrap();
+    let (mut client, connection) =
+        h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(socket).await.unwrap();
+    tokio::spawn(connection);
+    let (mut unread, mut refusals) = (Vec::new(), Vec::new());
+    for _ in 0..250 {
+        client = client.ready().await.unwrap();
+        let request = Request::post("http://node/v1/submit").header("authorization", "Bearer greedy");
+        let response = client.send_request(request.body(()).unwrap(), true).unwrap().0.await.unwrap();
+        if response.status() == 429 { refusals.push(response) } else { unread.push(response) }
+    }
+    assert!(refusals.len() > 100 && refusals.iter().all(|it| it.headers().contains_key("retry-after")));
+    let held = refusals.iter().filter(|refusal| !refusal.body().is_end_stream()).count();
+    assert!((1..=16).contains(&held), "the node holds {held} refusals");
+}
+
 /// Opens a connection and a stream on it, unless the node refuses.
 async fn open_stream(
     solo: &Solo,

@@ -1,6 +1,7 @@
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 
-use epochal_node::{Error, Home, Import, run};
+use epochal_node::{Error, Home, Import, Statements, run};
 use epochal_protocol::{NetworkId, VotingSecret};
 
 use crate::solo::{Solo, voting_key};
@@ -57,4 +58,17 @@ fn trust_is_never_moved_to_another_network() {
     let mut foreign = solo.home.trusted().unwrap();
     foreign.checkpoint.network = NetworkId::ZERO;
     assert!(matches!(solo.home.trust(&foreign), Err(Error::OtherNetwork)));
+}
+
+/// A home that was made beforehand, as a volume is, keeps its own mode.
+#[test]
+fn the_config_and_the_statements_are_private_whatever_the_mode_of_the_home() {
+    let mut solo = Solo::founded(|config| {
+        config.statements = Some(Statements { genesis: "genesis.json".into(), accounts_csv: None })
+    });
+    std::fs::write(solo.home.path().join("genesis.json"), serde_json::to_vec(&solo.genesis).unwrap())
+        .unwrap();
+    solo.start();
+    let others_rights = |name| Some(solo.home.path().join(name).metadata().ok()?.permissions().mode() & 0o77);
+    assert_eq!(["config.toml", "statements", "data", "keys"].map(others_rights), [Some(0); 4]);
 }

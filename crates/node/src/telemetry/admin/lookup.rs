@@ -1,10 +1,11 @@
 //! The console's look-ups of accounts, entries, receipts and checkpoints. The answers carry no proofs.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use axum::{Json, Router};
 use epochal_protocol::{AccountId, Checkpoint, Epoch, Position, RequestId, Sequence};
@@ -35,14 +36,21 @@ impl FromRequestParts<Caller> for MayRead {
 
     async fn from_request_parts(parts: &mut Parts, caller: &Caller) -> Result<Self, Failure> {
         let auth = parts.extensions.get::<Arc<Auth>>().expect("the admin port adds it to every request");
-        if auth.authenticate(&parts.headers).is_err() {
-            caller.dispatcher.metrics.unauthorized.inc();
-            return Err((
-                StatusCode::UNAUTHORIZED,
-                "a look-up needs a token for this node's client API".into(),
-            ));
+        let from = *parts.extensions.get::<IpAddr>().expect("and the caller's address");
+        Self::check(auth, from, &parts.headers)
+            .inspect_err(|_| _ = caller.dispatcher.metrics.unauthorized.inc())
+    }
+}
+
+impl MayRead {
+    /// This port has no TLS, so a caller on another machine is never asked for a token, and gets nothing for one.
+    fn check(auth: &Auth, from: IpAddr, headers: &HeaderMap) -> Result<Self, Failure> {
+        if auth.anyone().is_none() && !from.to_canonical().is_loopback() {
+            let advice = "this port has no TLS, so look-ups must come through a tunnel that ends on the node's machine";
+            return Err((StatusCode::FORBIDDEN, advice.into()));
         }
-        Ok(Self)
+        let advice = "a look-up needs a token for this node's client API";
+        auth.authenticate(headers).map(|_| Self).map_err(|_| (StatusCode::UNAUTHORIZED, advice.into()))
     }
 }
 
@@ -99,4 +107,22 @@ fn missing(answer: Result<Response, CallError>) -> Failure {
     let error = answer.expect_err("an answer is of its call's kind");
     let passes = error.retry_after().is_some();
     (if passes { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::NOT_FOUND }, error.to_string())
+}
+
+#[test]
+fn no_token_is_asked_for_or_taken_from_another_machine() {
+    use crate::{Config, Credential, Home};
+
+    let address = ([127, 0, 0, 1], 1).into();
+    let mut config = Config { localnet: true, ..Config::new(address, address) };
+    config.credentials.insert("desk".into(), Credential::digest("secret").into());
+    let auth = Auth::new(&Home::at("unused"), &config, 8).unwrap();
+    let token = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, "Bearer secret".parse().unwrap())]);
+    let statuses = |from: &str| {
+        let status =
+            |headers| MayRead::check(&auth, from.parse().unwrap(), headers).err().map(|(it, _)| it.as_u16());
+        [&HeaderMap::new(), &token].map(status)
+    };
+    assert_eq!(["127.0.0.1", "::1", "::ffff:127.0.0.1"].map(statuses), [[Some(401), None]; 3]);
+    assert_eq!(statuses("10.0.0.1"), [Some(403); 2]);
 }

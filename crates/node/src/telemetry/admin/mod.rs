@@ -9,7 +9,7 @@ mod prometheus;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -54,7 +54,10 @@ pub async fn serve(listener: TcpListener, connections: usize, auth: Arc<Auth>, d
     loop {
         let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
         let routes: Router = routes.clone().with_state(dispatcher.caller());
-        let respond = move |request| Verdict::Answer(routes.clone().oneshot(request));
+        let respond = move |mut request: Request| {
+            request.extensions_mut().insert(from.ip());
+            Verdict::Answer(routes.clone().oneshot(request))
+        };
         open.spawn(&runtime, from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond)).await;
     }
 }
