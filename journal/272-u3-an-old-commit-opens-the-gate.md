@@ -10,7 +10,7 @@ A variant of B9.
 own. So a clock that is ahead costs pings, and no reads. The turns are those from before the lapse, since a pause lengthens them. Their back-off counts only as far as views really take
 longer, or a clogged link would excuse itself.
 
-A clock that is behind adds its error to the five turns. Only pinging every validator all the time would rule that out.
+A clock that was behind added its error to the five turns. So [400](400-u5-a-clock-behind-the-log.md) goes by pings alone.
 
 **Tests.** `a_node_that_was_long_paused_does_not_deny_a_saved_transfer`, `a_node_whose_link_falls_ever_further_behind…`, `a_node_whose_clock_is_far_ahead_goes_on_answering`,
 and `a_commit_that_seems_old_opens_it_only…`.

@@ -10,7 +10,7 @@ blocks, and had its pings confirm that nobody was ahead. The gate never shut, so
 **Fix.** The time that pings vouch for counts only once the ledger has reached the position that was known to be committed when their answers were weighed. That goal stays
 fixed until it is reached, so a node that is always a block behind a busy log still gets there.
 
-A clock that is behind still adds its error to the five turns, as in 272.
+A clock that was behind still added its error to the five turns, until [400](400-u5-a-clock-behind-the-log.md).
 
 **Tests.** `a_node_whose_executor_lags_does_not_deny_a_saved_transfer` and `pings_do_not_keep_it_open_for_a_ledger_that_lags`. That the gate stays open otherwise:
 `a_node_that_keeps_up_under_load_goes_on_answering_whatever_its_clock` and `they_do_for_one_that_is_always_just_behind_a_busy_log`.
