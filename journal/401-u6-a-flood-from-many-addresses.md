@@ -3,7 +3,7 @@
 What [303](303-floods-from-one-network.md) left open.
 
 **How it showed.** In a test of the table of handshakes, each connection of a flood came from an address of its own. An honest handshake that lasted for more of them than there are places was displaced
-a thousand times in a thousand. The peer port and the API's have the same table.
+a thousand times in a thousand. On a real node under such a flood, none of eight callers that took 3 s got in, and with the fix all did. The peer port and the API's have the same table.
 
 **Cause.** Among sources with one connection each, the oldest went. So a flood that turns the table over faster than a handshake ends was sure to displace every one.
 
