@@ -146,8 +146,12 @@ fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
     fs::rename(cluster.path().join("next.key"), home.join("node.key")).unwrap();
     fs::write(&config, fs::read_to_string(&config).unwrap().replace(&cluster.address(3), &address)).unwrap();
     cluster.start(3);
-    cluster.await_role(3, Role::Observing);
+    cluster.await_role(3, Role::Voting);
     cluster.close_epoch();
+    until("the seat has moved", || {
+        let member = cluster.status(0).members.swap_remove(3);
+        member.node_key == cluster.status(3).node_key && member.address == address
+    });
     cluster.await_role(3, Role::Voting);
     cluster.kill(0);
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");

@@ -162,8 +162,10 @@ impl Banks {
         self.votes_after_a_close();
 
         self.step("validator rotate-node-key", &[("PUBLIC_KEY", &self.keygen_for("next", "node:1")), AS_E]);
-        self.restart_after("observing", |this| _ = this.run("mv next.key node-1/node.key"));
-        self.votes_after_a_close();
+        self.restart_after("voting", |this| _ = this.run("mv next.key node-1/node.key"));
+        self.close();
+        until("the seat has moved", || !self.run("epochal status").contains("has a new node key"));
+        self.awaits(E, "voting, ready");
 
         self.step("member rotate-operator-key", &[("PUBLIC_KEY", &self.keygen("next")), AS_E]);
         self.run("mv next.key operator-e.key");
