@@ -10,7 +10,7 @@
 use std::error::Error;
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use epochal_client::{Client, Network, Options, Signer};
@@ -37,7 +37,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
             signer.transfer(Transfer { from: AccountId(0), to: AccountId(1), amount: 100, reference })?;
         store(Path::new(invoice), &request)?;
     }
-    // Only what has been stored is ever sent, so a second run sends the same bytes.
+    // Only what has been stored is ever sent, so a second run sends the same bytes. Its name is synced by every run, since
+    // the one that stored it may have been killed first.
+    File::open(folder_of(Path::new(invoice))?)?.sync_all()?;
     let saved = client.submit(&Request::parse(fs::read(invoice)?.into())?, DEADLINE).await?;
     println!("{:?} in epoch {}, at position {}", saved.outcome(), saved.entry.epoch, saved.entry.position);
     if !saved.is_done() {
@@ -46,13 +48,15 @@ async fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// All or nothing, and on the disk before it returns.
+/// All or nothing, even after a power loss.
 fn store(path: &Path, request: &Request) -> std::io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder_of(path)?)?;
     draft.write_all(request.bytes())?;
     draft.as_file().sync_all()?;
-    draft.persist_noclobber(&path)?;
-    File::open(folder)?.sync_all()
+    draft.persist_noclobber(path)?;
+    Ok(())
+}
+
+fn folder_of(path: &Path) -> std::io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.with_file_name(""))
 }

@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import hashlib
 import json
+import os
 import sqlite3
 import threading
 import time
@@ -36,6 +37,7 @@ class Payments:
         self._sender, self._key = epochal.Sender.client(profile.client), epochal.SecretKey.read(profile.key)
         self._db = sqlite3.connect(database, timeout=60, isolation_level=None, check_same_thread=False)
         self._db.execute(SCHEMA)
+        self._folder = os.path.dirname(os.path.realpath(database))
         self._lock = threading.Lock()
         self._lowest_free = self._client.sequences(self._sender).next
 
@@ -65,6 +67,7 @@ class Payments:
             assert request is not None
             if receipt:
                 return receipt
+            self._sync_folder()
             try:
                 encoded = epochal.encode(self._client.submit(request))
             except epochal.CalledOff as error:
@@ -78,9 +81,17 @@ class Payments:
             with self._transaction():
                 self._db.execute("UPDATE payments SET receipt = ? WHERE id = ?", (encoded, name))
 
+    def _sync_folder(self) -> None:
+        """SQLite commits by deleting its journal. Until that is synced, a power loss undoes the commit."""
+        folder = os.open(self._folder, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+
     @contextlib.contextmanager
     def _transaction(self) -> Iterator[None]:
-        """It keeps out other threads, and other processes with this database. It is on disk when it ends."""
+        """It keeps out other threads, and other processes with this database."""
         with self._lock, self._db:
             self._db.execute("BEGIN IMMEDIATE")
             yield

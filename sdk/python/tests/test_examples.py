@@ -233,3 +233,20 @@ def test_a_mirror_that_is_killed_holds_each_entry_once(
         )
     assert count == highest >= reading.position
     assert received == [(9, None), (2**64 - 1, "insufficient_funds")] * 3
+
+
+def test_the_service_syncs_its_folder_before_it_sends(
+    localnet: Localnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    payments = runpy.run_path(str(SDK / "examples" / "payment_service.py"))["Payments"]
+    service, synced = payments(localnet.profile, str(tmp_path / "db")), []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    submit = service._client.submit
+
+    def submit_once_synced(request: epochal.Request) -> object:
+        assert tmp_path.stat().st_ino in synced
+        return submit(request)
+
+    with service._client:
+        monkeypatch.setattr(service._client, "submit", submit_once_synced)
+        service.pay("gas", 0, 9, 5)
