@@ -26,8 +26,10 @@ pub enum Unsettled {
         "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
     )]
     Stored,
-    /// The command has an idempotency key, and no profile beside which to look for it.
-    #[error("there is no profile, so what an earlier run sent under this idempotency key is not known")]
+    /// The command has an idempotency key, and no profile with one outbox in which to look for it.
+    #[error(
+        "there is no profile with an outbox, so what an earlier run sent under this idempotency key is not known"
+    )]
     NoOutbox,
     /// A receipt shows that some transfers of a batch were made, and others refused.
     #[error(

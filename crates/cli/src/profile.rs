@@ -63,16 +63,15 @@ pub struct Profile {
     pub client: Option<ClientId>,
     /// A file, or a `pkcs11:` URI.
     pub key: Option<String>,
-    /// Where idempotency keys are remembered. It is beside the profile whatever the options say, since a rerun that
-    /// looked elsewhere would pay again.
+    /// The file that it was read from.
     #[serde(skip)]
-    pub outbox: Option<PathBuf>,
+    pub path: Option<PathBuf>,
 }
 
 impl NetworkArgs {
     /// Prefers the profile in this home to the usual ones.
     pub fn or_home(mut self, home: &Path) -> Self {
-        self.profile = self.profile.or_else(|| Some(home.join(FILE_NAME)).filter(|path| path.exists()));
+        self.profile = self.profile.or_else(|| Some(home.join(FILE_NAME)).filter(|path| is_there(path)));
         self
     }
 
@@ -82,7 +81,7 @@ impl NetworkArgs {
         let folders = FOLDERS.map(PathBuf::from).into_iter().chain([home]);
         self.profile
             .clone()
-            .or_else(|| folders.map(|folder| folder.join(FILE_NAME)).find(|path| path.exists()))
+            .or_else(|| folders.map(|folder| folder.join(FILE_NAME)).find(|path| is_there(path)))
     }
 
     pub fn profile(&self) -> Result<Profile> {
@@ -104,8 +103,31 @@ impl NetworkArgs {
     }
 }
 
-pub fn outbox_beside(profile: &Path) -> PathBuf {
-    profile.with_file_name("outbox")
+/// A profile that is a broken link, or on a failing disk, must not give way to the next, which has another outbox.
+fn is_there(profile: &Path) -> bool {
+    use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    !profile
+        .symlink_metadata()
+        .is_err_and(|error| matches!(error.kind(), NotFound | NotADirectory | PermissionDenied))
+}
+
+/// Where idempotency keys are remembered. It is beside the profile whatever the options say, since a rerun that looked
+/// elsewhere would pay again.
+///
+/// A link to a profile has two places beside it, and neither is safe alone: another run may name the target, and the
+/// link may be pointed elsewhere. So they must be one folder.
+pub fn outbox_beside(profile: &Path) -> Result<PathBuf> {
+    let beside = |profile: &Path| profile.with_file_name("outbox");
+    let (outbox, target) = (beside(profile), profile.canonicalize()?);
+    let is_same = |a: &Path, b: &Path| a.canonicalize().is_ok_and(|a| b.canonicalize().is_ok_and(|b| a == b));
+    ensure!(
+        is_same(files::folder_of(profile), files::folder_of(&target)) || is_same(&outbox, &beside(&target)),
+        "{} is a link to {}, and each would have an outbox of its own; give the latter as --profile, or make {} a link to its outbox",
+        profile.display(),
+        target.display(),
+        outbox.display()
+    );
+    Ok(outbox)
 }
 
 impl Profile {
@@ -123,7 +145,7 @@ impl Profile {
             Some(Location::Module(_)) if owner::is_assumed() => profile.key = None,
             _ => {}
         }
-        profile.outbox = Some(outbox_beside(path));
+        profile.path = Some(path.into());
         profile.trust_file.get_or_insert_with(|| path.with_extension("trust"));
         Ok(profile)
     }

@@ -136,11 +136,10 @@ pub fn doubt_if_key_is_used(error: anyhow::Error, command: clap::Command) -> any
         let matches = command.try_get_matches().ok()?;
         let leaf = std::iter::successors(Some(&matches), |matches| Some(matches.subcommand()?.1)).last()?;
         let key = leaf.try_get_one::<String>("idempotency_key").ok()??;
-        match NetworkArgs::from_arg_matches(leaf).ok()?.profile_path().filter(|path| path.exists()) {
-            Some(path) => {
-                Outbox::may_have_used(&profile::outbox_beside(&path), key).then_some(Unsettled::Stored)
-            }
-            None => Some(Unsettled::NoOutbox),
+        let profile = NetworkArgs::from_arg_matches(leaf).ok()?.profile_path();
+        match profile.as_deref().map(profile::outbox_beside) {
+            Some(Ok(outbox)) => Outbox::may_have_used(&outbox, key).then_some(Unsettled::Stored),
+            _ => Some(Unsettled::NoOutbox),
         }
     };
     match doubt().filter(|_| !is_decided) {
@@ -227,10 +226,12 @@ impl Draft {
     }
 
     fn outbox(&self, session: &Session) -> Result<Outbox> {
-        let folder = match (&session.outbox, &self.idempotency_key) {
-            (Some(folder), _) => folder.clone(),
+        let beside = session.profile.as_deref().map(profile::outbox_beside);
+        let folder = match (beside, &self.idempotency_key) {
+            (Some(folder), Some(_)) => folder.context("nothing was signed")?,
+            (Some(Ok(folder)), None) => folder,
             // It then only reserves sequences, and to miss a reservation costs no more than a race.
-            (None, None) => session.folder().join("outbox"),
+            (_, None) => session.folder().join("outbox"),
             (None, Some(_)) => bail!(
                 "nothing was signed; an idempotency key is remembered beside the profile, so give one with --profile"
             ),
@@ -246,7 +247,8 @@ impl Draft {
 }
 
 impl NetworkArgs {
-    /// A session whose work ends with a request's receipt. Once there is one, nothing else decides the exit status.
+    /// A session whose work ends with a request's receipt. Once there is one, nothing else decides the exit status,
+    /// unless it is in doubt or the disk takes no trace of it.
     pub async fn settle(
         &self,
         output: Output,
@@ -257,11 +259,15 @@ impl NetworkArgs {
             Ok(settled) => settled,
             Err(error) => return session.close(Err(error)),
         };
-        if let Err(error) = session.save_progress() {
-            output.remark(format_args!("Later commands may not know of this one: {error:#}"));
-        }
+        let unknown = || Unsettled::Unknown(settled.kept_at.clone());
+        let saved = session.save_progress();
         // The receipt may be of either history.
-        session.stop_on_conflict().context(Unsettled::Unknown(settled.kept_at.clone()))?;
+        session.stop_on_conflict().with_context(unknown)?;
+        if let Err(error) = saved {
+            // Whoever learned of the receipt could otherwise go on to read from before it.
+            session.leave_note_of_position().with_context(unknown)?;
+            output.remark(format_args!("{error:#}"));
+        }
         match receipt::show(&settled.saved.receipt(), output) {
             Ok(()) => verdict(&settled.finish(), output),
             Err(error) => {

@@ -21,10 +21,12 @@ const STATUS_RETRY: Duration = Duration::from_millis(50);
 pub struct Session {
     pub client: Client,
     pub timeout: Duration,
-    /// Where idempotency keys are remembered, if there is a profile.
-    pub outbox: Option<PathBuf>,
+    /// The profile's file, if there is one.
+    pub profile: Option<PathBuf>,
     trust_file: Option<PathBuf>,
     seen_file: Option<SeenFile>,
+    /// Why that could not be read at the start. What was read since may be too old, even if the file has recovered.
+    unread_position: Option<String>,
     /// The latest checkpoint's epoch when this command last saved its trust.
     saved_trust: Cell<Option<Epoch>>,
 }
@@ -56,17 +58,21 @@ impl Session {
             }
         };
         let beside = profile.trust_file.as_ref().or(profile.unused_trust_file.as_ref());
-        let session = Self {
-            seen_file: beside.map(|trust_file| SeenFile::beside(trust_file, network.id())),
+        let seen_file = beside.map(|trust_file| SeenFile::beside(trust_file, network.id()));
+        let seen = seen_file.as_ref().map(SeenFile::read).transpose();
+        let mut session = Self {
+            seen_file,
+            unread_position: None,
             client: Client::new(network, endpoints, options),
             timeout,
-            outbox: profile.outbox,
+            profile: profile.path,
             trust_file: profile.trust_file,
             saved_trust: Cell::default(),
         };
         // A file that cannot be read stops no payment. A read fails on it before it shows anything.
-        if let Some(Ok(seen)) = session.seen_file.as_ref().map(SeenFile::read) {
-            session.client.resume(seen);
+        match seen {
+            Ok(seen) => session.client.resume(seen.unwrap_or_default()),
+            Err(error) => session.unread_position = Some(format!("{error:#}")),
         }
         Ok(session)
     }
@@ -82,9 +88,10 @@ impl Session {
         Self {
             client,
             timeout,
-            outbox: None,
+            profile: None,
             trust_file: None,
             seen_file: None,
+            unread_position: None,
             saved_trust: Cell::default(),
         }
     }
@@ -165,7 +172,13 @@ impl Session {
             self.keep(&light_client)?;
             self.saved_trust.set(latest);
         }
-        seen
+        seen?;
+        self.unread_position.clone().map_or(Ok(()), |why| Err(std::io::Error::other(why).into()))
+    }
+
+    /// For when [`Self::save_progress`] has failed, and yet something must be shown.
+    pub fn leave_note_of_position(&self) -> Result<()> {
+        self.seen_file.as_ref().map_or(Ok(()), |file| file.leave_note(self.client.verified()))
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {
@@ -232,6 +245,7 @@ fn load_trust(profile: &Profile, digest: Option<Hash>) -> Result<Option<LightCli
         Some(digest) => trust_file::load_with(digest, path),
         None => trust_file::load(path),
     };
-    let path = profile.trust_file.as_deref().filter(|path| path.exists());
+    // A file that cannot be looked at may hold a conflict, or a close that the first digest knows nothing of.
+    let path = profile.trust_file.as_deref().filter(|path| path.try_exists().unwrap_or(true));
     path.map(|path| load(path).with_context(|| format!("cannot use {}", path.display()))).transpose()
 }

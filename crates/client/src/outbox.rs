@@ -74,9 +74,9 @@ impl Outbox {
         let Ok(name) = file_name(idempotency_key) else { return false };
         match fs::read_dir(folder) {
             Ok(mut senders) => senders.any(|sender| {
-                sender.and_then(|sender| fs::exists(sender.path().join(&name))).unwrap_or(true)
+                !sender.is_ok_and(|sender| sender.path().exists() && is_absent(&sender.path().join(&name)))
             }),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
+            Err(_) => !is_absent(folder),
         }
     }
 
@@ -236,4 +236,9 @@ fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// A link to a volume that is not mounted is not absent.
+fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
