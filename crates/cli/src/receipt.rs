@@ -97,7 +97,7 @@ async fn verify_online(receipt: Receipt, session: &Session) -> Result<Receipt> {
     let light_client = session.client.network().light_client();
     let why = match light_client.verify(&receipt.commit_proof, now()) {
         Err(TrustError::Retired { proven }) => format!("epoch {proven} has closed"),
-        Ok(_) if !is_caught_up => "no node has caught up, so its epoch may have closed".into(),
+        Ok(_) if !is_caught_up => "too few nodes have caught up, so its epoch may have closed".into(),
         _ => return verify(receipt, &light_client),
     };
     let position = receipt.entry.position;

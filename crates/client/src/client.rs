@@ -70,6 +70,7 @@ impl Client {
     /// Calls in progress use the new list from their next attempt.
     pub fn set_endpoints(&self, endpoints: Vec<String>) {
         self.0.pool.set_endpoints(endpoints.into_iter().map(|url| self.network().endpoint(url)).collect());
+        self.0.verifier.follow_pool();
         self.0.submissions.follow_pool();
         self.0.reads.follow_pool();
     }
@@ -171,7 +172,7 @@ impl Client {
             AttemptError::if_any(answer.problem)
                 .map_err(|error| error.excused_if(answer.position < seen.0))?;
             let Receipt { entry, proof, commit_proof } = codec::decode(&answer.receipt)?;
-            let head = self.0.verifier.verify(&commit_proof, &connection).await?;
+            let head = self.0.verifier.verify_log(&commit_proof, &connection).await?;
             let commit_proof = self.network().current().relied_on(commit_proof);
             let run = Run::verify(ProvedEntries { entries: vec![entry], proof }, commit_proof, &head)?;
             let saved = run.receipt(0, id)?;
@@ -224,7 +225,7 @@ impl Client {
             let answer = connection.api()?.get_log(GetLogRequest { from: from.0, limit }).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let LogPage { mut proved, commit_proof } = codec::decode(&answer.page)?;
-            proved.verify(&self.0.verifier.verify(&commit_proof, &connection).await?)?;
+            proved.verify(&self.0.verifier.verify_log(&commit_proof, &connection).await?)?;
             if proved.entries[0].position != from {
                 return Err(AttemptError::Invalid("the page starts elsewhere than was asked".into()));
             }
@@ -329,11 +330,9 @@ impl Client {
 
     /// Brings trust up to date from every endpoint. A client in use does this by itself, with a few at a time.
     ///
-    /// Returns whether any says that it has caught up. If none does, an epoch may have closed that they have all missed.
+    /// Returns whether enough say that they have caught up. If not, an epoch may have closed that the honest ones have missed.
     pub async fn refresh(&self, deadline: Duration) -> Result<bool, Error> {
-        let endpoints = self.0.pool.endpoints();
-        let answered =
-            timeout(deadline, cross_check::poll(self.network(), endpoints, self.0.pool.access())).await;
+        let answered = timeout(deadline, self.0.verifier.poll_all()).await;
         self.network().check_trust()?;
         match answered {
             Ok(Some(is_caught_up)) => Ok(is_caught_up),

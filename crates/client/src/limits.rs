@@ -40,8 +40,8 @@ pub const SECOND_OPINION_TIMEOUT: Duration = ms(500);
 pub const UNPROVED_SEQUENCES: u64 = epochal_protocol::limits::SEQUENCE_WINDOW / 4;
 /// Commit proofs whose verification is remembered.
 pub const COMMIT_PROOFS: usize = 512;
-/// How many validators are asked for their checkpoints, how often, and how long the rest are awaited once most have
-/// answered.
+/// How many validators are asked for their checkpoints between the polls of all, how often, and how long the rest are
+/// awaited once most have answered.
 pub const POLL_WIDTH: usize = 7;
 pub const POLL_GAP: Duration = ms(5_000);
 pub const POLL_GRACE: Duration = ms(200);

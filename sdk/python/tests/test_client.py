@@ -170,7 +170,8 @@ def test_a_fork_stops_the_client_until_it_is_given_a_later_digest(
         client.submit(REQUEST)
     with pytest.raises(epochal.Conflict):
         Client(profile)
-    with Client(Profile(endpoints, FIRST)) as client:
+    third = serve(validator("receipt in epoch 2", history=TRUE_HISTORY))
+    with Client(Profile([*endpoints, third], FIRST)) as client:
         assert client.submit(REQUEST).entry.position == 3
 
 

@@ -80,9 +80,10 @@ impl Banks {
         self.run("cat settings >> node-0/config.toml && cp genesis.json node-0/");
         self.start(A, &self.manual.take("node --home /var", &[(HOME, "node-0")]));
 
-        let (a, e) = (self.api(A), self.api(E));
+        // Of two endpoints both must answer, and bank E's is often down.
+        let a = self.api(A);
         let endpoints =
-            [("a.example:7200", &*a), ("b.example:7200", &e), (", \"https://c.example:7200\"", "")];
+            [("a.example:7200", &*a), (", \"https://b.example:7200\", \"https://c.example:7200\"", "")];
         let profile = fill(&blocks("docs/paying.md", "toml"), &endpoints);
         let own = [("client = 7", "client = 0"), ("…64 hexadecimal digits…", &digest)];
         self.write("epochal.toml", &fill(&profile, &own));

@@ -72,7 +72,8 @@ fn those_with_a_later_checkpoint_reject(rival_epochs: u64) {
     let client = |peers: &str| {
         format!("balance 1 --digest {} --trust-file given.trust {peers}", recent.checkpoint.digest())
     };
-    let (liar, honest) = (format!("--peer {}", rival.endpoint(0)), format!("--peer {}", truth.endpoint(1)));
+    let liar = format!("--peer {}", rival.endpoint(0));
+    let honest = format!("--peer {},{}", truth.endpoint(1), truth.endpoint(2));
     assert_eq!(truth.json(&client(&format!("{liar} {honest}")))["balance"], 1_000_007);
     assert_ne!(command::run(truth.path(), &client(&format!("{liar} --timeout 2s"))).0, 0);
 

@@ -21,6 +21,8 @@ pub enum AttemptError {
     /// The answer is certified by a retired committee, or by one whose checkpoint the validator did not give.
     /// Both happen to honest validators around a handover.
     OutOfStep,
+    /// Too few of the other endpoints vouch that the committee which certified the answer has not retired.
+    Unconfirmed,
     /// The answer does not verify.
     Invalid(String),
     /// No other validator can do better.
@@ -62,7 +64,7 @@ impl AttemptError {
     pub fn refusal(&self) -> Option<Refusal> {
         let problem = match self {
             Self::Refused(problem) => problem,
-            Self::OutOfStep => return Some(Refusal::Later(Duration::ZERO)),
+            Self::OutOfStep | Self::Unconfirmed => return Some(Refusal::Later(Duration::ZERO)),
             Self::Broken(_) | Self::Rejected(..) | Self::Invalid(_) | Self::Final(_) => return None,
         };
         let retry_after = Duration::from_millis(problem.retry_after_ms.into());
@@ -86,7 +88,7 @@ impl AttemptError {
             Self::Rejected(Rejection::Token, _) => None,
             Self::Broken(_) | Self::Rejected(..) => Some(Fault::Down),
             Self::Invalid(_) => Some(Fault::Byzantine),
-            Self::Refused(_) | Self::OutOfStep | Self::Final(_) => None,
+            Self::Refused(_) | Self::OutOfStep | Self::Unconfirmed | Self::Final(_) => None,
         }
     }
 }
@@ -98,6 +100,9 @@ impl std::fmt::Display for AttemptError {
             Self::Rejected(_, why) => f.write_str(why),
             Self::Refused(problem) => write!(f, "says: {}", problem.message),
             Self::OutOfStep => write!(f, "answers under a committee other than the trusted one"),
+            Self::Unconfirmed => f.write_str(
+                "answers, but too few of the endpoints are up and have caught up to rule out retired keys",
+            ),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),
             Self::Final(error) => error.fmt(f),
         }

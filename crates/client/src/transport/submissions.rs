@@ -70,7 +70,7 @@ impl Method for Submission {
         let mut replies = Vec::new();
         for group in message.groups {
             let commit_proof: CommitProof = codec::decode(&group.commit_proof)?;
-            let head = match verifier.verify(&commit_proof, sender).await {
+            let head = match verifier.verify_log(&commit_proof, sender).await {
                 Ok(head) => head,
                 Err(error) if error.refusal().is_some() => {
                     replies.extend(

@@ -3,12 +3,16 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LightClient};
+use epochal_api::GetLogRequest;
+use epochal_protocol::{
+    CertifiedCheckpoint, Checkpoint, Epoch, Invalid, LedgerHead, LightClient, LogPage, codec,
+};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::policy::{Fault, Validator};
 use crate::transport::access::Access;
@@ -16,41 +20,71 @@ use crate::transport::attempt::AttemptError;
 use crate::transport::clock;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
-use crate::{Network, limits};
+use crate::trust::polls::CheckpointPoller;
+use crate::{Network, Rejection, limits};
 
 /// Ends when most of the endpoints have answered and caught up, or all have answered or failed. A forger may well be the
 /// fastest, so the first answer shows nothing. The slowest are compared in the background.
 ///
-/// Returns nothing if nobody answered, and otherwise whether any that did had caught up.
-pub async fn poll(network: &Network, endpoints: Vec<Arc<Endpoint>>, access: &Access) -> Option<bool> {
+/// Returns whether enough have caught up for answers to be believed, unless nobody answered or not all were asked.
+pub async fn poll(
+    network: &Network,
+    polls: &CheckpointPoller,
+    asked: Vec<Arc<Endpoint>>,
+    access: &Access,
+) -> Option<bool> {
+    let (began, count) = (crate::now(), asked.len());
     let compare = |endpoint| {
         let (network, connection) = (network.clone(), Connection::new(endpoint, access));
         tokio::spawn(async move {
             let compared = compare(&network, &connection).await;
-            if let Err(AttemptError::Invalid(_)) = compared {
-                connection.endpoint.health().eject(clock::now(), Fault::Byzantine);
-            }
             match compared {
-                Ok(is_caught_up) => Some(is_caught_up),
-                Err(AttemptError::Final(_)) => Some(true),
-                Err(_) => None,
+                Ok(true) => connection.endpoint.caught_up_at.store(began.0, Relaxed),
+                Err(AttemptError::Invalid(_)) => {
+                    connection.endpoint.health().eject(clock::now(), Fault::Byzantine);
+                }
+                _ => {}
             }
+            compared
         })
     };
-    let (began, majority) = (crate::now(), endpoints.len() / 2 + 1);
-    let mut comparisons: FuturesUnordered<_> = endpoints.into_iter().map(compare).collect();
-    let (mut answered, mut caught_up) = (false, 0);
-    while caught_up < majority
+    let mut comparisons: FuturesUnordered<_> = asked.into_iter().map(compare).collect();
+    let (mut answered, mut caught_up, mut rejecting) = (false, 0, 0);
+    while caught_up <= count / 2
         && let Some(compared) = comparisons.next().await
     {
-        if let Ok(Some(is_caught_up)) = compared {
-            answered = true;
-            caught_up += usize::from(is_caught_up);
+        match compared {
+            Ok(Ok(is_caught_up)) => (answered, caught_up) = (true, caught_up + usize::from(is_caught_up)),
+            Ok(Err(AttemptError::Rejected(Rejection::Token, _))) => rejecting += 1,
+            _ => {}
         }
     }
+    if count < polls.endpoints.len() {
+        return None;
+    }
     let _ = timeout(limits::POLL_GRACE, comparisons.count()).await;
-    network.polls().ended(began);
-    answered.then_some(caught_up > 0)
+    polls.set_rejecting(rejecting);
+    let is_enough = caught_up >= polls.enough();
+    if !is_enough {
+        // The next poll may follow at once.
+        sleep(limits::POLL_GRACE).await;
+    }
+    polls.ended(began, is_enough);
+    answered.then_some(is_enough)
+}
+
+/// Whether the log that this ledger head certifies is the beginning of the validator's own. An honest validator's is true
+/// even if it has missed a close, so its commit proof does not matter.
+pub async fn holds_log(connection: Arc<Connection>, head: &LedgerHead) -> bool {
+    let compare = async {
+        let call = GetLogRequest { from: head.position.0, limit: 1 };
+        let answer = connection.api().ok()?.get_log(call).await.ok()?.into_inner();
+        let LogPage { mut proved, .. } = codec::decode(&answer.page).ok()?;
+        proved.entries.truncate(1);
+        proved.proof.after.clear();
+        proved.verify(head).ok()
+    };
+    matches!(timeout(limits::BACKGROUND_TIMEOUT, compare).await, Ok(Some(())))
 }
 
 /// Returns whether the validator says that it has caught up.

@@ -2,8 +2,8 @@
 //! have learned of each validator.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use epochal_protocol::limits::MAX_SEATS;
@@ -22,6 +22,7 @@ use crate::transport::access::{Access, Options};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
+use crate::transport::pool::Pool;
 use crate::trust::polls::CheckpointPoller;
 use crate::{Error, limits};
 
@@ -40,7 +41,7 @@ struct Shared {
     moved: Notify,
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     progress: Arc<Progress>,
-    polls: CheckpointPoller,
+    polls: Mutex<Vec<Weak<CheckpointPoller>>>,
 }
 
 struct TrustState {
@@ -64,7 +65,7 @@ impl Network {
             moved: Notify::new(),
             endpoints: Mutex::default(),
             progress: Arc::default(),
-            polls: CheckpointPoller::new(),
+            polls: Mutex::default(),
         }))
     }
 
@@ -144,8 +145,21 @@ impl Network {
         self.0.progress.clone()
     }
 
-    pub(crate) fn polls(&self) -> &CheckpointPoller {
-        &self.0.polls
+    /// The poller that all the clients with this pool's endpoints and token share.
+    pub(crate) fn polls_of(&self, pool: &Pool) -> Arc<CheckpointPoller> {
+        let (mut endpoints, token) = (pool.endpoints(), &pool.access().options.token);
+        endpoints.sort_by_key(Arc::as_ptr);
+        let mut all = self.0.polls.lock();
+        all.retain(|polls| polls.strong_count() > 0);
+        let is_same = |polls: &Arc<CheckpointPoller>| {
+            polls.token == *token
+                && polls.endpoints.iter().map(Arc::as_ptr).eq(endpoints.iter().map(Arc::as_ptr))
+        };
+        all.iter().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
+            let polls = Arc::new(CheckpointPoller::new(endpoints, token.clone()));
+            all.push(Arc::downgrade(&polls));
+            polls
+        })
     }
 
     pub(crate) fn endpoint(&self, url: String) -> Arc<Endpoint> {
@@ -265,7 +279,7 @@ impl Network {
                 network.0.sound_until.store(light_client.sound_until().0, Relaxed);
                 *network.0.state.write() =
                     TrustState { light_client: Arc::new(light_client), commit_proofs: VecDeque::new() };
-                network.0.polls.make_due();
+                network.0.polls.lock().iter().filter_map(Weak::upgrade).for_each(|polls| polls.make_due());
                 network.0.moved.notify_waiters();
             }
             heard

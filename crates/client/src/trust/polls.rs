@@ -1,6 +1,8 @@
-//! When the validators are next asked for their checkpoints. One client does it for all.
+//! When a list of endpoints is next asked for its checkpoints, and whether enough of it has lately answered. Of the
+//! clients that have the same endpoints and token, one asks for all.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use epochal_protocol::Time;
 use tokio::sync::Notify;
@@ -8,40 +10,71 @@ use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
 use crate::limits;
+use crate::transport::endpoint::Endpoint;
 
 pub struct CheckpointPoller {
+    pub endpoints: Vec<Arc<Endpoint>>,
+    /// The token decides which of them will talk to a client.
+    pub token: Option<String>,
+    /// How many of them rejected it in the last poll of all.
+    rejecting: AtomicUsize,
     origin: Instant,
     /// When the next is due, in milliseconds from the origin. Every call on every thread looks, so it has no lock.
     due: AtomicU64,
     begun: AtomicUsize,
-    /// When the poll that last ended began. It is by the system's clock, which also runs while the machine is suspended.
+    /// Since when [enough](Self::enough) endpoints have been heard to be caught up. It is by the system's clock, which also
+    /// runs while the machine is suspended.
     heard_since: AtomicU64,
+    has_failed: AtomicBool,
     ended: Notify,
 }
 
 impl CheckpointPoller {
-    pub fn new() -> Self {
-        Self {
+    /// What these endpoints said in the polls of other lists counts.
+    pub fn new(endpoints: Vec<Arc<Endpoint>>, token: Option<String>) -> Self {
+        let polls = Self {
+            endpoints,
+            token,
+            rejecting: 0.into(),
             origin: Instant::now(),
             due: 0.into(),
             begun: 0.into(),
             heard_since: 0.into(),
+            has_failed: false.into(),
             ended: Notify::new(),
-        }
+        };
+        let mut times = Vec::from_iter(polls.endpoints.iter().map(|each| each.caught_up_at.load(Relaxed)));
+        times.sort_unstable();
+        let enough = times.len().checked_sub(polls.enough()).and_then(|nth| times.get(nth));
+        polls.heard_since.store(enough.copied().unwrap_or_default(), Relaxed);
+        polls
+    }
+
+    /// How many endpoints must vouch for an answer: half of them, and never one alone unless it is the only one. A
+    /// minority can then neither deceive a client nor stop it. Those that reject its token are not its endpoints.
+    pub fn enough(&self) -> usize {
+        let usable = self.endpoints.len() - self.rejecting.load(Relaxed);
+        if usable < 2 { 1 } else { usable.div_ceil(2).max(2) }
+    }
+
+    pub fn set_rejecting(&self, count: usize) {
+        self.rejecting.store(count, Relaxed);
     }
 
     fn millis(&self, time: Instant) -> u64 {
         (time - self.origin).as_millis() as u64
     }
 
-    pub fn is_due(&self, now: Instant) -> bool {
-        self.due.load(Relaxed) <= self.millis(now)
-    }
-
-    /// The number of the poll, for the one caller that is to make it.
-    pub fn claim(&self, now: Instant) -> Option<usize> {
+    /// The endpoints to ask, for the one caller that is to make a poll that is due. Between the polls of all, a few are
+    /// asked in turn, to hear of a close sooner.
+    pub fn claim(&self, now: Instant) -> Option<Vec<Arc<Endpoint>>> {
         let next = |due| (due <= self.millis(now)).then(|| self.millis(now + limits::POLL_GAP));
-        self.due.fetch_update(Relaxed, Relaxed, next).ok().map(|_| self.begun.fetch_add(1, Relaxed))
+        self.due.fetch_update(Relaxed, Relaxed, next).ok().filter(|_| !self.endpoints.is_empty())?;
+        let (all, wall) = (self.endpoints.len(), crate::now());
+        let is_recent = self.is_fresh(wall) && self.is_fresh(wall + limits::POLL_STALE / 2);
+        let width = if is_recent { limits::POLL_WIDTH.min(all) } else { all };
+        let first = self.begun.fetch_add(1, Relaxed) * limits::POLL_WIDTH % all;
+        Some(self.endpoints.iter().cycle().skip(first).take(width).cloned().collect())
     }
 
     /// A checkpoint that one validator gave is held against the others' at once.
@@ -49,8 +82,14 @@ impl CheckpointPoller {
         self.due.store(0, Relaxed);
     }
 
-    pub fn ended(&self, began: Time) {
-        self.heard_since.store(began.0, Relaxed);
+    /// Notes the end of a poll of all the endpoints.
+    pub fn ended(&self, began: Time, is_enough: bool) {
+        if is_enough {
+            self.heard_since.store(began.0, Relaxed);
+        } else if !self.is_fresh(crate::now()) {
+            self.make_due();
+        }
+        self.has_failed.store(!is_enough, Relaxed);
         self.ended.notify_waiters();
     }
 
@@ -58,7 +97,12 @@ impl CheckpointPoller {
         self.ended.notified()
     }
 
-    /// Whether a poll that began lately has ended.
+    /// Whether the last poll of all the endpoints found too few that have caught up.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
+    /// Whether a poll that began lately found enough.
     pub fn is_fresh(&self, now: Time) -> bool {
         let began = Time(self.heard_since.load(Relaxed));
         (began..began + limits::POLL_STALE).contains(&now)

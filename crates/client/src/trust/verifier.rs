@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use epochal_protocol::{CommitProof, Epoch, LedgerHead, Position};
-use parking_lot::Mutex;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::pool::Pool;
 use crate::trust::cross_check;
+use crate::trust::polls::CheckpointPoller;
 use crate::{Network, limits, now};
 
 /// How far a client has verified the log. Of two, the one with the later epoch is further.
@@ -29,6 +32,7 @@ pub struct Seen {
 pub struct Verifier {
     pub network: Network,
     pool: Arc<Pool>,
+    polls: RwLock<Arc<CheckpointPoller>>,
     verified: Mutex<Seen>,
     /// The highest position that the caller has vouched for.
     given: AtomicU64,
@@ -36,7 +40,14 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(network: Network, pool: Arc<Pool>) -> Self {
-        Self { network, pool, verified: Mutex::default(), given: 0.into() }
+        let polls = network.polls_of(&pool).into();
+        Self { network, pool, polls, verified: Mutex::default(), given: 0.into() }
+    }
+
+    /// Call it when the pool's endpoints have changed.
+    pub fn follow_pool(&self) {
+        let mut polls = self.polls.write();
+        *polls = self.network.polls_of(&self.pool);
     }
 
     /// No read that starts now may be older.
@@ -67,45 +78,83 @@ impl Verifier {
     }
 
     /// The ledger head that a commit proof makes final. Any checkpoints that it needs are fetched from its sender.
+    ///
+    /// Trust may have slept through a close, after which retired keys could forge answers. So nothing is believed unless
+    /// enough endpoints that have caught up have lately had the chance to say so.
     pub async fn verify(&self, proof: &CommitProof, sender: &Connection) -> Result<LedgerHead, AttemptError> {
-        self.await_fresh_poll().await;
+        let is_fresh = self.await_fresh_poll().await;
         let head = self.network.verify(proof, sender).await?;
+        if is_fresh { Ok(self.note(head)) } else { Err(AttemptError::Unconfirmed) }
+    }
+
+    /// The same, for a caller that relies on the head's log alone. That needs no fresh poll if enough endpoints hold the
+    /// same log, so receipts can be had while the network is halted.
+    pub async fn verify_log(
+        &self,
+        proof: &CommitProof,
+        sender: &Connection,
+    ) -> Result<LedgerHead, AttemptError> {
+        let is_worth_waiting = {
+            let polls = self.polls.read();
+            !polls.has_failed() || polls.is_fresh(now())
+        };
+        let is_fresh = is_worth_waiting && self.await_fresh_poll().await;
+        let head = self.network.verify(proof, sender).await?;
+        if !is_fresh && !Box::pin(self.is_held_by_enough(&head, sender)).await {
+            self.poll_if_due();
+            return Err(AttemptError::Unconfirmed);
+        }
+        Ok(self.note(head))
+    }
+
+    fn note(&self, head: LedgerHead) -> LedgerHead {
         let mut verified = self.verified.lock();
         if head.epoch > verified.epoch {
             *verified = Seen { epoch: head.epoch, position: head.position };
         }
-        Ok(head)
+        head
     }
 
-    /// Trust may have slept through a close, after which retired keys could forge answers. So nothing is believed unless
-    /// several validators have lately had the chance to say so.
-    async fn await_fresh_poll(&self) {
-        let polls = self.network.polls();
-        while !polls.is_fresh(now()) {
-            let ended = polls.next_end();
-            if polls.is_fresh(now()) {
-                break;
-            }
+    async fn is_held_by_enough(&self, head: &LedgerHead, sender: &Connection) -> bool {
+        let polls = self.polls.read().clone();
+        let others = polls.endpoints.iter().filter(|endpoint| !Arc::ptr_eq(endpoint, &sender.endpoint));
+        let mut answers: FuturesUnordered<_> =
+            others.map(|endpoint| cross_check::holds_log(self.pool.connection(endpoint), head)).collect();
+        let mut holders = 1;
+        while holders < polls.enough() {
+            let Some(holds) = answers.next().await else { return false };
+            holders += usize::from(holds);
+        }
+        true
+    }
+
+    /// Waits for one poll at most.
+    async fn await_fresh_poll(&self) -> bool {
+        if self.polls.read().is_fresh(now()) {
+            return true;
+        }
+        let polls = self.polls.read().clone();
+        let ended = polls.next_end();
+        if !polls.is_fresh(now()) {
             self.poll_if_due();
             // Another client's poll dies with that client's runtime.
             let _ = timeout(limits::POLL_GAP, ended).await;
         }
+        polls.is_fresh(now())
     }
 
     /// Starts a poll for checkpoints, if one is due.
     pub fn poll_if_due(&self) {
-        let (network, now) = (&self.network, Instant::now());
-        if !network.polls().is_due(now) {
-            return;
+        let polls = self.polls.read();
+        if let Some(asked) = polls.claim(Instant::now()) {
+            let (network, polls, access) = (self.network.clone(), polls.clone(), self.pool.access().clone());
+            tokio::spawn(async move { cross_check::poll(&network, &polls, asked, &access).await });
         }
-        let all = self.pool.endpoints();
-        if !all.is_empty()
-            && let Some(nth) = network.polls().claim(now)
-        {
-            let turn = all.iter().cycle().skip(nth * limits::POLL_WIDTH % all.len());
-            let some = turn.take(limits::POLL_WIDTH.min(all.len())).cloned().collect();
-            let (network, access) = (network.clone(), self.pool.access().clone());
-            tokio::spawn(async move { cross_check::poll(&network, some, &access).await });
-        }
+    }
+
+    /// Polls every endpoint now, with the result of [`cross_check::poll`].
+    pub async fn poll_all(&self) -> Option<bool> {
+        let polls = self.polls.read().clone();
+        cross_check::poll(&self.network, &polls, polls.endpoints.clone(), self.pool.access()).await
     }
 }

@@ -50,7 +50,7 @@ async fn lined_up(scene: &Scene) -> (Client, Vec<JoinHandle<Result<VerifiedRecei
 
 #[tokio::test]
 async fn those_behind_a_refusal_go_elsewhere_when_their_validator_dies() {
-    let mut scene = Scene::new(2);
+    let mut scene = Scene::new(3);
     let (client, calls) = lined_up(&scene).await;
     scene.validators[0].kill();
     client.set_endpoints(scene.endpoints(0));

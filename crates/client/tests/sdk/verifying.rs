@@ -7,7 +7,7 @@ use epochal_protocol::{
     AccountId, Epoch, Hash, LightClient, Operation, Position, QuorumSignature, Sequence, Time, TrustError,
 };
 
-use crate::validator::Conduct;
+use crate::validator::{Conduct, Validator};
 use crate::{DEADLINE, Scene};
 
 #[tokio::test]
@@ -162,7 +162,8 @@ async fn a_fork_stops_the_client_with_evidence_that_outlives_a_restart() {
 
 #[tokio::test]
 async fn a_recent_digest_overrules_a_rival_history() {
-    let scene = forked(5);
+    let mut scene = forked(5);
+    scene.validators.push(Validator::start(&scene.chain));
     let network = Network::discover(scene.history().latest().digest(), &scene.endpoints(0)).await.unwrap();
     let client = Client::new(network, scene.endpoints(0), Options::default());
     let saved = client.submit(&scene.request(), DEADLINE).await.unwrap();

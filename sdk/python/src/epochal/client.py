@@ -258,7 +258,7 @@ class AsyncClient:
         async def attempt(endpoint: Endpoint) -> list[Entry]:
             answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
             page = decode(LogPage, unbase64(answer.get("page")))
-            head = await self._verify_commit(page.commit_proof, endpoint)
+            head = self._note(await self._cross_check.verify_log(page.commit_proof, endpoint))
             page.proof.verify(page.entries, head)
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
@@ -529,7 +529,9 @@ class AsyncClient:
         return await RetryLoop(among or self._endpoints, self.seen, attempt, flow).run(deadline)
 
     async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
-        head = await self._cross_check.verify_commit(commit_proof, by)
+        return self._note(await self._cross_check.verify_commit(commit_proof, by))
+
+    def _note(self, head: LedgerHead) -> LedgerHead:
         if head.epoch > self._verified_epoch:
             self._verified_epoch, self._verified = head.epoch, min(self._verified, head.position)
         return head
@@ -539,7 +541,7 @@ class AsyncClient:
         logged = receipt.entry.request
         if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
             raise Invalid("the receipt is for another sequence")
-        head = await self._verify_commit(receipt.commit_proof, by)
+        head = self._note(await self._cross_check.verify_log(receipt.commit_proof, by))
         receipt.proof.verify([receipt.entry], head)
         self._verified = max(self._verified, head.position)
         # A checkpoint's ledger head is accepted without a look at the signatures that came with it.
@@ -552,8 +554,9 @@ async def _first_light_client(
     profile: Profile, endpoints: Sequence[Endpoint], deadline: float
 ) -> LightClient:
     digest = bytes.fromhex(profile.digest or "")
-    if profile.trust_file and profile.trust_file.exists():
-        return LightClient.load(profile.trust_file, digest or None)
+    if profile.trust_file:
+        with contextlib.suppress(FileNotFoundError):  # `exists` takes other errors for this one too.
+            return LightClient.load(profile.trust_file, digest or None)
     require(len(digest) == 32, "there is no trust file, so the profile needs the digest of a checkpoint")
     return await RetryLoop(endpoints, 0, functools.partial(_find, digest)).run(deadline)
 

@@ -10,9 +10,10 @@ from pathlib import Path
 
 from . import limits
 from .certificates import CertifiedCheckpoint, LedgerHead
-from .endpoint import Endpoint
+from .codec import decode
+from .endpoint import Endpoint, Problem, unbase64
 from .errors import Invalid
-from .proofs import CommitProof
+from .proofs import CommitProof, LogPage, RangeProof
 from .retry_loop import ATTEMPT_ERRORS, LIES
 from .trust import Behind, Conflict, Diverges, Expired, LightClient
 
@@ -22,12 +23,14 @@ class CrossCheck:
         self, light_client: LightClient, endpoints: Sequence[Endpoint], trust_file: Path | None
     ) -> None:
         self.light_client, self._trust_file = light_client, trust_file
-        self._turns, self._width = itertools.cycle(endpoints), min(len(endpoints), limits.POLL_WIDTH)
+        self._endpoints, self._turns = endpoints, itertools.cycle(endpoints)
+        self._rejecting: set[Endpoint] = set()
         self._poll: asyncio.Task[None] | None = None
         self._comparisons: dict[Endpoint, asyncio.Task[bool]] = {}
         self._due = -math.inf
         self._heard_since = -math.inf
-        """When the poll that last ended began, by the system's clock, which runs through a suspension."""
+        """When the last poll that found enough began, by the system's clock, which runs in a suspension."""
+        self._has_failed = False
 
     def poll_if_due(self) -> asyncio.Task[None]:
         """Returns the latest poll."""
@@ -37,11 +40,60 @@ class CrossCheck:
         return self._poll
 
     async def verify_commit(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
-        """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
-        # The light client may have slept through a close, after which retired keys could forge answers.
-        while not 0 <= time.time() - self._heard_since < limits.POLL_STALE:
+        """The light client may have slept through a close, after which retired keys could forge answers.
+
+        So nothing is believed unless enough endpoints that have caught up have lately been asked.
+        """
+        is_fresh = await self._await_fresh_poll()
+        head = await self._verify(commit_proof, sender)
+        if not is_fresh:
+            raise _unconfirmed()
+        return head
+
+    async def verify_log(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
+        """The same, for a caller that relies on the head's log alone.
+
+        That needs no fresh poll if enough endpoints hold the same log, so receipts can be had in a halt.
+        """
+        is_fresh = self._is_fresh() if self._has_failed else await self._await_fresh_poll()
+        head = await self._verify(commit_proof, sender)
+        if not (is_fresh or await self._is_held_by_enough(head, sender)):
+            self.poll_if_due()
+            raise _unconfirmed()
+        return head
+
+    @property
+    def _enough(self) -> int:
+        """How many must vouch for an answer. A minority can then neither deceive the client nor stop it.
+
+        Those that reject its token are not its endpoints.
+        """
+        usable = len(self._endpoints) - len(self._rejecting)
+        return 1 if usable < 2 else max(2, math.ceil(usable / 2))
+
+    def _is_fresh(self, within: float = limits.POLL_STALE) -> bool:
+        return 0 <= time.time() - self._heard_since < within
+
+    async def _await_fresh_poll(self) -> bool:
+        if not self._is_fresh():
             self._due = -math.inf
             await asyncio.shield(self.poll_if_due())
+        return self._is_fresh()
+
+    async def _is_held_by_enough(self, head: LedgerHead, sender: Endpoint) -> bool:
+        others = [asyncio.create_task(_holds_log(each, head)) for each in self._endpoints if each != sender]
+        holders, waiting = 1, set(others)
+        try:
+            while waiting and holders < self._enough:
+                done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+                holders += sum(task.result() for task in done)
+        finally:
+            for task in waiting:
+                task.cancel()
+        return holders >= self._enough
+
+    async def _verify(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
+        """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
         while True:
             try:
                 return self.light_client.verify_commit(commit_proof)
@@ -58,23 +110,33 @@ class CrossCheck:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _run_poll(self) -> None:
-        """Ends when most have answered and caught up, or all have ended: a forger may be the fastest."""
-        began, epoch, answers = time.time(), self.light_client.latest.epoch, 0
-        for endpoint in itertools.islice(self._turns, self._width):
+        """Ends when most have answered and caught up, or all have ended: a forger may be the fastest.
+
+        Between the polls of all, a few are asked in turn, to hear of a close sooner.
+        """
+        began, count, answers = time.time(), len(self._endpoints), 0
+        width = min(count, limits.POLL_WIDTH) if self._is_fresh(limits.POLL_STALE / 2) else count
+        for endpoint in itertools.islice(self._turns, width):
             if endpoint not in self._comparisons or self._comparisons[endpoint].done():
                 self._comparisons[endpoint] = asyncio.create_task(self._try_to_compare(endpoint))
-        running = [task for task in self._comparisons.values() if not task.done()]
+        if width < count:
+            return
+        running = list(self._comparisons.values())
         for answered in asyncio.as_completed(running):
             answers += await answered
-            if answers > len(running) // 2:
+            if answers > count // 2:
                 await asyncio.wait(running, timeout=limits.POLL_GRACE)
                 break
+        if answers >= self._enough:
+            self._heard_since, self._has_failed = began, False
         else:
-            if self.light_client.latest.epoch > epoch:
-                return  # Time may have run out in the middle of a long list of checkpoints.
-        self._heard_since = began
+            await asyncio.sleep(limits.POLL_GRACE)  # The next poll may follow at once.
+            self._has_failed = True
+            if not self._is_fresh():
+                self._due = -math.inf
 
     async def _try_to_compare(self, endpoint: Endpoint) -> bool:
+        is_rejected = False
         try:
             async with asyncio.timeout(limits.POLL_TIMEOUT):
                 return await self._compare(endpoint)
@@ -83,7 +145,10 @@ class CrossCheck:
         except ATTEMPT_ERRORS as error:
             if isinstance(error, LIES):
                 endpoint.eject(limits.EJECT_BYZANTINE)
+            is_rejected = isinstance(error, Problem) and error.code == "UNAUTHENTICATED"
             return False
+        finally:
+            (self._rejecting.add if is_rejected else self._rejecting.discard)(endpoint)
         return True
 
     async def _compare(self, endpoint: Endpoint) -> bool:
@@ -126,3 +191,19 @@ class CrossCheck:
                 self._due = -math.inf
                 if self._trust_file:
                     self.light_client.merge(self._trust_file)
+
+
+async def _holds_log(endpoint: Endpoint, head: LedgerHead) -> bool:
+    """Whether the head's log is the beginning of the validator's, which is true even if it missed a close."""
+    try:
+        async with asyncio.timeout(limits.POLL_TIMEOUT):
+            answer = await endpoint.call("get_log", {"from": str(head.position), "limit": 1})
+        page = decode(LogPage, unbase64(answer.get("page")))
+        RangeProof(page.proof.before, ()).verify(page.entries[:1], head)
+    except ATTEMPT_ERRORS:
+        return False
+    return True
+
+
+def _unconfirmed() -> Problem:
+    return Problem("NOT_YET", "too few of the endpoints are up and have caught up to rule out retired keys")

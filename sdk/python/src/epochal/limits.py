@@ -30,7 +30,7 @@ MAX_LISTED_ACCOUNTS = 1000
 """In one page, as an honest validator lists them. Each costs a proved read."""
 
 POLL_WIDTH, POLL_GAP = 7, 5.0
-"""How many validators are asked for their checkpoints, and how often."""
+"""How many validators are asked for their checkpoints between the polls of all, and how often."""
 POLL_GRACE = 0.2
 """How long the rest are awaited once most have answered."""
 POLL_TIMEOUT = 3.0

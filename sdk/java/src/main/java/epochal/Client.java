@@ -172,7 +172,7 @@ public final class Client implements AutoCloseable {
                 Endpoint.checkProblem(response.getProblem(), response.getPosition());
                 var proved = Borsh.decode(
                         Responses.ProvedEntry.class, response.getReceipt().toByteArray());
-                return Receipt.of(verify(proved, endpoint), sender, sequence);
+                return Receipt.of(proved.verify(proof -> verifier.verifyLog(proof, endpoint)), sender, sequence);
             }));
         } catch (DeclinedException e) {
             if (e.code().equals("NOT_FOUND")) {
@@ -216,7 +216,7 @@ public final class Client implements AutoCloseable {
             LogResponse response = endpoint.unary().getLog(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var page = Borsh.decode(Responses.LogPage.class, response.getPage().toByteArray());
-            page.proof().verify(page.entries(), verifier.verify(page.commitProof(), endpoint));
+            page.proof().verify(page.entries(), verifier.verifyLog(page.commitProof(), endpoint));
             verifyThat(page.entries().get(0).position() == from, "the page starts elsewhere than was asked");
             return page.entries();
         });

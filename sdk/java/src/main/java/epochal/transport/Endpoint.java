@@ -7,8 +7,12 @@ import epochal.codec.Borsh;
 import epochal.codec.Bytes;
 import epochal.trust.CertifiedCheckpoint;
 import epochal.trust.Checkpoint;
+import epochal.trust.LedgerHead;
+import epochal.trust.RangeProof;
+import epochal.trust.Responses;
 import epochal.v1.Epochal.CheckpointsResponse;
 import epochal.v1.Epochal.GetCheckpointsRequest;
+import epochal.v1.Epochal.GetLogRequest;
 import epochal.v1.Epochal.Problem;
 import epochal.v1.LedgerGrpc;
 import epochal.v1.LedgerGrpc.LedgerBlockingStub;
@@ -95,6 +99,21 @@ public final class Endpoint implements AutoCloseable {
             page.add(certified);
         }
         return new Checkpoints(page, response.getEpoch(), response.getCaughtUp());
+    }
+
+    /** Returns whether the head's log is the beginning of this validator's, which is true even if it missed a close. */
+    boolean holdsLog(LedgerHead head) {
+        var call =
+                GetLogRequest.newBuilder().setFrom(head.position()).setLimit(1).build();
+        try {
+            byte[] bytes = unary(Limits.POLL_TIMEOUT).getLog(call).getPage().toByteArray();
+            var page = Borsh.decode(Responses.LogPage.class, bytes);
+            new RangeProof(page.proof().before(), List.of())
+                    .verify(page.entries().subList(0, 1), head);
+            return true;
+        } catch (RuntimeException e) {
+            return false;
+        }
     }
 
     /** Finds the checkpoint with that digest. The digest is what is trusted, so any validator may supply it. */

@@ -52,7 +52,7 @@ final class Limits {
     /** The same, for one whose answer did not verify. */
     static final long EJECT_BYZANTINE = 300_000;
 
-    /** How many validators a poll asks for their checkpoints. */
+    /** How many validators are asked for their checkpoints between the polls of all. */
     static final int POLL_WIDTH = 7;
     /** The time between polls, while the client is in use. */
     static final long POLL_GAP = 5_000;

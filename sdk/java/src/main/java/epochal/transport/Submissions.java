@@ -252,13 +252,15 @@ public final class Submissions implements AutoCloseable {
             verifyThat(group.getTagsCount() > 0, "a group has no receipts");
             LedgerHead head;
             try {
-                head = verifier.verify(
+                head = verifier.verifyLog(
                         Borsh.decode(CommitProof.class, group.getCommitProof().toByteArray()), endpoint);
-            } catch (VerificationException e) {
-                if (e.reason() != VerificationException.Reason.RETIRED) {
+            } catch (VerificationException | AttemptError e) {
+                if (e instanceof VerificationException verdict
+                        && verdict.reason() != VerificationException.Reason.RETIRED) {
                     throw e;
                 }
-                // The epoch closed while they were on their way. Sent again, they come under a later proof.
+                // The epoch closed while they were on their way, or may have. Sent again, they come under a later
+                // proof.
                 group.getTagsList().forEach(tag -> events.add(failure(tag, AttemptError.of(e))));
                 return;
             }

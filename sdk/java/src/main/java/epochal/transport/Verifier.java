@@ -10,12 +10,13 @@ import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,11 +46,14 @@ public final class Verifier {
     private final CompletableFuture<VerificationException> conflict = new CompletableFuture<>();
 
     private final Map<Endpoint, CompletableFuture<Boolean>> comparisons = new HashMap<>();
+    private final Set<Endpoint> rejecting = ConcurrentHashMap.newKeySet();
     private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
     private int nextToPoll;
     private volatile long pollDue;
-    /** When the poll that last ended began. It is by the system's clock, which runs through a suspension. */
+    /** When the last poll that found enough began. It is by the system's clock, which runs through a suspension. */
     private volatile long heardSince;
+
+    private volatile boolean hasPollFailed;
 
     /** Creates one that saves the light client whenever it changes, unless the file is null. */
     public Verifier(LightClient lightClient, List<Endpoint> endpoints, Path trustFile) {
@@ -98,19 +102,49 @@ public final class Verifier {
         conflict.thenAccept(listener);
     }
 
-    /** Returns the ledger head that a proof makes final. Whoever sent it must have the checkpoints that it needs. */
+    /**
+     * Returns the ledger head that a proof makes final. Whoever sent it must have the checkpoints that it needs.
+     *
+     * <p>The client may have slept through a close, after which retired keys could forge answers. So nothing is
+     * believed unless enough endpoints that have caught up have lately had the chance to say so.
+     */
     public LedgerHead verify(CommitProof proof, Endpoint sender) {
-        // The client may have slept through a close, after which retired keys could forge answers.
-        while (!isPollFresh()) {
-            pollDue = 0;
-            pollIfDue().join();
+        boolean isFresh = awaitFreshPoll();
+        LedgerHead head = verifySignatures(proof, sender);
+        if (!isFresh) {
+            throw unconfirmed();
         }
+        return note(head);
+    }
+
+    /**
+     * Does the same, for a caller that relies on the head's log alone. That needs no fresh poll if enough endpoints
+     * hold the same log, so receipts can be had while the network is halted.
+     */
+    public LedgerHead verifyLog(CommitProof proof, Endpoint sender) {
+        boolean isFresh = hasPollFailed ? isPollWithin(Limits.POLL_STALE) : awaitFreshPoll();
+        LedgerHead head = verifySignatures(proof, sender);
+        if (!isFresh && !isHeldByEnough(head, sender)) {
+            pollIfDue();
+            throw unconfirmed();
+        }
+        return note(head);
+    }
+
+    private LedgerHead note(LedgerHead head) {
+        verified.accumulateAndGet(head, FURTHER);
+        return head;
+    }
+
+    private static AttemptError unconfirmed() {
+        return AttemptError.unnamed("too few of the endpoints are up and have caught up to rule out retired keys", 0);
+    }
+
+    private LedgerHead verifySignatures(CommitProof proof, Endpoint sender) {
         while (true) {
             long next = lightClient.latest().epoch() + 1;
             try {
-                LedgerHead head = lightClient.verify(proof);
-                verified.accumulateAndGet(head, FURTHER);
-                return head;
+                return lightClient.verify(proof);
             } catch (VerificationException e) {
                 check();
                 List<CertifiedCheckpoint> page =
@@ -123,44 +157,91 @@ public final class Verifier {
         }
     }
 
-    private boolean isPollFresh() {
+    /**
+     * Returns how many endpoints must vouch for an answer. A minority can then neither deceive the client nor stop it.
+     * Those that reject its token are not its endpoints.
+     */
+    private int enough() {
+        int usable = endpoints.size() - rejecting.size();
+        return usable < 2 ? 1 : Math.max(2, (usable + 1) / 2);
+    }
+
+    private boolean isHeldByEnough(LedgerHead head, Endpoint sender) {
+        int needed = enough() - 1;
+        if (needed == 0) {
+            return true;
+        }
+        var answers = endpoints.stream()
+                .filter(endpoint -> endpoint != sender)
+                .map(endpoint -> CompletableFuture.supplyAsync(() -> endpoint.holdsLog(head), Scheduling.WORKERS))
+                .toList();
+        return count(answers, needed, 0).join() >= needed;
+    }
+
+    /** Counts the answers that are true, until all have ended or the grace has passed since so many were. */
+    private static CompletableFuture<Integer> count(List<CompletableFuture<Boolean>> answers, int wanted, long grace) {
+        var ended = new CompletableFuture<Void>();
+        var count = new AtomicInteger();
+        var counted = answers.stream()
+                .map(answer -> answer.thenAccept(isTrue -> {
+                    if (isTrue && count.incrementAndGet() >= wanted) {
+                        ended.completeOnTimeout(null, grace, TimeUnit.MILLISECONDS);
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(counted).whenComplete((all, error) -> ended.complete(null));
+        return ended.thenApply(unused -> count.get());
+    }
+
+    private boolean awaitFreshPoll() {
+        if (!isPollWithin(Limits.POLL_STALE)) {
+            pollDue = 0;
+            pollIfDue().join();
+        }
+        return isPollWithin(Limits.POLL_STALE);
+    }
+
+    private boolean isPollWithin(long millis) {
         long began = heardSince;
         long age = System.currentTimeMillis() - began;
-        return age >= 0 && age < Limits.POLL_STALE;
+        return age >= 0 && age < millis;
     }
 
     /**
-     * Returns the latest poll. It ends when most of those asked have answered and caught up, or all have ended, since a
-     * forger may well be the fastest. The slowest are compared in the background.
+     * Returns the latest poll of all. It ends when most have answered and caught up, or all have ended, since a forger
+     * may well be the fastest. Between such polls a few are asked in turn, to hear of a close sooner.
      */
     private synchronized CompletableFuture<Void> pollIfDue() {
         if (!poll.isDone() || Scheduling.now() < pollDue) {
             return poll;
         }
         pollDue = Scheduling.now() + Limits.POLL_GAP;
-        var ended = new CompletableFuture<Void>();
-        var running = new ArrayList<CompletableFuture<Boolean>>();
         long began = System.currentTimeMillis();
-        int width = Math.min(endpoints.size(), Limits.POLL_WIDTH);
-        var answers = new AtomicInteger();
+        int all = endpoints.size();
+        int width = isPollWithin(Limits.POLL_STALE / 2) ? Math.min(all, Limits.POLL_WIDTH) : all;
         for (int i = 0; i < width; i++) {
             Endpoint endpoint = endpoints.get(nextToPoll);
-            nextToPoll = (nextToPoll + 1) % endpoints.size();
+            nextToPoll = (nextToPoll + 1) % all;
             if (!comparisons.containsKey(endpoint) || comparisons.get(endpoint).isDone()) {
                 comparisons.put(endpoint, CompletableFuture.supplyAsync(() -> compare(endpoint), Scheduling.WORKERS));
             }
-            CompletableFuture<Boolean> comparison = comparisons.get(endpoint);
-            comparison.thenAccept(isCaughtUp -> {
-                if (isCaughtUp && answers.incrementAndGet() > width / 2) {
-                    ended.completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS);
-                }
-            });
-            running.add(comparison);
         }
-        CompletableFuture.allOf(running.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((all, error) -> ended.complete(null));
-        poll = ended.thenRun(() -> heardSince = began);
+        if (width == all) {
+            poll = count(List.copyOf(comparisons.values()), all / 2 + 1, Limits.POLL_GRACE)
+                    .thenCompose(caughtUp -> endPoll(began, caughtUp >= enough()));
+        }
         return poll;
+    }
+
+    private CompletableFuture<Void> endPoll(long began, boolean isEnough) {
+        heardSince = isEnough ? began : heardSince;
+        hasPollFailed = !isEnough;
+        if (!isPollWithin(Limits.POLL_STALE)) {
+            pollDue = 0;
+            // The next poll may follow at once.
+            return new CompletableFuture<Void>().completeOnTimeout(null, Limits.POLL_GRACE, TimeUnit.MILLISECONDS);
+        }
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns whether the validator says that it has caught up. If not, it may not know of the latest close. */
@@ -180,9 +261,16 @@ public final class Verifier {
                 long next = page.get(page.size() - 1).checkpoint().epoch() + 1;
                 page = ours < next && next < theirs ? endpoint.checkpoints(next).page() : List.of();
             }
+            rejecting.remove(endpoint);
             return answer.isCaughtUp();
         } catch (RuntimeException e) {
-            endpoint.health.eject(Scheduling.now(), AttemptError.of(e).ejection);
+            AttemptError failure = AttemptError.of(e);
+            endpoint.health.eject(Scheduling.now(), failure.ejection);
+            if (failure.code.equals("UNAUTHENTICATED")) {
+                rejecting.add(endpoint);
+            } else {
+                rejecting.remove(endpoint);
+            }
             throw e;
         }
     }
