@@ -33,3 +33,20 @@ pub enum IndexError {
     #[error(transparent)]
     Thread(#[from] tokio::task::JoinError),
 }
+
+impl IndexError {
+    /// Whether building the index again could cure it. A want of descriptors, space or rights is no damage.
+    pub fn may_be_damage(&self) -> bool {
+        use rustix::io::Errno;
+        match self {
+            Self::Diverges(_) | Self::Unreadable | Self::Damage(_) => true,
+            Self::Disk(fjall::Error::Locked | fjall::Error::Poisoned) => false,
+            Self::Disk(error) => {
+                std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+                    .filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
+                    .all(|errno| matches!(errno, Errno::IO | Errno::NOENT))
+            }
+            Self::OtherGenesis | Self::Genesis(_) | Self::File(_) | Self::Thread(_) => false,
+        }
+    }
+}

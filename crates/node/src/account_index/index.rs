@@ -1,11 +1,12 @@
 //! What the task that follows the log shares with those that answer queries.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use epochal_ledger::Genesis;
 use epochal_protocol::Position;
-use tokio::sync::{Semaphore, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
 
 use super::store::IndexStore;
 use crate::{Error, Home, Statements, limits};
@@ -19,7 +20,9 @@ pub struct Index {
     /// The opening balances, if any.
     pub(super) accounts_csv: Option<PathBuf>,
     /// Set once the store has been opened, and holds all of genesis.
-    pub(super) store: OnceLock<Arc<IndexStore>>,
+    pub(super) store: Mutex<Option<Arc<IndexStore>>>,
+    /// Told when a query finds the store damaged.
+    pub(super) damaged: Notify,
     /// How far it has indexed the log, or `None` once it has failed.
     pub(super) reached: watch::Sender<Option<Position>>,
     /// Bounds the threads that read the store.
@@ -37,7 +40,8 @@ impl Index {
             folder,
             genesis: serde_json::from_slice(&text).map_err(|flaw| Error::bad_file(&path, flaw))?,
             accounts_csv: settings.accounts_csv.as_ref().map(|csv| home.path().join(csv)),
-            store: OnceLock::new(),
+            store: Mutex::default(),
+            damaged: Notify::new(),
             reached: watch::Sender::new(Some(Position(0))),
             readers: Arc::new(Semaphore::new(limits::STATEMENT_READERS)),
         }))

@@ -115,8 +115,9 @@ impl Index {
         let mut reached = self.reached.subscribe();
         let caught_up = reached.wait_for(|reached| reached.is_none_or(|at| at >= min_position));
         _ = tokio::time::timeout(limits::STATEMENT_TIMEOUT, caught_up).await;
-        let through = self.position()?;
-        let Some(store) = self.store.get().filter(|_| through >= min_position).cloned() else {
+        // In this order, since a store is replaced only when nobody holds it.
+        let (store, through) = (self.store.lock().clone(), self.position()?);
+        let Some(store) = store.filter(|_| through >= min_position) else {
             return Some(Err(CallError::NotYet));
         };
         let Ok(Ok(turn)) =
@@ -129,6 +130,9 @@ impl Index {
             read(&store, through)
         };
         let found = spawn_blocking(read).await.ok()?;
+        if found.as_ref().is_err_and(IndexError::may_be_damage) {
+            self.damaged.notify_one();
+        }
         let found =
             found.inspect_err(|error| tracing::warn!(%error, "cannot read account statements")).ok()?;
         Some(Ok((found, through)))

@@ -88,6 +88,11 @@ impl IndexStore {
         }
         tracing::warn!(folder = %folder.display(), "a part of the index is missing, so it is built again");
         drop(store);
+        Self::open_afresh(folder)
+    }
+
+    /// Deletes whatever the folder holds, and creates the store.
+    pub fn open_afresh(folder: &Path) -> Result<Self, IndexError> {
         // The folder itself may be a mount point.
         for found in std::fs::read_dir(folder).map_err(fjall::Error::from)? {
             let path = found.map_err(fjall::Error::from)?.path();
