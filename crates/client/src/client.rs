@@ -280,15 +280,25 @@ impl Client {
 
     /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or
     /// an ancestor of those. The signatures of each have been verified, so it is safe to pass on to others.
+    ///
+    /// The way back from the pinned checkpoint is taken in strides, and `deadline` applies to each.
     pub async fn checkpoints(
         &self,
         from: Epoch,
         deadline: Duration,
     ) -> Result<Vec<CertifiedCheckpoint>, Error> {
-        let attempt = |connection: Arc<Connection>| async move {
-            cross_check::fetch_trusted(self.network(), &connection, from).await
-        };
-        Ok(self.ask(deadline, attempt).await?.0)
+        loop {
+            let oldest = self.network().ancestors().keys().next().copied();
+            let oldest = oldest.unwrap_or_else(|| self.network().current().pinned().epoch());
+            let start = from.max(Epoch(oldest.0.saturating_sub(limits::ANCESTOR_STRIDE)));
+            let attempt = |connection: Arc<Connection>| async move {
+                cross_check::fetch_trusted(self.network(), &connection, start).await
+            };
+            let (page, _) = self.ask(deadline, attempt).await?;
+            if start == from {
+                return Ok(page);
+            }
+        }
     }
 
     /// A hint, with no proof: the median of what up to three validators say. A false one can waste a request or leave

@@ -47,6 +47,8 @@ pub const POLL_GAP: Duration = ms(5_000);
 pub const POLL_GRACE: Duration = ms(200);
 /// Nothing is believed on a poll that began longer ago than this.
 pub const POLL_STALE: Duration = ms(30_000);
+/// The epochs by which one call follows checkpoints back from those that are trusted.
+pub const ANCESTOR_STRIDE: u64 = 128;
 /// Endpoints that are asked at once for a first checkpoint, and the time that each gets.
 pub const DISCOVERY_WIDTH: usize = 16;
 pub const DISCOVERY_TIMEOUT: Duration = ms(15_000);

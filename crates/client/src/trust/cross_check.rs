@@ -1,7 +1,6 @@
 //! Holds several validators' checkpoints against ours, so that one honest validator is enough to reveal a
 //! close that the others hide, or a fork.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,6 +19,7 @@ use crate::transport::attempt::AttemptError;
 use crate::transport::clock;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
+use crate::trust::network::Ancestor;
 use crate::trust::polls::CheckpointPoller;
 use crate::{Network, Rejection, limits};
 
@@ -120,38 +120,55 @@ pub async fn fetch_trusted(
     if page.is_empty() && from <= light_client.latest().epoch() {
         return Err(AttemptError::not_yet());
     }
-    // Trust has nothing to say of what came before its pinned checkpoint, but the digests lead there.
-    let (mut stretch, mut previous, mut recoveries) = (page.clone(), None, BTreeSet::new());
-    while let Some(next) = stretch.last().map(|certified| certified.checkpoint.epoch().next()) {
+    // Trust has nothing to say of what came before its pinned checkpoint, but the digests lead there. They are kept, so
+    // that no later page takes the same walk.
+    let (mut stretch, mut walked, pinned) =
+        (page.clone(), Vec::<(Epoch, Ancestor)>::new(), light_client.pinned());
+    let broken = || AttemptError::Invalid("its checkpoints do not follow one another".into());
+    while let Some(last) = stretch.last().map(|certified| certified.checkpoint.epoch()) {
         for CertifiedCheckpoint { checkpoint, .. } in &stretch {
-            let Some(parent) = previous.replace(checkpoint.digest()) else { continue };
-            if checkpoint.recovers_from(parent) {
-                recoveries.insert(checkpoint.epoch());
-            } else if checkpoint.previous != parent {
-                return Err(AttemptError::Invalid("its checkpoints do not follow one another".into()));
+            if let Some((_, parent)) = walked.last_mut() {
+                parent.precedes_recovery = checkpoint.recovers_from(parent.digest);
+                if !parent.precedes_recovery && checkpoint.previous != parent.digest {
+                    return Err(broken());
+                }
             }
+            walked.push((
+                checkpoint.epoch(),
+                Ancestor { digest: checkpoint.digest(), precedes_recovery: false },
+            ));
         }
         network.update_or_find_fork(stretch, connection).await?;
-        if next > light_client.pinned().epoch() {
+        if last >= pinned.epoch() || network.ancestors().contains_key(&last) {
             break;
         }
-        (stretch, _) = connection.checkpoints(next).await?;
+        (stretch, _) = connection.checkpoints(last.next()).await?;
         if stretch.is_empty() {
             return Err(AttemptError::not_yet());
         }
     }
-    verify_signatures(network, connection, page, recoveries).await
+    {
+        let mut ancestors = network.ancestors();
+        for (epoch, Ancestor { digest, .. }) in &walked {
+            let known = ancestors.get(epoch).map(|known| known.digest);
+            let known = known.or_else(|| (*epoch == pinned.epoch()).then(|| pinned.digest()));
+            if known.is_some_and(|known| known != *digest) {
+                return Err(broken());
+            }
+        }
+        for (epoch, ancestor) in walked.into_iter().take_while(|(epoch, _)| *epoch < pinned.epoch()) {
+            ancestors.entry(epoch).or_insert(ancestor);
+        }
+    }
+    verify_signatures(network, connection, page).await
 }
 
 /// A checkpoint's digest does not cover its signatures, so a validator can spoil those of a true checkpoint. Trust has
 /// checked only the copies that it heard. A node that passed on a spoiled copy would be taken for Byzantine.
-///
-/// `recoveries` are the epochs of the recovery checkpoints between the page and the pinned checkpoint.
 async fn verify_signatures(
     network: &Network,
     connection: &Connection,
     page: Vec<CertifiedCheckpoint>,
-    recoveries: BTreeSet<Epoch>,
 ) -> Result<Vec<CertifiedCheckpoint>, AttemptError> {
     let Some(first) = page.first() else { return Ok(page) };
     let light_client = network.current();
@@ -159,10 +176,14 @@ async fn verify_signatures(
         Some(epoch) => Some(checkpoint_of(epoch, &light_client, connection).await?),
         None => None,
     };
+    let network = network.clone();
     let verify = move || {
         let mut parent = parent.as_ref();
         for certified in &page {
-            let precedes_recovery = recoveries.contains(&certified.checkpoint.epoch().next());
+            let precedes_recovery = network
+                .ancestors()
+                .get(&certified.checkpoint.epoch())
+                .is_some_and(|known| known.precedes_recovery);
             verify_one(certified, parent, precedes_recovery, &light_client)?;
             parent = Some(&certified.checkpoint);
         }

@@ -11,7 +11,7 @@ use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Epoch, Hash, LedgerHead, LightClient, NetworkId, Time, TrustError,
 };
 use futures_util::{StreamExt, stream};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -41,6 +41,7 @@ struct Shared {
     moved: Notify,
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     progress: Arc<Progress>,
+    ancestors: Mutex<BTreeMap<Epoch, Ancestor>>,
     polls: Mutex<Vec<Weak<CheckpointPoller>>>,
 }
 
@@ -48,6 +49,13 @@ struct TrustState {
     light_client: Arc<LightClient>,
     /// The commit proofs that have been verified under it, or are being; the newest first.
     commit_proofs: VecDeque<(CommitProof, Verdict)>,
+}
+
+/// A checkpoint from before the pinned one, whose digests have been followed there.
+#[derive(Clone, Copy)]
+pub(crate) struct Ancestor {
+    pub digest: Hash,
+    pub precedes_recovery: bool,
 }
 
 type Verdict = Arc<SetOnce<Result<LedgerHead, TrustError>>>;
@@ -65,6 +73,7 @@ impl Network {
             moved: Notify::new(),
             endpoints: Mutex::default(),
             progress: Arc::default(),
+            ancestors: Mutex::default(),
             polls: Mutex::default(),
         }))
     }
@@ -143,6 +152,10 @@ impl Network {
 
     pub(crate) fn progress(&self) -> Arc<Progress> {
         self.0.progress.clone()
+    }
+
+    pub(crate) fn ancestors(&self) -> MutexGuard<'_, BTreeMap<Epoch, Ancestor>> {
+        self.0.ancestors.lock()
     }
 
     /// The poller that all the clients with this pool's endpoints and token share.

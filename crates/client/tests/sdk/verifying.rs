@@ -1,5 +1,6 @@
 //! What the SDK believes, and what it does not.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochal_client::{Client, Code, Error, Network, Options, trust_file};
@@ -208,4 +209,27 @@ async fn a_recovery_needs_its_digest_and_excuses_only_the_signatures_just_before
     history.checkpoints[1].quorum = QuorumSignature::NONE;
     scene.divert(0, history);
     assert!(client.checkpoints(Epoch(1), briefly).await.is_err());
+}
+
+#[tokio::test]
+async fn old_checkpoints_are_followed_to_the_pinned_one_only_once() {
+    const EPOCHS: usize = 140;
+    let scene = Scene::new(1);
+    let (mut rival, mut history) = (scene.history(), scene.history());
+    (0..EPOCHS).for_each(|_| history.close());
+    scene.divert(0, history.clone());
+    let network = Network::new(LightClient::new(history.latest().clone()).unwrap());
+    let (client, mut fetched) = (Client::new(network, scene.endpoints(0), Options::default()), Vec::new());
+    while fetched.len() <= EPOCHS {
+        fetched.extend(client.checkpoints(Epoch(fetched.len() as u64), DEADLINE).await.unwrap());
+    }
+    assert_eq!(fetched, history.checkpoints);
+    let pages = scene.validators[0].state.checkpoint_pages.load(Relaxed);
+    assert!(pages < 3 * EPOCHS, "{pages} pages");
+
+    // What has been followed still rules out a rival that the same keys signed.
+    rival.commit([scene.request()]);
+    (0..3).for_each(|_| rival.close());
+    scene.divert(0, rival);
+    assert!(client.checkpoints(Epoch(1), Duration::from_secs(1)).await.is_err());
 }
