@@ -13,8 +13,6 @@ use crate::{SignError, SigningKey};
 
 /// The deadlines that stand for none, in microseconds since 1970: the years 9000 to 9998.
 const FAR_DEADLINES: Range<u64> = 221_845_392_000_000_000..253_370_764_800_000_000;
-/// How much earlier than asked a deadline may be made, in microseconds.
-const DEADLINE_JITTER: u64 = 1 << 16;
 
 /// There must be only one for a sender. Whatever it signs must be submitted, or its sequence
 /// [voided](Self::void): a gap ends up blocking the sender.
@@ -25,7 +23,7 @@ const DEADLINE_JITTER: u64 = 1 << 16;
 /// resend a request, store its bytes; do not sign it again.
 ///
 /// A hardware module's signatures cannot be hedged. With an [external key](crate::ExternalKey) the randomness goes into
-/// the deadline instead: a request without one gets one in the far future, and any other is made up to 66 ms earlier.
+/// the request instead: one without a deadline gets a random one in the far future, and any other gets a nonce.
 #[derive(Debug)]
 pub struct Signer {
     network: NetworkId,
@@ -63,7 +61,7 @@ impl Signer {
                 let sign = |message: &[u8]| hedged.sign(message);
                 Request::sign_with(self.network, self.key.public(), id, operation, deadline, sign)?
             }
-            None => self.key.sign_request(self.network, id, operation, Some(randomised(deadline)))?,
+            None => self.key.sign_body(self.network, &randomised(id, operation, deadline))?,
         };
         *next = next.next();
         Ok(request)
@@ -86,13 +84,14 @@ impl Signer {
     }
 }
 
-/// A deadline that means the same as the given one, and that no other request is likely to have.
-fn randomised(deadline: Option<Time>) -> Time {
+/// A body that means the same as the plain one, and that no other request is likely to have.
+fn randomised(id: RequestId, operation: &Operation, deadline: Option<Time>) -> Vec<u8> {
     let noise = getrandom::u64().expect("the operating system has randomness");
-    Time(match deadline {
-        Some(deadline) => deadline.0.saturating_sub(noise % DEADLINE_JITTER),
-        None => FAR_DEADLINES.start + noise % (FAR_DEADLINES.end - FAR_DEADLINES.start),
-    })
+    let far = Time(FAR_DEADLINES.start + noise % (FAR_DEADLINES.end - FAR_DEADLINES.start));
+    match deadline {
+        Some(deadline) => Request::body_with_nonce(id, operation, deadline, noise.to_le_bytes()),
+        None => Request::body_of(id, operation, Some(far)),
+    }
 }
 
 /// An Ed25519 key whose nonce prefix (RFC 8032, section 5.1.6) is hashed together with fresh randomness. Each nonce

@@ -82,8 +82,10 @@ impl SigningKey {
         operation: &Operation,
         deadline: Option<Time>,
     ) -> Result<Request, SignError> {
-        let body = Request::body_of(id, operation, deadline);
-        let signature = self.sign(network, SigningDomain::Request, &body)?;
-        Ok(Request::assemble(self.public(), &body, signature)?)
+        self.sign_body(network, &Request::body_of(id, operation, deadline))
+    }
+
+    pub(crate) fn sign_body(&self, network: NetworkId, body: &[u8]) -> Result<Request, SignError> {
+        Ok(Request::assemble(self.public(), body, self.sign(network, SigningDomain::Request, body)?)?)
     }
 }

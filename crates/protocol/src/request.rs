@@ -1,4 +1,4 @@
-//! A signed request: the key, the sender, the sequence, the operation, an optional deadline, the signature.
+//! A signed request: the key, the sender, the sequence, the operation, an optional deadline and nonce, the signature.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -38,13 +38,16 @@ pub struct RequestId {
 pub struct Request {
     id: RequestId,
     costly: bool,
-    has_deadline: bool,
+    /// The bytes of the body that follow the operation.
+    trailer_len: u8,
     transfer_count: u32,
     bytes: Bytes,
 }
 
 const KEY: usize = size_of::<PublicKey>();
 const SIGNATURE: usize = size_of::<Signature>();
+const DEADLINE: usize = size_of::<Time>();
+const NONCE: usize = 8;
 
 impl Request {
     /// Signs a request. Fails if no ledger could ever accept the operation from this sender.
@@ -91,6 +94,16 @@ impl Request {
         body
     }
 
+    /// The same, with a nonce after the deadline. It means nothing, and tells like requests apart if their signatures cannot.
+    pub fn body_with_nonce(
+        id: RequestId,
+        operation: &Operation,
+        deadline: Time,
+        nonce: [u8; NONCE],
+    ) -> Vec<u8> {
+        [&Self::body_of(id, operation, Some(deadline))[..], &nonce].concat()
+    }
+
     /// Joins a [body](Self::body_of) to a signature that was made elsewhere, without verifying that.
     pub fn assemble(key: PublicKey, body: &[u8], signature: Signature) -> Result<Self, Malformed> {
         Self::parse([&key.0[..], body, &signature.0].concat().into())
@@ -104,10 +117,10 @@ impl Request {
         }
         let mut rest = &bytes[KEY..bytes.len() - SIGNATURE];
         let (id, operation): (RequestId, Operation) = BorshDeserialize::deserialize(&mut rest)?;
-        let has_deadline = rest.len() == size_of::<Time>();
-        if !rest.is_empty() && !has_deadline {
-            return Err(Malformed("only a deadline may follow the operation".into()));
+        if ![0, DEADLINE, DEADLINE + NONCE].contains(&rest.len()) {
+            return Err(Malformed("only a deadline, and then a nonce, may follow the operation".into()));
         }
+        let (trailer_len, has_deadline) = (rest.len() as u8, !rest.is_empty());
         if let Some(flaw) = operation.flaw(id.sender) {
             return Err(Malformed(flaw.into()));
         }
@@ -119,7 +132,7 @@ impl Request {
             Operation::Transfers { transfers, .. } => transfers.len() as u32,
             _ => 0,
         };
-        Ok(Self { id, costly, has_deadline, transfer_count, bytes })
+        Ok(Self { id, costly, trailer_len, transfer_count, bytes })
     }
 
     /// The request's sender and sequence.
@@ -175,7 +188,10 @@ impl Request {
 
     /// The time from which the ledger refuses the request as late, if it has one.
     pub fn deadline(&self) -> Option<Time> {
-        self.has_deadline.then(|| Time(u64::from_le_bytes(*self.body().last_chunk().expect("parsed"))))
+        let body = self.body();
+        body[body.len() - usize::from(self.trailer_len)..]
+            .first_chunk()
+            .map(|time| Time(u64::from_le_bytes(*time)))
     }
 
     /// Whether [`Self::proves_its_claim`] takes pairings.
@@ -264,7 +280,7 @@ impl BorshDeserialize for Request {
 impl Serialize for Request {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::ser::SerializeStruct;
-        let mut fields = serializer.serialize_struct("Request", 4 + usize::from(self.has_deadline))?;
+        let mut fields = serializer.serialize_struct("Request", 4 + usize::from(self.trailer_len > 0))?;
         fields.serialize_field("sender", &self.id.sender)?;
         fields.serialize_field("sequence", &self.id.sequence)?;
         fields.serialize_field("key", &self.key())?;

@@ -205,3 +205,12 @@ def test_an_amount_with_no_encoding_uses_no_sequence(amount: Any) -> None:
     with pytest.raises(epochal.Malformed):
         signer.transfer(epochal.Transfer(0, 1, amount))
     assert signer.transfer(epochal.Transfer(0, 1, 1)).sequence == 5
+
+
+def test_a_nonce_may_follow_the_deadline() -> None:
+    plain = bytes.fromhex(VECTORS["requests"][-1]["bytes"])
+    request = Request(plain[:-64] + b"\x07" * 8 + plain[-64:])
+    assert request.deadline is not None
+    assert reads(request) == reads(Request(plain))
+    with pytest.raises(epochal.Malformed):
+        Request(plain[:-64] + b"\x07" * 16 + plain[-64:])

@@ -145,6 +145,9 @@ fn commands_that_share_a_module_and_race_for_sequences_each_pay_once() {
         "for n in $(seq 8); do {pay} & pids+=($!); done; for pid in ${{pids[@]}}; do wait $pid; done"
     ));
     assert_eq!(desk.cluster.json("balance 1")["balance"], 1_000_008);
+    // With a deadline, a nonce does.
+    desk.run(&format!("{pay} --deadline 2999-01-01"));
+    assert_eq!(desk.cluster.json("balance 1")["balance"], 1_000_009);
 }
 
 #[test]

@@ -57,8 +57,8 @@ class Sender:
         return f"{self.role}:{self.number}"
 
 
-# It has no tag: it is there if any bytes follow the operation.
-_DEADLINE = Codec(
+# It has no tag: it is there if any bytes follow the field before it.
+_TRAILING = Codec(
     lambda time: b"" if time is None else encode(time, U64),
     lambda reader: int.from_bytes(reader.take(8), "little") if reader.left else None,
 )
@@ -69,7 +69,8 @@ class _Body:
     sender: Sender
     sequence: U64
     operation: Operation
-    deadline: Annotated[int | None, _DEADLINE]
+    deadline: Annotated[int | None, _TRAILING]
+    nonce: Annotated[int | None, _TRAILING] = None
 
 
 class Request:

@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -57,6 +58,17 @@ class VectorsTest {
             var key = SecretKey.fromSeed(bytes(vector.get("seed")));
             assertEquals(request, key.sign(Bytes.of(bytes(vector.get("network"))), body));
         }
+    }
+
+    @Test
+    void aNonceMayFollowTheDeadline() throws Exception {
+        JsonNode vectors = Vectors.ALL.get("requests");
+        byte[] plain = bytes(vectors.get(vectors.size() - 1).get("bytes"));
+        // The first bytes of the signature become the nonce.
+        var request = new Request(Arrays.copyOf(plain, plain.length + 8));
+        assertEquals(
+                new Request(plain).deadline().orElseThrow(), request.deadline().orElseThrow());
+        assertThrows(MalformedException.class, () -> new Request(Arrays.copyOf(plain, plain.length + 16)));
     }
 
     @Test

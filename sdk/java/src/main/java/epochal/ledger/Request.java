@@ -16,18 +16,25 @@ public final class Request implements Embedded {
     private static final int SIGNATURE_BYTES = 64;
     private static final int MAX_BYTES = 48 << 10;
 
-    /** The part of a request that is signed. */
+    /** The part of a request that is signed. A nonce means nothing, and only keys in hardware modules need one. */
     public record Body(
             Sender sender,
             long sequence,
             Operation operation,
-            @Trailing Optional<Instant> deadline) {
+            @Trailing Optional<Instant> deadline,
+            @Trailing Optional<Long> nonce) {
         /** Checks that the sender may ask for it. */
         public Body {
             require(operation.mayBeSentBy(sender.role()), "a sender of that kind may not ask for this operation");
             require(
                     sender.role() != Sender.Role.NODE || (sequence == 0 && deadline.isEmpty()),
                     "a node's request has sequence 0 and no deadline");
+            require(nonce.isEmpty() || deadline.isPresent(), "a nonce follows a deadline");
+        }
+
+        /** Creates one without a nonce. */
+        public Body(Sender sender, long sequence, Operation operation, Optional<Instant> deadline) {
+            this(sender, sequence, operation, deadline, Optional.empty());
         }
     }
 
