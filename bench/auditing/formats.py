@@ -171,9 +171,9 @@ ACCOUNT = struct("Account", balance="u64", owner="u32", currency=4, held="u64", 
 
 
 def read_request(raw):
-    """Returns the request, and its deadline if it is a client's and has one."""
+    """Returns the request, and its deadline if it is a client's and has one. A nonce may follow that."""
     request, end = decode_at(REQUEST, raw, 0)
-    rest = raw[end:-64]
+    rest = raw[end:-64][:8]
     return request, int.from_bytes(rest, "little") if request.role == CLIENT and rest else None
 
 

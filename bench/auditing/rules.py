@@ -178,8 +178,8 @@ class Ledger:
         refuse_if(number in self.ended, "hold_resolved")
         refuse_if(number not in self.holds, "unknown_hold")
         hold = self.holds[number]
-        refuse_if(entry.time >= hold.expires, "hold_expired")
         refuse_if(self.account(hold.transfer.payee).owner != client, "not_payee")
+        refuse_if(entry.time >= hold.expires, "hold_expired")
         return hold
 
     def on_Accept(self, client, operation, entry):
