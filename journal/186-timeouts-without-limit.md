@@ -20,6 +20,17 @@ trip that the connection took (`p2p/patience.rs`). The kernel's own limit of abo
 
 **Cost.** A peer's status has two more fields. While the quickest quorum has a step of over 1.2 s, a Byzantine leader can use the whole ceiling.
 
-**Still open.** Byzantine validators that answer pings at once and never vote hide a slow honest one. With four seats and an executor that takes 10 s, nothing commits within the hour that the other scenarios
-allow: `slow_network::nor_does_a_byzantine_validator` is expected to fail. Two cures were considered. Heeding the slowest validator of all after a run of failures, as is done for clocks, lets an attacker that claims to be slow
-have turns of minutes when an outage ends. Doing so only while every seat is present is defeated by one accomplice that hangs up. The others cannot tell this attack from an outage in which attackers sign timeouts, and timeouts must be short after that.
+## Hidden by Byzantine validators
+
+**How it showed.** One validator of four answered pings at once and never voted, and an honest one's executor took 10 s. Nothing committed within an hour.
+
+**Cause.** The quickest quorum included the attacker, so only the slow growth by failures applied.
+
+**Fix.** Timeouts follow the slowest validator of all once every seat that is present has been so for four rounds of failures (`ordering/doubts.rs`). A round is a blocking set of failed leaders, so Byzantine leaders cannot make one.
+The count is kept for each seat, which answers both objections to this cure. A validator that returns from an outage has no failures against it, so attackers that claim to be slow are at once ignored again. And an accomplice
+that hangs up changes nothing, while one that keeps coming back soon has four rounds against it too. Late votes were not used as evidence: nobody may vote after timing out, and attackers could supply them in an outage.
+
+**Tests.** `slow_network::nor_does_a_byzantine_validator` and `nor_does_an_accomplice_that_comes_and_goes`. The four scenarios with an hour's outage keep their limits.
+
+**Cost.** An outage in which the missing validator seemed present, as in a loop of crashes or with votes lost and pings not, looks like this attack. Attackers that then claim to be slow have turns up to the ceiling that the
+failures have raised, until five leaders have handed over. No format changed.

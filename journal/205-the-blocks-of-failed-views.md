@@ -11,7 +11,16 @@ Keeping the payloads on the disk alone, and reading them back, would have left t
 
 **Test.** `the_blocks_of_failed_views_are_not_kept_in_memory_without_limit`, which now also demands a receipt from a quorum that needs the full validator.
 
-**Cost.** After fifteen failed views in a row, or with that much memory held, requests wait for one more round, or for the next term. Each failed view still leaves the headers of its empty blocks, up to about 20 KB for a Byzantine leader's.
+**Cost.** After fifteen failed views in a row, or with that much memory held, requests wait for one more round, or for the next term.
 
-**Still open.** Those headers have no bound: `puppet::nor_are_their_headers` is expected to fail, with 192 held after twelve turns and 384 after twice as many. A validator must vote in each view for any to succeed, and
-must keep what it voted for while a hidden QC could still open a view. A bound needs a rule by which a TC rules such QCs out for good, which is a change to the safety rules.
+## Their headers
+
+Each failed view left up to seventeen headers, in the tree, on the disk and among the proposals that are kept as evidence. After sixteen views without a commit, leaders now propose one block at a time, and validators take only two uncertified blocks
+of a view, which is what a commit needs. Proposals are kept as evidence for 64 views. No view puts more uncertified payloads into the tree than anyone would vote for.
+`puppet::a_failed_view_leaves_only_the_two_blocks_that_a_commit_would_take` shows 24 more blocks after twelve turns, where there were 192. It costs one round in the view that ends a stall.
+These limits mask the one of 96 MiB from its scenario, so a unit test now shows that.
+
+**Still open.** Two headers for each view are no bound, and `puppet::nor_are_their_headers` is still expected to fail. They come to a few megabytes in the first hour. After that views grow longer, by 1/1024 of the stall, so the number grows only with the logarithm of the time.
+
+Two cures were worked through and not built. Leaving blocks on the disk alone would remove one of the two headers. The other can be certified in every view, if attackers vote for first blocks alone, and every later view must then extend and execute that chain.
+A bound needs a view to be able to certify an earlier view's block again, as in PBFT, so that a failed view adds no block at all. That changes the safety rules, the votes, the evidence and the models.

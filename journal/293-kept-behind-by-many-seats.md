@@ -1,6 +1,6 @@
 # 293. W2: many small Byzantine seats still keep a needed validator short of blocks
 
-Partly fixed. It is what remained of [C1](182-kept-short-of-blocks.md). The attack as it was found now fails, and a stronger one is open.
+It is what remained of [C1](182-kept-short-of-blocks.md), and was fixed in two steps.
 
 **How it showed.** C1's attack, with its third of the stake in 125 seats beside three honest ones. A transfer had no receipt after 68 s, nor after 80 s when the attackers asked for each block in turn.
 Those runs were stopped there. With 20 Byzantine seats of 61 the transfer took 5.5 s.
@@ -17,8 +17,21 @@ While another seat waits, a seat gets out of turn at most the difference between
 
 **Cost.** A request in turn may wait twice as long. A validator that has lost blocks for which it voted has only its own share until the next QC. No format changed.
 
-**What remains.** The attackers need only one seat's votes in place of the victim's. If the other 124 sign nothing and ask for the same blocks as it does, they are served out of turn as often.
-`kept_behind::nor_if_most_of_those_seats_sign_nothing_and_ask_for_the_same_blocks` shows that, and is expected to fail. It stops after 30 s, so it is not known when the log goes on.
+## Seats that sign nothing
 
-A better order of service is unlikely to cure it. Each of those seats does what the victim does and has more stake, and two servers need about two minutes to send 32 MiB to them all. Meanwhile Byzantine leaders add more.
-A cure would stop that, for instance by voting only for empty blocks while a blocking set of leaders keeps failing. That is a new rule of voting, and has not been tried.
+**How it showed.** The attackers need only one seat's votes in place of the victim's. If the other 124 sign nothing and ask for the same blocks as it does, they are served out of turn as often. No receipt came in 30 s.
+
+**Cause.** No order of service helps, since each of those seats does what the victim does. The servers must send a turn's 32 MiB to them all, which took 55 s, and meanwhile Byzantine leaders added more.
+
+**Fix.** What a view may add is now a budget (`ordering/view_budget.rs`), and validators vote for nothing beyond it.
+
+- It is 1 GiB divided by the number of seats, between 6 and 32 MiB. That bounds the time to serve one turn.
+- After four failed views it halves with each, down to 256 KiB, and a handover undoes a failure and a half. That stops further turns from outrunning the victim. Built alone, it left the delay above 30 s.
+
+Voting only for empty blocks would not do. Attackers could help an honest leader's empty blocks through, and have the budget back without placing any request. Refusing a vote bears on no safety rule, so the models are unchanged.
+
+**Tests.** `kept_behind::nor_if_most_of_those_seats_sign_nothing_and_ask_for_the_same_blocks` takes 14 s of its 30. So does `nor_if_they_then_never_commit_their_blocks`, in which the victim can replay nothing.
+`nor_do_their_later_turns_outrun_it`, with fifty such seats, takes 9 s, and 45 s if the budget does not shrink.
+
+**Cost.** With 150 seats a term ends after 6.8 MiB, which a long one reaches at about 25,000 single transfers a second. Beyond that leaders change more often. After an outage six terms are shorter than they could be.
+Where over 60% of views fail for good, a term holds 160 KiB. No format changed.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{Block, BlockRef, Header, Height, LedgerHead, Rank, Time};
+use epochal_protocol::{Block, BlockRef, Header, Height, LedgerHead, Rank, Time, View};
 
 /// How many committed blocks are kept, within [`RECENT_BYTES`], for slower peers and for late votes.
 const RECENT_BLOCKS: usize = 48;
@@ -97,6 +97,13 @@ impl BlockTree {
     pub fn uncommitted_bytes(&self) -> usize {
         let above = self.nodes.values().filter(|node| node.at.height > self.root.height);
         above.map(|node| node.header().payload_len as usize).sum()
+    }
+
+    /// The number of one view's blocks above the root, on every branch, and the bytes of their payloads.
+    pub fn uncommitted_of(&self, view: View) -> (usize, usize) {
+        let above = self.nodes.values().rev().take_while(|node| node.at.height > self.root.height);
+        let headers = above.map(BlockNode::header).filter(|header| header.view == view);
+        headers.fold((0, 0), |(count, bytes), header| (count + 1, bytes + header.payload_len as usize))
     }
 
     /// The time of a block in the tree, or of the root. A child's time must be later.

@@ -27,14 +27,20 @@ pub(crate) const PENDING_BLOCK_BYTES: usize = 64 << 20;
 /// payloads that are not certified.
 pub(crate) const VIEWS_ALWAYS_TAKEN: u64 = 4;
 pub(crate) const UNCOMMITTED_BYTES: usize = 96 << 20;
-/// Once nothing has committed for so many views, every leader proposes only empty blocks until something does.
+/// Once nothing has committed for so many views, every leader proposes only empty blocks, one at a time, until something does.
 pub(crate) const VIEWS_WITH_PAYLOADS: u64 = 16;
+/// Two such blocks make a commit, so a node then takes no more of one view unless they are certified.
+pub(crate) const BLOCKS_FOR_A_COMMIT: usize = 2;
+/// For so many views a proposal is kept, as evidence against any rival of it.
+pub(crate) const VIEWS_WITH_RIVALS: u64 = 64;
 /// Blocks whose signatures are being checked at once.
 pub(crate) const CHECKING_BLOCKS: usize = WINDOW as usize / 2;
 /// Blocks that may wait for the executor. A vote on any block beyond these would need one of their results.
 pub(crate) const RUNNING_BLOCKS: usize = 2 * WINDOW as usize;
 /// Peers' requests that wait at one server. Each node key may have only a few of them.
 pub(crate) const WAITING_PEER_REQUESTS: usize = 16 << 10;
+/// Peers that wait to be asked for checkpoints. A member can have any number of keys in turn.
+pub(crate) const CHECKPOINT_CLAIMS: usize = 4 << 10;
 /// The most blocks that are sent for one request.
 pub(crate) const FETCH_BLOCKS: u64 = 64;
 /// The rate at which blocks are served, to all peers together.

@@ -95,6 +95,8 @@ pub struct Replica {
     state_server: StateSyncServer,
     repairs: Repairs,
     last_state_sync: Option<StateSyncProgress>,
+    /// No block has been committed since that sync.
+    has_just_synced: bool,
 
     /// The process is about to stop.
     has_resigned: bool,
@@ -161,6 +163,7 @@ impl Replica {
             state_server: StateSyncServer::new(&cx.tuning.copy),
             repairs: Repairs::default(),
             last_state_sync: None,
+            has_just_synced: false,
             has_resigned: false,
             has_halted: false,
             cx,
@@ -674,7 +677,7 @@ impl Replica {
             self.proposal_queue.expire(self.cx.now, &mut self.out);
             return;
         }
-        let (pace, block_bytes) = (self.timing.pace(&self.cx), self.epoch.block_size.bytes());
+        let (pace, block_bytes) = (self.timing.pace(&self.cx), self.epoch.block_bytes());
         self.proposal_queue.check_signatures(&self.cx, pace, block_bytes, &mut self.out);
         let Some(executor) = self.mode.executor_mut() else { return };
         self.proposal_queue.check_costly(executor.directory(), &mut self.out);
@@ -742,7 +745,7 @@ impl Replica {
             &self.cx,
             &self.safety,
             &self.epoch.tree,
-            ends,
+            (ends, self.epoch.budget),
             &self.peers,
             &mut self.out,
         );
@@ -780,7 +783,7 @@ impl Replica {
         };
         let on_branch =
             executor.tip().is_none_or(|tip| tip == parent || self.epoch.tree.descends(parent, tip));
-        let block_bytes = self.epoch.block_size.bytes();
+        let block_bytes = self.epoch.block_bytes();
         let requests = self.proposal_queue.fill_block(&mut self.overdue, executor, on_branch, block_bytes);
         let (weight, is_backlogged) =
             (requests.iter().map(Request::weight).sum(), self.proposal_queue.has_full_block());
@@ -981,7 +984,7 @@ impl Replica {
 
     fn vote(&mut self) {
         if self.can_vote() {
-            Voter::vote(&self.cx, &mut self.safety, &self.epoch.tree, &mut self.out);
+            Voter::vote(&self.cx, &mut self.safety, &self.epoch.tree, self.epoch.budget, &mut self.out);
         }
     }
 
@@ -1085,12 +1088,19 @@ impl Replica {
             return;
         }
         self.epoch.view_timer.enter(&self.cx, &self.timing, view);
-        if let ViewCertificate::Qc(qc) = self.safety.view_certificate()
-            && qc.vote_data.last
-            && !self.safety.has_timed_out_since(qc.vote_data.view)
-        {
-            self.epoch.view_timer.on_handed_over(&self.cx, qc.vote_data.view);
-            self.timing.on_handed_over();
+        match self.safety.view_certificate() {
+            ViewCertificate::Tc(tc) => {
+                self.epoch.budget.on_failed();
+                self.epoch.view_timer.on_failed(&self.cx, tc.view);
+            }
+            ViewCertificate::Qc(qc) if qc.vote_data.last => {
+                self.epoch.budget.on_handed_over();
+                if !self.safety.has_timed_out_since(qc.vote_data.view) {
+                    self.epoch.view_timer.on_handed_over(&self.cx, qc.vote_data.view);
+                    self.timing.on_handed_over();
+                }
+            }
+            ViewCertificate::Qc(_) => {}
         }
         self.timing.on_views_ended(
             view.0 - left.0,
@@ -1207,6 +1217,7 @@ impl Replica {
             return Err(Fatal::Diverged(commit.ledger_head.position));
         }
         let executions = executor.commit(commit.block.height, &commit_proof, self.cx.now, &mut self.out);
+        self.has_just_synced = false;
         if !self.mempool.is_empty() {
             match ReceiptBatch::gather(&executions, &commit_proof, |id| self.mempool.remove(id)) {
                 Some(batch) if batch.is_large() => self.out.work(Work::Receipts(batch)),
@@ -1554,10 +1565,10 @@ impl Replica {
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
         self.save_trust();
-        self.cx.committee = self.trust.light_client().committee().clone();
+        let last = std::mem::replace(&mut self.cx.committee, self.trust.light_client().committee().clone());
         self.cx.checkpoint = Arc::new(certified.clone());
         self.safety.begin_epoch(certified, self.cx.committee.clone());
-        let early = self.epoch.begin_next(&self.cx, &self.safety).into_messages();
+        let early = self.epoch.begin_next(&self.cx, &self.safety, &last).into_messages();
         let early = Vec::from_iter(early.map(|(name, message)| (self.stand_ins.peer_named(name), message)));
         self.go_by(self.cx.node_key.public());
         self.find_stand_ins();
@@ -1673,7 +1684,8 @@ impl Replica {
     }
 
     fn begin_replay(&mut self) {
-        let Some(replay) = Replay::new(&self.cx, &self.safety, self.mode.position()) else { return };
+        let Some(mut replay) = Replay::new(&self.cx, &self.safety, self.mode.position()) else { return };
+        replay.follows_sync = self.has_just_synced;
         self.roll_back_to(0);
         // Between two commit proofs the ledger is of no use, so the signing record must remember the one ahead.
         self.out.pledge(self.safety.save());
@@ -1789,7 +1801,7 @@ impl Replica {
         };
         let progress = client.progress(self.cx.now).finished();
         tracing::info!("copied the state: {progress}");
-        self.last_state_sync = Some(progress);
+        (self.last_state_sync, self.has_just_synced) = (Some(progress), true);
 
         // The network has gone on since that commit, perhaps to another epoch. A replay joins the two up.
         self.out.on_logged(executor.position(), executor.position());
@@ -1957,7 +1969,9 @@ impl Replica {
             self.claim_seat(self.peers.connected());
         }
         self.ping(watched);
-        self.timing.measure_quorum(&self.cx, &self.peers, self.epoch.view_timer.clock_allowance());
+        let view_timer = &mut self.epoch.view_timer;
+        let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx));
+        self.timing.measure_quorum(&self.cx, &self.peers, heeds_slowest, view_timer.clock_allowance());
         let shortest = self.peers.quorum_round_trip(&self.cx);
         self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
         self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);

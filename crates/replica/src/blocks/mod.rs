@@ -19,7 +19,7 @@ pub use erasure::Shard;
 pub(crate) use erasure::{Shards, decode};
 pub(crate) use fetch::BlockFetcher;
 pub(crate) use payload_part::{PayloadPart, Verdict};
-pub(crate) use pending::{PendingBlocks, replay_height, voters_may_be_full};
+pub(crate) use pending::{PendingBlocks, is_long_stall, replay_height, voters_may_be_full};
 pub(crate) use relays::{choose_relays, relay};
 pub(crate) use server::{BlockRequest, BlockServer};
 pub(crate) use small_shards::SmallShardEngine;

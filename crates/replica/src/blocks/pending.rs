@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochal_consensus::{BlockTree, Safety};
+use epochal_protocol::limits::MAX_VIEW_BYTES;
 use epochal_protocol::{
     Block, BlockId, BlockRef, Header, Height, Invalid, Payload, Proposal, Rank, Time, Verified, View,
 };
@@ -142,6 +143,7 @@ impl PendingBlocks {
         if sighting.is_first {
             self.proposed.insert(proposal.header.rank(), at);
         }
+        self.signed.retain(|(_, view), _| safety.view().0.saturating_sub(view.0) < limits::VIEWS_WITH_RIVALS);
         self.remember(&proposal);
         self.mark_certified(proposal.header.justify.vote_data.block);
         self.blocks.insert(at, Pending::new(proposal, Body::Gathering(BTreeMap::new()), cx.now));
@@ -283,12 +285,15 @@ impl PendingBlocks {
         self.certified_goals(safety, tree).for_each(|goal| self.mark_certified(goal));
         let running = self.blocks.values().filter(|pending| matches!(pending.body, Body::Checking)).count();
         let mut checks = Vec::new();
-        let is_full = is_full(safety, tree);
+        let (is_full, is_long_stall) = (is_full(safety, tree), is_long_stall(safety));
+        let (mut count, mut bytes) = tree.uncommitted_of(view);
         self.blocks.retain(|&at, pending| {
             let is_of_use = pending.header().view == view || pending.is_certified || pending.is_stored;
-            let has_room =
-                !is_full || pending.header().payload_len == 0 || pending.is_certified || pending.is_stored;
-            if pending.lacks_body() || !is_of_use || !has_room {
+            let more = pending.header().payload_len as usize;
+            let is_spare = is_long_stall && count >= limits::BLOCKS_FOR_A_COMMIT;
+            let has_room = !is_spare && (more == 0 || (!is_full && bytes + more <= MAX_VIEW_BYTES));
+            if pending.lacks_body() || !is_of_use || !(has_room || pending.is_certified || pending.is_stored)
+            {
                 return true;
             }
             let is_vouched_for = pending.is_certified && at.height <= replayed;
@@ -312,6 +317,9 @@ impl PendingBlocks {
                     let block = Block { proposal: Proposal::clone(&pending.proposal), payload };
                     if tree.insert(at, block.clone()) {
                         stage("linked", at.height);
+                        if pending.header().view == view {
+                            (count, bytes) = (count + 1, bytes + more);
+                        }
                         if !pending.is_stored {
                             out.store(Task::Append(at.id, block));
                         }
@@ -447,7 +455,12 @@ fn is_full(safety: &Safety, tree: &BlockTree) -> bool {
 /// Whether a leader should propose only empty blocks. Byzantine leaders may have filled its voters and not itself, but a few
 /// failed views are far more likely due to leaders that are down.
 pub(crate) fn voters_may_be_full(safety: &Safety, tree: &BlockTree) -> bool {
-    is_full(safety, tree) || views_since_commit(safety) >= limits::VIEWS_WITH_PAYLOADS
+    is_full(safety, tree) || is_long_stall(safety)
+}
+
+/// Whether nothing has committed for so long that a view should add no more blocks than a commit takes.
+pub(crate) fn is_long_stall(safety: &Safety) -> bool {
+    views_since_commit(safety) >= limits::VIEWS_WITH_PAYLOADS
 }
 
 /// A node that lacks a block at or below this height replays entries instead of fetching it.

@@ -30,7 +30,7 @@ pub(crate) struct CheckpointFetcher {
 
 impl Default for CheckpointFetcher {
     fn default() -> Self {
-        Self { claims: FairQueue::new(1, usize::MAX), next_request: Time(0), trouble: None }
+        Self { claims: FairQueue::new(1, limits::CHECKPOINT_CLAIMS), next_request: Time(0), trouble: None }
     }
 }
 
@@ -155,6 +155,7 @@ mod tests {
     use epochal_protocol::{NetworkId, View};
 
     use super::*;
+    use crate::peers::member;
     use crate::testing::{Fixture, next_checkpoint, node};
 
     /// The certified checkpoints of epochs 0 to 2, and a node that has followed them from the first.
@@ -193,6 +194,17 @@ mod tests {
         assert_eq!(wanted(&rival_of_heard), Some(Epoch(2)));
         assert_eq!(wanted(&rival_of_pinned), None);
         assert!(chain.iter().all(|ours| wanted(ours).is_none()));
+    }
+
+    #[test]
+    fn a_member_that_rotates_its_observers_crowds_out_only_its_own_claims() {
+        let (mut fetcher, honest) = (CheckpointFetcher::default(), (node(1), Epoch(0)));
+        fetcher.claims.push(member(1), honest, 1);
+        for _ in 0..2 * limits::CHECKPOINT_CLAIMS {
+            fetcher.claims.push(member(0), (node(9), Epoch(0)), 1);
+        }
+        assert!(fetcher.claims.waiting(member(0).key).count() < limits::CHECKPOINT_CLAIMS);
+        assert!(fetcher.claims.waiting(member(1).key).eq([&honest]));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use epochal_consensus::{BlockSizeLimit, BlockTree, Safety};
 use epochal_ledger::Execution;
 use epochal_protocol::{
-    BlockId, CommitProof, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
+    BlockId, CommitProof, Committee, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
 };
 
 use super::carryover::Carryover;
@@ -17,7 +17,7 @@ use super::own_requests::OwnRequests;
 use super::roll_call::RollCallState;
 use crate::blocks::{BlockBuilder, BlockFetcher, PendingBlocks};
 use crate::context::Context;
-use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewTimer, Voter};
+use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewBudget, ViewTimer, Voter};
 use crate::outbox::Outbox;
 
 /// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
@@ -32,6 +32,7 @@ pub(crate) struct EpochState {
     pub proposer: Proposer,
     pub builder: BlockBuilder,
     pub block_size: BlockSizeLimit,
+    pub budget: ViewBudget,
     pub collector: Collector,
     /// Seats that have sent a false signature share. Theirs are not counted again.
     pub forgers: BTreeSet<SeatIndex>,
@@ -85,6 +86,7 @@ impl EpochState {
             proposer: Proposer::default(),
             builder: BlockBuilder::default(),
             block_size: BlockSizeLimit::default(),
+            budget: ViewBudget::new(cx.seats()),
             collector: Collector::default(),
             forgers: BTreeSet::new(),
             governance: Governance::default(),
@@ -93,6 +95,11 @@ impl EpochState {
             checkpoints: CheckpointFetcher::default(),
             early: EarlyMessages::default(),
         }
+    }
+
+    /// The bytes of requests that our next block should carry.
+    pub fn block_bytes(&self) -> usize {
+        self.block_size.bytes().min(self.budget.for_block())
     }
 
     /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
@@ -111,9 +118,14 @@ impl EpochState {
 
     /// Becomes the state of the epoch that `cx` now names, and returns the messages that came early for it. Two things
     /// are carried over: the payloads that missed the close, and accusations, since one of signing two checkpoints is
-    /// always made after it.
-    pub fn begin_next(&mut self, cx: &Context, safety: &Safety) -> EarlyMessages {
+    /// always made after it. So are long timeouts, if the seats are those of the `last` committee.
+    pub fn begin_next(&mut self, cx: &Context, safety: &Safety, last: &Committee) -> EarlyMessages {
         let old = std::mem::replace(self, Self::new(cx, safety, None));
+        let [before, after] = [last, &cx.committee]
+            .map(|committee| committee.seats().iter().map(|seat| (seat.member, seat.stake)));
+        if before.eq(after) {
+            self.view_timer.inherit(old.view_timer);
+        }
         self.governance.own_requests = old.governance.own_requests.into_accusations();
         self.carryover = old.carryover;
         old.early

@@ -1,13 +1,13 @@
 //! How long it is since an honest leader may last have handed over in good order. Timeouts grow with that, without limit.
 //!
-//! Byzantine validators can hide a slow quorum, by answering quickly and not voting. Failed views are then all that shows it.
+//! Some slowness shows in no ping, such as that of a crowded block server. Failed views are then all that shows it.
 //! But a lost quorum fails views too, and long timeouts would only slow its return. So this growth is very slow, and ends
 //! with the first good view.
 //!
 //! Byzantine leaders can have good views while all honest ones fail. So each leader stops the clock only once, until a
 //! blocking set has done so. A validator that starts may be what the quorum lacked, and stops it on the same terms.
 //!
-//! They can hide a slow clock in the same way. So after a long run of failures leaders heed the slowest clock of all, further
+//! They can hide a slow clock, by showing true ones and not voting. So after a long run of failures leaders heed the slowest clock of all, further
 //! back the longer the run. That clock may be a Byzantine one, so this lasts only for a few views after the run.
 
 use std::collections::BTreeSet;
@@ -47,11 +47,13 @@ impl FailureClock {
         };
     }
 
-    /// The `last` block of this leader has been certified.
-    pub fn on_handed_over(&mut self, committee: &Committee, leader: SeatIndex) {
-        if take_turn(&mut self.have_reset, committee, leader) {
+    /// The `last` block of this leader has been certified. Returns whether that counts.
+    pub fn on_handed_over(&mut self, committee: &Committee, leader: SeatIndex) -> bool {
+        let counts = take_turn(&mut self.have_reset, committee, leader);
+        if counts {
             self.elapsed = Duration::ZERO;
         }
+        counts
     }
 
     /// This validator has just started. The views that it sits out must fail if it is needed, so they should be short.

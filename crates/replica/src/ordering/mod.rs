@@ -2,6 +2,7 @@
 //! to apply them, and so can cost time but never agreement.
 
 mod collector;
+mod doubts;
 mod election;
 mod failure_clock;
 mod leader_updates;
@@ -9,6 +10,7 @@ mod proposer;
 mod timing;
 mod turn_ceiling;
 mod unverified;
+mod view_budget;
 mod view_timer;
 mod voter;
 
@@ -18,6 +20,7 @@ pub(crate) use leader_updates::{send_in_place_of_vote, send_new_view};
 pub(crate) use proposer::{Content, HandoverBlock, Proposer, Supply};
 pub(crate) use timing::Timing;
 pub(crate) use unverified::UnverifiedQcs;
+pub(crate) use view_budget::ViewBudget;
 pub(crate) use view_timer::{Expiry, ViewTimer};
 pub(crate) use voter::{Voter, committed_position};
 

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_consensus::{BlockTree, Safety, SafetyError, ViewCertificate};
-use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_VIEW_BYTES};
 use epochal_protocol::{Block, BlockRef, Header, Height, Proposal, Qc, Time, View};
 
 use super::timing::Timing;
-use crate::blocks::{BlockBody, Shards};
+use super::view_budget::ViewBudget;
+use crate::blocks::{BlockBody, Shards, is_long_stall};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::peers::Peers;
@@ -53,6 +53,7 @@ struct Term {
     /// The requests in our blocks so far, and the bytes of their payloads.
     placed: usize,
     bytes: usize,
+    budget: ViewBudget,
     /// Whether we have yet to see if the term is leaving a backlog.
     is_unjudged: bool,
     /// Whether the `last` block has been proposed.
@@ -137,7 +138,7 @@ impl Term {
 
     /// Whether another payload could take the view beyond what validators vote for. The term then ends at once.
     fn is_full(&self) -> bool {
-        self.bytes + MAX_PAYLOAD_BYTES > MAX_VIEW_BYTES
+        self.bytes + self.budget.for_block() > self.budget.for_term()
     }
 
     /// Whether confirming the next block is worth the pairing that it costs every validator. It always is for a block
@@ -172,7 +173,7 @@ impl Proposer {
         cx: &Context,
         safety: &Safety,
         tree: &BlockTree,
-        ends: Time,
+        (ends, budget): (Time, ViewBudget),
         peers: &Peers,
         out: &mut Outbox,
     ) {
@@ -202,6 +203,7 @@ impl Proposer {
             awaited: VecDeque::new(),
             placed: 0,
             bytes: 0,
+            budget,
             is_unjudged: true,
             is_over: false,
             confirmed_at: Time(0),
@@ -259,7 +261,7 @@ impl Proposer {
         let high_qc = &safety.high_qc().vote_data;
         let has_own_qc = high_qc.view == safety.view();
         let certified = if has_own_qc { high_qc.block.height } else { term.justified };
-        let has_window = has_own_qc || term.base.opens_window(safety.view());
+        let has_window = (has_own_qc || term.base.opens_window(safety.view())) && !is_long_stall(safety);
         let window = if has_window { timing.window(cx, supply.has_full_block) } else { 1 };
         if term.tip.height.0.saturating_sub(certified.0) >= window {
             return None;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochal_consensus::{Pacemaker, Timeouts};
 use epochal_protocol::{Header, Invalid, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View};
 
+use super::doubts::Doubts;
 use super::failure_clock::FailureClock;
 use super::timing::{Demand, Timing};
 use super::turn_ceiling::TurnCeiling;
@@ -36,6 +37,7 @@ pub(crate) struct ViewTimer {
     pacemaker: Pacemaker,
     ceiling: TurnCeiling,
     failures: FailureClock,
+    doubts: Doubts,
     /// How long the last leader outstayed its term. It is taken off the present term, so that Byzantine leaders in a
     /// row get little more than a grace each.
     overtime: Duration,
@@ -81,12 +83,19 @@ impl ViewTimer {
             pacemaker: Pacemaker::new(view, now),
             ceiling: TurnCeiling::default(),
             failures: FailureClock::default(),
+            doubts: Doubts::default(),
             overtime: Duration::ZERO,
             resend_at: None,
             quiet_since: now,
             commits: 0,
             payload_seen: Time(0),
         }
+    }
+
+    /// Takes over what failed views have shown in the last epoch, which must have had the same seats. Attackers could
+    /// otherwise keep timeouts from growing, by committing one close after another in their own views.
+    pub fn inherit(&mut self, last: Self) {
+        (self.ceiling, self.failures, self.doubts) = (last.ceiling, last.failures, last.doubts);
     }
 
     pub fn view(&self) -> View {
@@ -187,7 +196,19 @@ impl ViewTimer {
 
     /// The `last` block of this view was certified before we had timed out.
     pub fn on_handed_over(&mut self, cx: &Context, view: View) {
-        self.failures.on_handed_over(&cx.committee, cx.committee.leader(view));
+        if self.failures.on_handed_over(&cx.committee, cx.committee.leader(view)) {
+            self.doubts.on_handed_over();
+        }
+    }
+
+    /// This view has ended in a TC.
+    pub fn on_failed(&mut self, cx: &Context, view: View) {
+        self.doubts.on_failed(&cx.committee, cx.committee.leader(view));
+    }
+
+    /// Notes the seats that are present, and returns whether timeouts should follow the slowest of them.
+    pub fn on_present(&mut self, seats: &[SeatIndex]) -> bool {
+        self.doubts.on_present(seats)
     }
 
     /// A peer has challenged us, as it does when it starts.

@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 
 use epochal_consensus::{BlockTree, Safety};
-use epochal_protocol::limits::MAX_VIEW_BYTES;
 use epochal_protocol::{BlockRef, Commit, Header, Height, Position, Qc, Rank, Tc, Time, Verified, View};
 
+use super::view_budget::ViewBudget;
 use crate::context::Context;
 use crate::limits;
 use crate::outbox::Outbox;
@@ -132,7 +132,7 @@ impl Voter {
     }
 
     /// The blocks of this view, on the way to the tree's head, that are above our last vote and the high QC. Oldest first.
-    fn candidates(cx: &Context, safety: &Safety, tree: &BlockTree) -> Vec<Candidate> {
+    fn candidates(cx: &Context, safety: &Safety, tree: &BlockTree, budget: ViewBudget) -> Vec<Candidate> {
         let voted = safety.last_vote().map(|vote_data| vote_data.rank());
         let settled = voted.unwrap_or_default().max(safety.high_qc().rank());
         let mut candidates = Vec::new();
@@ -141,9 +141,7 @@ impl Voter {
             if header.view != safety.view() || header.rank() <= settled {
                 break;
             }
-            // Timeouts grow until a validator that was kept short of blocks has caught up. That would never be if Byzantine
-            // leaders could use the longer turns to leave it more.
-            if node.view_bytes > MAX_VIEW_BYTES {
+            if node.view_bytes > budget.for_votes() {
                 continue;
             }
             // Block time never goes back, so it stays ahead of clocks that were all fast and have been corrected.
@@ -165,11 +163,11 @@ impl Voter {
     }
 
     /// Votes for every block that is ready for it, as far as the safety rules allow.
-    pub fn vote(cx: &Context, safety: &mut Safety, tree: &BlockTree, out: &mut Outbox) {
+    pub fn vote(cx: &Context, safety: &mut Safety, tree: &BlockTree, budget: ViewBudget, out: &mut Outbox) {
         if safety.has_timed_out() {
             return;
         }
-        for Candidate { at, awaits_execution, not_before } in Self::candidates(cx, safety, tree) {
+        for Candidate { at, awaits_execution, not_before } in Self::candidates(cx, safety, tree, budget) {
             if !out.poll(not_before) || awaits_execution {
                 break;
             }

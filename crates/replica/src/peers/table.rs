@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time, View};
+use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeatIndex, SeededRng, Stake, Time, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -87,6 +87,13 @@ struct PeerState {
     last_relayed: Option<Time>,
     /// When we last asked for its checkpoints, and the epoch that we were in.
     asked_for_checkpoints: Option<(Epoch, Time)>,
+}
+
+impl PeerState {
+    /// The longer of its round trip and what it says that one step of its own takes.
+    fn longest_step(&self) -> Duration {
+        self.delay.max(self.latest_round_trips[0])
+    }
 }
 
 #[derive(Debug)]
@@ -419,7 +426,19 @@ impl Peers {
 
     /// The longest step, on a link or within a node, of the quickest quorum that is present. Ours is `own`.
     pub fn quorum_delay(&self, cx: &Context, own: Duration) -> Duration {
-        self.within_a_quorum(cx, own, |known| known.delay.max(known.latest_round_trips[0]))
+        self.within_a_quorum(cx, own, PeerState::longest_step)
+    }
+
+    /// The longest step of any peer that has a seat and is present.
+    pub fn slowest_delay(&self, cx: &Context) -> Duration {
+        let seats = cx.committee.seats().iter().filter_map(|seat| self.present(cx, &seat.node_key));
+        seats.map(PeerState::longest_step).max().unwrap_or_default()
+    }
+
+    /// The seats of the peers that are present.
+    pub fn present_seats(&self, cx: &Context) -> Vec<SeatIndex> {
+        let seats = (0..).map(SeatIndex).zip(cx.committee.seats());
+        seats.filter(|(_, seat)| self.present(cx, &seat.node_key).is_some()).map(|(index, _)| index).collect()
     }
 
     /// How far our clock is ahead of the slowest in the best quorum that is present.

@@ -40,6 +40,9 @@ pub(crate) struct Replay {
     unassigned: Position,
     /// Peers that have served a range, and are free for another.
     idle_peers: Vec<PublicKey>,
+    /// The node has yet to reach the head after a state sync. Another would leave it as far behind again, so it is not
+    /// begun in place of a short replay, however low `far_entries` is set.
+    pub follows_sync: bool,
 }
 
 impl Replay {
@@ -62,6 +65,7 @@ impl Replay {
             fetched: (0, 0),
             unassigned: position.next(),
             idle_peers: Vec::new(),
+            follows_sync: false,
         })
     }
 
@@ -80,7 +84,8 @@ impl Replay {
         let (behind, (entries, bytes)) = (self.goal.position.0 - position.0, self.fetched);
         // A few large entries say little about the rest.
         let mean_bytes = if bytes < limits::REPLAY_AHEAD_BYTES as u64 { 0 } else { bytes / entries };
-        cx.tuning.copy.prefers_state_sync(behind, state_bytes)
+        let is_far = cx.tuning.copy.prefers_state_sync(behind, state_bytes);
+        (is_far && (!self.follows_sync || behind > limits::SHORT_REPLAY))
             || cx.tuning.copy.is_too_heavy_to_replay(behind.saturating_mul(mean_bytes), state_bytes)
             || self.ranges.front().is_some_and(|(range, _)| range.is_lost(cx, ENTRIES_LOST))
     }

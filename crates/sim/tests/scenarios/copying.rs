@@ -266,3 +266,18 @@ fn a_node_fills_its_cache_before_it_votes_unless_the_network_is_waiting_for_it()
         (0..4).filter(|&id| is_voting(world, id)).count() >= 3
     })
 }
+
+/// The network commits more than `far_entries` while a sync ends, so the node is always that far behind when it has.
+#[test]
+fn a_replay_that_follows_a_sync_is_not_given_up_for_another() -> Verdict {
+    let mut plan = plan();
+    plan.tuning.copy.far_entries = Some(1);
+    let mut world = running(plan)?;
+    world.delay_link(3, ms(50));
+    world.plan.disk = ms(100);
+    world.wipe(3);
+    world.start(3)?;
+    run_until_whole(&mut world, 3)?;
+    assert_eq!(world.coverage.count("StateSyncEnded"), 1);
+    Ok(())
+}

@@ -1,4 +1,4 @@
-use epochal_protocol::limits::MAX_PAYLOAD_BYTES;
+use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_VIEW_BYTES, WINDOW};
 use epochal_protocol::{Block, BlockRef, Header, Height, Payload, Signature, View};
 
 use super::{Scene, at};
@@ -239,6 +239,43 @@ fn blocks_enter_the_tree_and_the_disk_when_their_parents_have() {
         [Action::Store(Task::Append(..)), Action::Store(Task::Append(..))]
     ));
     assert_eq!((scene.fixture.tree.head(), scene.lowest_missing()), (at(&chain[1]), None));
+}
+
+#[test]
+fn the_tree_takes_no_more_of_a_view_than_anyone_would_vote_for() {
+    let mut scene = Scene::new();
+    let (payload, mut parent) = (Payload::new(&transfers(0, 0..40, 1024)), scene.fixture.tree.root());
+    let mut justify = scene.fixture.root_qc();
+    for nth in 0..2 * WINDOW {
+        let block = scene.fixture.block_with(1, parent, &justify, payload.clone());
+        scene.deliver(&block);
+        scene.pending.on_checked(at(&block), Verdict::Valid(payload.clone()));
+        scene.assemble();
+        parent = at(&block);
+        if nth + 1 == WINDOW {
+            justify = scene.fixture.qc(&block);
+        }
+    }
+    let (count, bytes) = scene.fixture.tree.uncommitted_of(View(1));
+    assert!(count > WINDOW as usize && bytes <= MAX_VIEW_BYTES, "{count} blocks of {bytes} bytes");
+}
+
+#[test]
+fn a_node_that_holds_too_much_of_failed_views_takes_no_more_payloads() {
+    let (mut scene, payload) = (Scene::new(), Payload::new(&transfers(0, 0..40, 1024)));
+    for view in 1..8 {
+        let (mut parent, justify) = (scene.fixture.tree.root(), scene.fixture.root_qc());
+        for _ in 0..WINDOW {
+            let block = scene.fixture.block_with(view, parent, &justify, payload.clone());
+            scene.deliver(&block);
+            scene.pending.on_checked(at(&block), Verdict::Valid(payload.clone()));
+            scene.assemble();
+            parent = at(&block);
+        }
+        scene.fixture.fail_view();
+    }
+    let limit = limits::UNCOMMITTED_BYTES;
+    assert!((limit..limit + MAX_PAYLOAD_BYTES).contains(&scene.fixture.tree.uncommitted_bytes()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use epochal_protocol::{Block, Time};
 use super::fail_views_until;
 use crate::blocks::BlockBody;
 use crate::mempool::proposal_queue::tests::transfers;
-use crate::ordering::{Content, HandoverBlock, Proposer, Supply, Timing};
+use crate::ordering::{Content, HandoverBlock, Proposer, Supply, Timing, ViewBudget};
 use crate::testing::{Fixture, millis, node};
 use crate::{Action, Message, Task};
 
@@ -40,7 +40,7 @@ impl Scene {
         fixture.fail_view();
         fail_views_until(&mut fixture, true);
         let Fixture { cx, safety, tree, peers, out, .. } = &mut fixture;
-        proposer.begin_term(cx, safety, tree, cx.now + term, peers, out);
+        proposer.begin_term(cx, safety, tree, (cx.now + term, ViewBudget::new(4)), peers, out);
         Self { fixture, proposer, timing: Timing::default() }
     }
 

@@ -2,12 +2,12 @@ use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
 use epochal_protocol::{Block, View};
 
 use super::{at, extend};
-use crate::ordering::Voter;
+use crate::ordering::{ViewBudget, Voter};
 use crate::testing::{Fixture, millis};
 
 /// Votes for what can be voted for, and returns the height of the last vote.
 fn vote(fixture: &mut Fixture) -> Option<u64> {
-    Voter::vote(&fixture.cx, &mut fixture.safety, &fixture.tree, &mut fixture.out);
+    Voter::vote(&fixture.cx, &mut fixture.safety, &fixture.tree, ViewBudget::new(4), &mut fixture.out);
     fixture.safety.last_vote().map(|voted| voted.block.height.0)
 }
 

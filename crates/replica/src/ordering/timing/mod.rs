@@ -86,9 +86,18 @@ impl Timing {
         self.own_delay.on_handed_over();
     }
 
-    /// Takes the peers' latest figures. Up to the `clock_allowance`, any one slow clock counts as if the quorum needed it.
-    pub fn measure_quorum(&mut self, cx: &Context, peers: &Peers, clock_allowance: Duration) {
-        let delay = peers.quorum_delay(cx, self.own_delay());
+    /// Takes the peers' latest figures. If it `heeds_slowest`, any one slow validator counts as if the quorum needed it.
+    /// So does any one slow clock, up to the `clock_allowance`.
+    pub fn measure_quorum(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        heeds_slowest: bool,
+        clock_allowance: Duration,
+    ) {
+        let own = self.own_delay();
+        let delay =
+            if heeds_slowest { peers.slowest_delay(cx).max(own) } else { peers.quorum_delay(cx, own) };
         self.quorum_delay = if delay > LONGEST_ROUND { delay } else { Duration::ZERO };
         let lead = peers.lead_over_quorum(cx).max(peers.lead_over_all(cx).min(clock_allowance));
         let drift = Duration::from_millis(cx.tuning.clock_drift_ms);

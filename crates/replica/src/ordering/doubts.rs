@@ -1,0 +1,95 @@
+//! Whether to go on believing the validators that say that they are quick.
+//!
+//! Timeouts follow the quickest quorum that is present. Byzantine validators can make up such a quorum and never vote, while
+//! the honest quorum includes a slow validator. So once honest leaders keep failing, timeouts follow the slowest of all.
+//!
+//! That one may be Byzantine, and the failures may be due to an honest validator that is away. Timeouts must then be short
+//! as soon as it is back. So failures count only against the seats that were present for them, and the slowest is heeded
+//! only while every seat that is present is in doubt. A Byzantine seat can put that off, but only by coming under doubt itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochal_protocol::{Committee, SeatIndex};
+
+/// A seat is in doubt after so many rounds. One that has just started may sit out views in three of them.
+const IN_DOUBT: u32 = 4;
+/// The doubt outlasts a few handovers, so that the longer timeouts also place requests.
+const MOST_ROUNDS: u32 = 2 * IN_DOUBT;
+
+/// Counts *rounds* of failures. One ends when leaders with a blocking set of stake have failed, and so an honest one has.
+#[derive(Debug, Default)]
+pub(crate) struct Doubts {
+    /// The leaders that have failed in this round, and the seats that have been present at any time in it.
+    failed: BTreeSet<SeatIndex>,
+    witnesses: BTreeSet<SeatIndex>,
+    rounds: BTreeMap<SeatIndex, u32>,
+}
+
+impl Doubts {
+    /// Notes the seats that are present now, and returns whether all of them are in doubt.
+    pub fn on_present(&mut self, seats: &[SeatIndex]) -> bool {
+        self.witnesses.extend(seats);
+        seats.iter().all(|seat| self.rounds.get(seat) >= Some(&IN_DOUBT))
+    }
+
+    /// The view of this leader has ended in a TC.
+    pub fn on_failed(&mut self, committee: &Committee, leader: SeatIndex) {
+        self.failed.insert(leader);
+        if committee.weigh(self.failed.iter().copied()) >= committee.blocking() {
+            self.failed.clear();
+            for seat in std::mem::take(&mut self.witnesses) {
+                let rounds = self.rounds.entry(seat).or_default();
+                *rounds = MOST_ROUNDS.min(*rounds + 1);
+            }
+        }
+    }
+
+    /// A leader that may be honest has handed over, which undoes one round.
+    pub fn on_handed_over(&mut self) {
+        self.failed.clear();
+        self.witnesses.clear();
+        self.rounds.values_mut().for_each(|rounds| *rounds = rounds.saturating_sub(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Fixture;
+
+    /// These leaders, of four equal seats, fail while these seats are present. Returns whether those are then in doubt.
+    fn fail(doubts: &mut Doubts, leaders: &[u16], present: &[u16]) -> bool {
+        let committee = Fixture::new().cx.committee;
+        let present = Vec::from_iter(present.iter().copied().map(SeatIndex));
+        for &leader in leaders {
+            doubts.on_present(&present);
+            doubts.on_failed(&committee, SeatIndex(leader));
+        }
+        doubts.on_present(&present)
+    }
+
+    #[test]
+    fn a_byzantine_leaders_failures_put_nobody_in_doubt() {
+        assert!(!fail(&mut Doubts::default(), &[3; 100], &[1, 2, 3]));
+    }
+
+    #[test]
+    fn a_seat_that_was_away_ends_the_doubt_until_it_too_has_seen_four_rounds() {
+        let mut doubts = Doubts::default();
+        assert!(fail(&mut doubts, &[0, 1].repeat(100), &[1, 2]));
+        assert!(!fail(&mut doubts, &[0, 1].repeat(3), &[1, 2, 3]));
+        assert!(fail(&mut doubts, &[0, 1], &[1, 2]), "leaving again does not renew its credit");
+        assert!(fail(&mut doubts, &[], &[1, 2, 3]));
+    }
+
+    #[test]
+    fn five_handovers_end_any_doubt() {
+        let mut doubts = Doubts::default();
+        fail(&mut doubts, &[0, 1].repeat(100), &[1, 2, 3]);
+        let after_each = [(); 5].map(|()| {
+            doubts.on_handed_over();
+            fail(&mut doubts, &[], &[1, 2, 3])
+        });
+        assert_eq!(after_each, [true, true, true, true, false]);
+    }
+}

@@ -1,0 +1,112 @@
+//! How many bytes of payloads one view may add to the chain.
+//!
+//! Byzantine leaders can keep their blocks from a validator, and crowd the servers from which it fetches them. If they
+//! also give honest leaders no votes, those fail until it has caught up, which is never while their own turns add more
+//! than it is served. So the budget halves with each failed view, and grows back with each handover.
+//!
+//! Every Byzantine seat can ask for the same blocks as that validator, and a server cannot tell them from it. So the budget of
+//! a large committee is smaller to begin with.
+//!
+//! Byzantine leaders have under a third of the views. They can neither shrink the budget for long by failing their own,
+//! nor keep it large by handing over while honest leaders fail. It never falls to nothing: if honest leaders proposed only
+//! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
+
+use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
+
+use crate::limits::CARRIED_BYTES;
+
+/// What a failed view adds to the strain, and what a handover takes off. The strain rises while over 60% of views fail.
+const FAILURE: u32 = 2;
+const HANDOVER: u32 = 3;
+/// The strain of a few leaders that are down, which shrinks nothing.
+const TOLERATED: u32 = 4 * FAILURE;
+/// What it may take to send one view's payloads to every seat. One server does that in about a minute.
+const FOR_ALL_SEATS: usize = 1 << 30;
+/// Without strain, there is room for the payloads that missed a close, however many seats there are.
+const LEAST_UNSTRAINED: usize = CARRIED_BYTES + MAX_PAYLOAD_BYTES;
+/// The least that voters allow.
+const LEAST: usize = 256 << 10;
+const MAX_HALVINGS: u32 = (MAX_VIEW_BYTES / LEAST).ilog2();
+/// How far a block can exceed what it should hold: by its last request, and by the answers and accusations that follow.
+const OVERSHOOT: usize = 2 * MAX_REQUEST_BYTES;
+
+/// The budget, as the certificates that opened the recent views give it. Validators that saw the same ones agree on it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ViewBudget {
+    unstrained: usize,
+    strain: u32,
+}
+
+impl ViewBudget {
+    pub fn new(seats: usize) -> Self {
+        Self { unstrained: (FOR_ALL_SEATS / seats).clamp(LEAST_UNSTRAINED, MAX_VIEW_BYTES), strain: 0 }
+    }
+
+    /// A TC has ended a view.
+    pub fn on_failed(&mut self) {
+        self.strain = (self.strain + FAILURE).min(TOLERATED + MAX_HALVINGS * FAILURE);
+    }
+
+    /// A `last` QC has ended a view.
+    pub fn on_handed_over(&mut self) {
+        self.strain = self.strain.saturating_sub(HANDOVER);
+    }
+
+    /// We vote for no block that takes its view beyond this.
+    pub fn for_votes(self) -> usize {
+        self.under(self.strain).max(LEAST)
+    }
+
+    /// What our own term may hold. It allows for voters that have counted one more failure.
+    pub fn for_term(self) -> usize {
+        self.under(self.strain + FAILURE).max(LEAST) - OVERSHOOT
+    }
+
+    /// What one of our blocks should hold.
+    pub fn for_block(self) -> usize {
+        (self.for_term() / 4).min(MAX_PAYLOAD_BYTES)
+    }
+
+    fn under(self, strain: u32) -> usize {
+        self.unstrained >> (strain.saturating_sub(TOLERATED) / FAILURE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The budget after these views, of which `f` failed and the others were handed over.
+    fn after(views: &str) -> ViewBudget {
+        let mut budget = ViewBudget::new(4);
+        views.chars().for_each(|view| if view == 'f' { budget.on_failed() } else { budget.on_handed_over() });
+        budget
+    }
+
+    #[test]
+    fn a_third_of_the_leaders_can_neither_shrink_it_nor_keep_it_large() {
+        assert_eq!(after(&"hhhhff".repeat(100)).for_term(), after("").for_term());
+        assert_eq!(after(&"hff".repeat(100)).for_votes(), 256 << 10);
+    }
+
+    #[test]
+    fn six_handovers_restore_it_after_any_number_of_failures() {
+        assert_eq!(after(&("f".repeat(10_000) + "hhhhhh")).for_term(), after("").for_term());
+    }
+
+    #[test]
+    fn a_leader_stays_within_what_a_voter_allows_that_has_counted_one_more_failure() {
+        for failures in 0..20 {
+            let [leader, voter] = [failures, failures + 1].map(|failures| after(&"f".repeat(failures)));
+            assert!(leader.for_term() + OVERSHOOT <= voter.for_votes());
+        }
+    }
+
+    #[test]
+    fn it_is_smaller_beyond_thirty_two_seats() {
+        assert_eq!(
+            [1, 32, 64, 128, 1024].map(|seats| ViewBudget::new(seats).for_votes() >> 20),
+            [32, 32, 16, 8, 6]
+        );
+    }
+}
