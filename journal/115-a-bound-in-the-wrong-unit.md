@@ -25,3 +25,5 @@ blocks of 136 to 208 MiB in both forms, which the limits allow too. No planted b
 **Left.** Blocks that can be evicted, and early messages, are limited by their encoded length. Decoded they can take twice that, so the decoded bound is 80 MiB short of the sum of all the limits.
 The bound allows one window for each Byzantine validator, but the replica keeps one for each of their turns until a commit. Here one leader had two turns. So the bound
 assumes that an honest view soon commits, and nothing in the replica enforces it.
+
+**Since.** The total counts both forms together again, against the same bound, and every kept strategy stays within it. [Journal 205](205-the-blocks-of-failed-views.md) bounds the turns without a commit.

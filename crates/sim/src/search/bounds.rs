@@ -37,7 +37,7 @@ pub enum Measure {
     Uncommitted,
     /// Blocks by which the highest QC stands above the last commit.
     Certified,
-    /// KiB of the adversary's messages that are held in memory, either encoded or decoded.
+    /// KiB of the adversary's messages that are held in memory, encoded and decoded together.
     Memory,
     /// KiB of its blocks and shards that are held encoded.
     HeldBlocks,

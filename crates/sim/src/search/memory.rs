@@ -3,8 +3,8 @@
 //! Each bulky message is delivered in a buffer that counts itself until its last reference is dropped. A block that
 //! the replica has passed on still counts against it, and one that it rebuilt from shards or got second hand does not.
 //!
-//! A replica holds a block both encoded and decoded, and a forwarded batch only decoded. Its limits are on one form, so each
-//! is counted by itself, and so are blocks and batches.
+//! A replica holds a block both encoded and decoded, and a forwarded batch only decoded. The total counts both forms.
+//! Blocks and batches are also counted by themselves, so that neither can use the other's room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -62,11 +62,9 @@ impl Account {
 }
 
 impl Retained {
-    /// In whichever form there are more.
+    /// In both forms together.
     pub fn bytes(&self) -> usize {
-        let Self { blocks, forwarded } = self;
-        let encoded = blocks.encoded.bytes() + forwarded.encoded.bytes();
-        encoded.max(blocks.decoded.bytes() + forwarded.decoded.bytes())
+        self.block_bytes() + self.blocks.decoded.bytes() + self.forwarded_bytes()
     }
 
     /// Of blocks and shards, as they were sent.
@@ -127,7 +125,10 @@ mod tests {
         retained.forwarded.count_payload(&mut payload);
         let (encoding, requests) = (payload.bytes().clone(), payload.into_requests());
         let decoded: usize = requests.iter().map(|request| request.bytes().len()).sum();
-        assert_eq!((retained.forwarded_bytes(), retained.bytes()), (encoding.len() + decoded, decoded));
+        assert_eq!(
+            (retained.forwarded_bytes(), retained.bytes()),
+            (encoding.len() + decoded, encoding.len() + decoded)
+        );
         drop(requests);
         assert_eq!(retained.bytes(), encoding.len());
     }
