@@ -18,8 +18,8 @@ These were argued from the code before the fixes of [160](160-accept-signs-no-fo
 | A page of a feed exceeds 2 MiB | A page is cut at 1 MiB, with its receipts and accounts counted ([215](215-answers-that-fit.md)). Only a statement's page has a test |
 
 **One key, one payment.** `system_calls.rs` kills the command at each of its system calls on files and sockets, and makes each fail, on a first run and on a rerun. No key was paid twice,
-and no payment that settled was called failed. It does not simulate a power loss, and covers the Rust outbox only.
+and no payment that settled was called failed. It does not simulate a power loss, and covers the Rust outbox. `test_kills.py` kills the Python one at each sync and rename.
 
 **`aStatementCannotLoseLinesThatCancel` failed once**, and was then given an account of its own. That was not the cause: no other Java test used the old account. The likeliest is that each client
 of those tests verifies every checkpoint since genesis, of a network that makes one every two seconds, and that this test starts three. On a machine with a load of 500, `FarSequenceTest` ran out of time
-late in a run, where that work is greatest. The first failure's output was not kept, so this is not proved.
+late in a run, where that work is greatest. The first failure's output was not kept, and sixty repeats on a young network passed, so this is not proved.
