@@ -43,7 +43,9 @@ def voting_key(founder: dict[str, Any]) -> bytes:
 
 def member(founder: dict[str, Any], first_quota: bytes) -> bytes:
     stake = founder["stake"]
-    limits = u64(founder.get("ceiling", stake), 0) + NONE + first_quota + u64(0) + u64(0, 0, 0, 0)
+    limits = u64(founder.get("ceiling", stake), 0)
+    limits += b"\1" + u64(0) + NONE  # its ceiling dates from genesis, and it is not awaited
+    limits += NONE + first_quota + u64(0) + u64(0, 0, 0, 0)
     limits += FALSE + FALSE + u64(0) + u32(0)  # it is not frozen, and has not answered a roll call
     node = bytes.fromhex(founder["operator_key"] + founder["node_key"]) + string(founder["address"])
     seat = b"\1" + u64(stake) + voting_key(founder)
