@@ -203,3 +203,22 @@ def test_signatures_that_were_never_checked_are_not_passed_on(serve: Serve) -> N
     answer = {"receipt": base64.b64encode(epochal.encode(forged)).decode()}
     with Client(Profile([serve(validator(answer, history=TRUE_HISTORY))], GENESIS)) as client:
         assert client.submit(true.entry.request) == true
+
+
+def test_a_page_with_many_certificates_does_not_outlast_the_deadline(
+    serve: Serve, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A page has room for 3,000 true certificates. Here two stand for them, and take longer to verify.
+    def slowly(committee: object, qc: Qc) -> None:
+        verified.append(qc)
+        time.sleep(0.05)
+
+    verified: list[Qc] = []
+    monkeypatch.setattr("epochal.trust._REMEMBERED_QCS", 1)
+    monkeypatch.setattr("epochal.certificates.Committee.verify_qc", slowly)
+    names = 100 * ["receipt in epoch 1", "receipt signed by the least quorum"]
+    postings = len(names).to_bytes(4, "little") + b"".join(blob(name) + bytes(16) for name in names)
+    liar = serve(validator({"postings": base64.b64encode(postings).decode()}))
+    with Client(Profile([liar], GENESIS)) as client, pytest.raises(epochal.OutcomeUnknown):
+        client.statement(1, deadline=2)
+    assert len(verified) * 0.05 < 3

@@ -10,6 +10,8 @@ pub struct Endpoint {
     pub url: String,
     /// Held while its checkpoints are fetched. Each endpoint has its own, so a Byzantine one can stall only itself.
     pub fetching: tokio::sync::Mutex<()>,
+    /// Held while a fork is looked for among its checkpoints. It can make that last for hours, and again in every poll.
+    pub walking: tokio::sync::Mutex<()>,
     /// When the last poll began in which it had caught up.
     pub caught_up_at: AtomicU64,
     health: Health,
@@ -20,6 +22,7 @@ impl Endpoint {
         Self {
             url,
             fetching: tokio::sync::Mutex::default(),
+            walking: tokio::sync::Mutex::default(),
             caught_up_at: 0.into(),
             health: Health::default(),
         }

@@ -270,6 +270,8 @@ impl Network {
             Err(TrustError::Diverges { from }) => from,
             heard => return Ok(heard?),
         };
+        let turn = timeout(limits::BACKGROUND_TIMEOUT, sender.endpoint.walking.lock()).await;
+        let _alone = turn.map_err(|_| AttemptError::OutOfStep)?;
         while from <= self.current().latest().epoch() {
             let (page, _) = sender.checkpoints(from).await?;
             let Some(last) = page.last() else { break };

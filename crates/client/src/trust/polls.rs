@@ -5,24 +5,32 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use epochal_protocol::Time;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
 use crate::limits;
+use crate::policy::Validator;
 use crate::transport::endpoint::Endpoint;
+
+/// How many of so many endpoints must vouch for an answer: half of them, and never one alone unless it is the only one. A
+/// minority can then neither deceive a client nor stop it.
+pub fn enough_of(usable: usize) -> usize {
+    if usable < 2 { 1 } else { usable.div_ceil(2).max(2) }
+}
 
 pub struct CheckpointPoller {
     pub endpoints: Vec<Arc<Endpoint>>,
     /// The token decides which of them will talk to a client.
     pub token: Option<String>,
-    /// How many of them rejected it in the last poll of all.
-    rejecting: AtomicUsize,
+    /// Those that did not reject it in the last poll of all.
+    usable: Mutex<Vec<Arc<Endpoint>>>,
     origin: Instant,
     /// When the next is due, in milliseconds from the origin. Every call on every thread looks, so it has no lock.
     due: AtomicU64,
     begun: AtomicUsize,
-    /// Since when [enough](Self::enough) endpoints have been heard to be caught up. It is by the system's clock, which also
+    /// Since when [enough](enough_of) endpoints have been heard to be caught up. It is by the system's clock, which also
     /// runs while the machine is suspended.
     heard_since: AtomicU64,
     has_failed: AtomicBool,
@@ -33,9 +41,9 @@ impl CheckpointPoller {
     /// What these endpoints said in the polls of other lists counts.
     pub fn new(endpoints: Vec<Arc<Endpoint>>, token: Option<String>) -> Self {
         let polls = Self {
+            usable: endpoints.clone().into(),
             endpoints,
             token,
-            rejecting: 0.into(),
             origin: Instant::now(),
             due: 0.into(),
             begun: 0.into(),
@@ -45,20 +53,19 @@ impl CheckpointPoller {
         };
         let mut times = Vec::from_iter(polls.endpoints.iter().map(|each| each.caught_up_at.load(Relaxed)));
         times.sort_unstable();
-        let enough = times.len().checked_sub(polls.enough()).and_then(|nth| times.get(nth));
+        let enough = times.len().checked_sub(enough_of(times.len())).and_then(|nth| times.get(nth));
         polls.heard_since.store(enough.copied().unwrap_or_default(), Relaxed);
         polls
     }
 
-    /// How many endpoints must vouch for an answer: half of them, and never one alone unless it is the only one. A
-    /// minority can then neither deceive a client nor stop it. Those that reject its token are not its endpoints.
-    pub fn enough(&self) -> usize {
-        let usable = self.endpoints.len() - self.rejecting.load(Relaxed);
-        if usable < 2 { 1 } else { usable.div_ceil(2).max(2) }
+    /// The endpoints that take the token. The others are not counted among the client's, so nor do they vouch.
+    pub fn usable(&self) -> Vec<Arc<Endpoint>> {
+        self.usable.lock().clone()
     }
 
-    pub fn set_rejecting(&self, count: usize) {
-        self.rejecting.store(count, Relaxed);
+    pub fn set_rejecting(&self, rejecting: &[Arc<Endpoint>]) {
+        let is_usable = |endpoint: &&Arc<Endpoint>| !rejecting.iter().any(|each| each.is(endpoint));
+        *self.usable.lock() = self.endpoints.iter().filter(is_usable).cloned().collect();
     }
 
     fn millis(&self, time: Instant) -> u64 {

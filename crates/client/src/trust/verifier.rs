@@ -13,7 +13,7 @@ use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::pool::Pool;
 use crate::trust::cross_check;
-use crate::trust::polls::CheckpointPoller;
+use crate::trust::polls::{CheckpointPoller, enough_of};
 use crate::{Network, limits, now};
 
 /// How far a client has verified the log. Of two, the one with the later epoch is further.
@@ -116,12 +116,13 @@ impl Verifier {
     }
 
     async fn is_held_by_enough(&self, head: &LedgerHead, sender: &Connection) -> bool {
-        let polls = self.polls.read().clone();
-        let others = polls.endpoints.iter().filter(|endpoint| !Arc::ptr_eq(endpoint, &sender.endpoint));
+        let usable = self.polls.read().usable();
+        let others = usable.iter().filter(|endpoint| !Arc::ptr_eq(endpoint, &sender.endpoint));
         let mut answers: FuturesUnordered<_> =
             others.map(|endpoint| cross_check::holds_log(self.pool.connection(endpoint), head)).collect();
-        let mut holders = 1;
-        while holders < polls.enough() {
+        // The sender holds it, if it is one of them.
+        let mut holders = usable.len() - answers.len();
+        while holders < enough_of(usable.len()) {
             let Some(holds) = answers.next().await else { return false };
             holders += usize::from(holds);
         }

@@ -81,19 +81,23 @@ class CrossCheck:
         return self._is_fresh()
 
     async def _is_held_by_enough(self, head: LedgerHead, sender: Endpoint) -> bool:
-        others = [asyncio.create_task(_holds_log(each, head)) for each in self._endpoints if each != sender]
-        holders, waiting = 1, set(others)
+        """Those that reject the token are not counted among the endpoints, so nor do they vouch."""
+        usable, enough = set(self._endpoints) - self._rejecting, self._enough
+        waiting = {asyncio.create_task(_holds_log(each, head)) for each in usable - {sender}}
+        holders = int(sender in usable)
         try:
-            while waiting and holders < self._enough:
+            while waiting and holders < enough:
                 done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
                 holders += sum(task.result() for task in done)
         finally:
             for task in waiting:
                 task.cancel()
-        return holders >= self._enough
+        return holders >= enough
 
     async def _verify(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
         """Whoever sent a commit proof of a later epoch has the checkpoints up to it."""
+        # A page may have thousands, which must hold up neither its own deadline nor other calls.
+        await asyncio.sleep(0)
         while True:
             try:
                 return self.light_client.verify_commit(commit_proof)

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -157,35 +158,45 @@ public final class Verifier {
         }
     }
 
-    /**
-     * Returns how many endpoints must vouch for an answer. A minority can then neither deceive the client nor stop it.
-     * Those that reject its token are not its endpoints.
-     */
-    private int enough() {
-        int usable = endpoints.size() - rejecting.size();
-        return usable < 2 ? 1 : Math.max(2, (usable + 1) / 2);
+    /** Returns how many of these must vouch for an answer. A minority can then neither deceive the client nor stop it. */
+    private static int enoughOf(List<Endpoint> usable) {
+        return usable.size() < 2 ? 1 : Math.max(2, (usable.size() + 1) / 2);
+    }
+
+    /** Returns those that take the token. The others are not counted among the client's, so nor do they vouch. */
+    private List<Endpoint> usable() {
+        return endpoints.stream()
+                .filter(endpoint -> !rejecting.contains(endpoint))
+                .toList();
     }
 
     private boolean isHeldByEnough(LedgerHead head, Endpoint sender) {
-        int needed = enough() - 1;
-        if (needed == 0) {
-            return true;
-        }
-        var answers = endpoints.stream()
-                .filter(endpoint -> endpoint != sender)
-                .map(endpoint -> CompletableFuture.supplyAsync(() -> endpoint.holdsLog(head), Scheduling.WORKERS))
+        List<Endpoint> usable = usable();
+        var answers = usable.stream()
+                .map(endpoint -> endpoint == sender
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.supplyAsync(() -> endpoint.holdsLog(head), Scheduling.WORKERS))
                 .toList();
-        return count(answers, needed, 0).join() >= needed;
+        return count(answers, enoughOf(usable), 0).join() >= enoughOf(usable);
     }
 
-    /** Counts the answers that are true, until all have ended or the grace has passed since so many were. */
+    /**
+     * Counts the answers that are true, until all have ended or the grace has passed since so many were. A liar may be as
+     * slow as it likes, so once most have ended, and not all by failing, the rest get only the time of one call.
+     */
     private static CompletableFuture<Integer> count(List<CompletableFuture<Boolean>> answers, int wanted, long grace) {
         var ended = new CompletableFuture<Void>();
         var count = new AtomicInteger();
+        var left = new AtomicInteger(answers.size());
+        var isAnswered = new AtomicBoolean();
         var counted = answers.stream()
-                .map(answer -> answer.thenAccept(isTrue -> {
-                    if (isTrue && count.incrementAndGet() >= wanted) {
+                .map(answer -> answer.whenComplete((isTrue, error) -> {
+                    isAnswered.compareAndSet(false, error == null);
+                    if (error == null && isTrue && count.incrementAndGet() >= wanted) {
                         ended.completeOnTimeout(null, grace, TimeUnit.MILLISECONDS);
+                    }
+                    if (2 * left.decrementAndGet() < answers.size() && isAnswered.get()) {
+                        ended.completeOnTimeout(null, Limits.POLL_TIMEOUT, TimeUnit.MILLISECONDS);
                     }
                 }))
                 .toArray(CompletableFuture<?>[]::new);
@@ -228,7 +239,7 @@ public final class Verifier {
         }
         if (width == all) {
             poll = count(List.copyOf(comparisons.values()), all / 2 + 1, Limits.POLL_GRACE)
-                    .thenCompose(caughtUp -> endPoll(began, caughtUp >= enough()));
+                    .thenCompose(caughtUp -> endPoll(began, caughtUp >= enoughOf(usable())));
         }
         return poll;
     }
