@@ -1,6 +1,7 @@
 """An outbox's process is killed at each of its syncs and renames in turn, by `strace`."""
 
 import itertools
+import signal
 import subprocess
 import sys
 
@@ -27,6 +28,7 @@ def test_a_key_pays_once_after_a_kill_at_any_call(localnet: Localnet, client: Cl
         pay = [sys.executable, "-c", PAY, f"{call} {nth}"]
         strace = ["strace", "-f", "-o", "/dev/null", "-e", f"inject={call}:signal=KILL:when={nth}"]
         first = subprocess.run([*strace, *pay], cwd=localnet.folder, stdout=subprocess.DEVNULL, check=False)
+        assert first.returncode in (0, -signal.SIGKILL)
         client.seen = int(subprocess.check_output(pay, cwd=localnet.folder))
         assert balance_of(client, 7) == before + nth
         if first.returncode == 0:
