@@ -13,4 +13,4 @@ its signatures by. Its digest is checked as ever.
 **Test.** `checkpoints_that_nobody_holds_are_waived_with_their_entries`.
 
 **Cost.** Within such a range a Byzantine peer can leave a node with a true checkpoint whose signatures are false. Whoever is served it
-refuses it, and asks another. [Journal 313](313-a-liar-that-answers-first.md) narrows that. A checkpoint that all have lost can be waived only together with all the entries before it.
+refuses it, and asks another. [Journal 313](313-a-liar-that-answers-first.md) narrows that. [Journal 388](388-a-checkpoint-waived-alone.md) lets a checkpoint be waived without the entries before it.

@@ -76,6 +76,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             Approve(Motion::AddArchive { location: "s3://first/log".into() }),
             Approve(Motion::DropArchive { location: "s3://first/log".into() }),
             Approve(Motion::WaiveHistory { first: Position(1), last: Position(1) }),
+            Approve(Motion::WaiveCheckpoints { before: Position(1) }),
             Approve(Motion::Remove { member: MemberId(1) }),
             Approve(Motion::EarlyClose { call: 1 }),
             Approve(Motion::replace_governor(GovernorId(0), &secret)),

@@ -127,6 +127,13 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
+    /// Accept that every copy of a checkpoint is lost. Members then need none before the next one. No entry is waived
+    WaiveCheckpoints {
+        /// The position of the checkpoint after the lost one
+        before: Position,
+        #[command(flatten)]
+        signing: SigningArgs,
+    },
     /// Cancel a member's join or rise, so that leaves no longer wait for it. It cannot ask again until `set-ceiling`
     CancelJoin {
         member: MemberId,
@@ -208,6 +215,7 @@ impl Command {
             Self::AddArchive { location, signing } => (Motion::AddArchive { location }, signing),
             Self::DropArchive { location, signing } => (Motion::DropArchive { location }, signing),
             Self::WaiveHistory { first, last, signing } => (Motion::WaiveHistory { first, last }, signing),
+            Self::WaiveCheckpoints { before, signing } => (Motion::WaiveCheckpoints { before }, signing),
             Self::Remove { member, signing } => (Motion::Remove { member }, signing),
             Self::CancelJoin { member, signing } => (Motion::CancelJoin { member }, signing),
             Self::Evict { member, signing } => (Motion::Evict { member }, signing),

@@ -112,7 +112,12 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
         );
     }
     for range in &status.history.policy.waived {
-        lines.push(format!("waived      positions {} to {}, by the governors", range.start, range.end.0 - 1));
+        let (first, last) = (range.start, range.end.0 - 1);
+        lines.push(if range.is_empty() {
+            format!("waived      the checkpoints before position {last}, by the governors")
+        } else {
+            format!("waived      positions {first} to {last}, by the governors")
+        });
     }
     lines.extend(status.history.least_held.map(|range| {
         format!(

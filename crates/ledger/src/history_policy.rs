@@ -14,7 +14,8 @@ pub struct HistoryPolicy {
     pub archives: Vec<NamedArchive>,
     /// How many archives have been dropped.
     pub dropped: u64,
-    /// The positions that nobody need hold. They ascend, and no two ranges touch.
+    /// The positions that nobody need hold. They ascend, and no two ranges touch. One more may be empty, and waives only
+    /// [checkpoints](Self::waives_checkpoints_before).
     pub waived: Vec<Range<Position>>,
 }
 
@@ -61,13 +62,20 @@ impl HistoryPolicy {
         self.waived.iter().any(|waived| waived.start <= range.start && range.end <= waived.end)
     }
 
-    /// The waived ranges, were this one added.
+    /// Whether nobody need hold the checkpoints before one at this position. They are waived with all the entries up to it,
+    /// or alone by an empty range after it.
+    pub fn waives_checkpoints_before(&self, position: Position) -> bool {
+        self.waived.iter().any(|it| (it.start == Position(1) || it.is_empty()) && position < it.end)
+    }
+
+    /// The waived ranges, were this one added. An empty one replaces the last such, and is merged with no other.
     pub(crate) fn waived_with(&self, mut range: Range<Position>) -> Vec<Range<Position>> {
         let mut all = Vec::new();
         for other in &self.waived {
-            if other.end < range.start || range.end < other.start {
+            let is_apart = other.end < range.start || range.end < other.start;
+            if other.is_empty() != range.is_empty() || (is_apart && !range.is_empty()) {
                 all.push(other.clone());
-            } else {
+            } else if !range.is_empty() {
                 range = range.start.min(other.start)..range.end.max(other.end);
             }
         }

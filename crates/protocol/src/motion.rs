@@ -130,6 +130,11 @@ pub enum Motion {
         /// The accused member.
         member: MemberId,
     },
+    /// Accepts that a checkpoint is lost, and with it the link to all before it. No entry is waived.
+    WaiveCheckpoints {
+        /// The position of the oldest checkpoint that members must still hold.
+        before: Position,
+    },
 }
 
 /// One of the two offline keys of a member. Each can replace the other, after a delay.
@@ -236,6 +241,9 @@ impl Display for Motion {
             }
             Self::WaiveHistory { first, last } => {
                 write!(f, "accepting the LOSS of the entries at positions {first} to {last}")
+            }
+            Self::WaiveCheckpoints { before } => {
+                write!(f, "accepting the LOSS of the checkpoints before position {before}")
             }
             Self::CancelJoin { member } => write!(f, "cancelling the join or rise of member {member}"),
             Self::Evict { member } => write!(f, "evicting member {member}, which forfeits its deposit"),

@@ -256,6 +256,7 @@ impl Banks {
         self.governors("governor add-archive", &[]);
         self.governors("governor drop-archive", &[]);
         self.governors("governor waive-history", &[("FIRST", "1"), ("LAST", "1")]);
+        self.governors("governor waive-checkpoints", &[("POSITION", "2")]);
     }
 
     fn leave(&mut self) {

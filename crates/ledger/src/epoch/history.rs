@@ -159,10 +159,18 @@ pub fn may_waive(registry: &Registry, from: Position, through: Position) -> Resu
     require(policy.waived_with(from..through.next()).len() <= MAX_WAIVED_RANGES, Refusal::TooMany)
 }
 
+/// Checks that the checkpoints before a position could be waived.
+pub fn may_waive_checkpoints(registry: &Registry, before: Position) -> Result<(), Refusal> {
+    let policy = &registry.header.history;
+    require(Position(0) < before && before <= registry.header.closed_at, Refusal::OutOfBounds)?;
+    require(!policy.waives_checkpoints_before(before), Refusal::AlreadyApproved)?;
+    require(policy.waived_with(before.next()..before.next()).len() <= MAX_WAIVED_RANGES, Refusal::TooMany)
+}
+
 /// Waives a range.
-pub fn waive(registry: &mut Registry, from: Position, through: Position) {
+pub fn waive(registry: &mut Registry, range: std::ops::Range<Position>) {
     let policy = &mut registry.header.history;
-    policy.waived = policy.waived_with(from..through.next());
+    policy.waived = policy.waived_with(range);
 }
 
 /// The range for which a departed member is waiting that the least stake has vouched for. Claims are of prefixes, so

@@ -94,7 +94,10 @@ fn approvals_needed(registry: &Registry, motion: &Motion) -> u32 {
 /// again later, and approvals that were given before a change do not count after it.
 fn digest(registry: &Registry, motion: &Motion) -> Hash {
     let occasion = match motion {
-        Motion::Admit { .. } | Motion::EarlyClose { .. } | Motion::WaiveHistory { .. } => None,
+        Motion::Admit { .. }
+        | Motion::EarlyClose { .. }
+        | Motion::WaiveHistory { .. }
+        | Motion::WaiveCheckpoints { .. } => None,
         Motion::AddArchive { .. } | Motion::DropArchive { .. } => Some(registry.header.history.dropped),
         Motion::Remove { member } => {
             // Rekeying closes count no absences. If they moved the occasion, a validator could void the approvals.
@@ -188,6 +191,7 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         Motion::DropArchive { location } => {
             require(registry.header.history.archive(location).is_some(), Refusal::AlreadyApproved)
         }
+        Motion::WaiveCheckpoints { before } => history::may_waive_checkpoints(registry, *before),
         Motion::WaiveHistory { first, last } => history::may_waive(registry, *first, *last),
         Motion::CancelJoin { member } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
@@ -271,7 +275,8 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
         Motion::UpholdKeyChange { member, replaces, .. } => keys::uphold(&mut registry[member], replaces),
         Motion::AddArchive { location } => history::add_archive(registry, &location),
         Motion::DropArchive { location } => history::drop_archive(registry, &location),
-        Motion::WaiveHistory { first, last } => history::waive(registry, first, last),
+        Motion::WaiveHistory { first, last } => history::waive(registry, first..last.next()),
+        Motion::WaiveCheckpoints { before } => history::waive(registry, before.next()..before.next()),
         Motion::CancelJoin { member } => stake::cancel_join(&mut registry[member], unbonded_at),
         Motion::Evict { member } => evidence::convict(registry, member),
         Motion::Acquit { member } => evidence::acquit(registry, member),

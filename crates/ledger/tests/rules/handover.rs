@@ -506,3 +506,20 @@ fn one_cancellation_ends_every_way_in_which_a_member_can_hold_up_a_leave() {
     net.hand_over_without(&[1]);
     assert_eq!(net.seats(), [(1, 10), (2, 100), (3, 100)]);
 }
+
+#[test]
+fn checkpoints_are_waived_with_no_entry_and_whatever_ranges_lie_round_them() {
+    let (mut net, ..) = with_a_leaver();
+    let waive = |before| Motion::WaiveCheckpoints { before: Position(before) };
+    [0, u64::MAX]
+        .into_iter()
+        .for_each(|before| net.refuses(governor(0), Approve(waive(before)), OutOfBounds));
+    for motion in [waive(2), waive(4), Motion::WaiveHistory { first: Position(4), last: Position(6) }] {
+        assert_eq!(net.enact(motion), Outcome::Done);
+    }
+    net.refuses(governor(0), Approve(waive(4)), AlreadyApproved);
+    let committed = net.ledger.committed();
+    let policy = committed.history_policy();
+    assert_eq!(policy.waived, [Position(4)..Position(7), Position(5)..Position(5)]);
+    assert_eq!([4, 5].map(|it| policy.waives_checkpoints_before(Position(it))), [true, false]);
+}

@@ -106,6 +106,7 @@ pub fn requests() -> Vec<Value> {
         (governor(3), Approve(Motion::CancelJoin { member: MemberId(2) })),
         (governor(3), Approve(Motion::Evict { member: MemberId(2) })),
         (governor(3), Approve(Motion::Acquit { member: MemberId(2) })),
+        (governor(3), Approve(Motion::WaiveCheckpoints { before: Position(9) })),
     ];
     let with_deadlines = [(client(1), pay(1, 2, 3)), (operator(2), Void)]
         .map(|(sender, operation)| sign_until(sender, &operation, Some(DEADLINE)));

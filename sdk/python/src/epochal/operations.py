@@ -326,6 +326,13 @@ class Acquit:
 
 
 @dataclass(frozen=True)
+class WaiveCheckpoints:
+    """Accepts that the checkpoints before a position are lost."""
+
+    before: U64
+
+
+@dataclass(frozen=True)
 class Approve:
     motion: (
         Admit
@@ -345,6 +352,7 @@ class Approve:
         | CancelJoin
         | Evict
         | Acquit
+        | WaiveCheckpoints
     )
 
 

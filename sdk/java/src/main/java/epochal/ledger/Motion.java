@@ -109,6 +109,10 @@ public sealed interface Motion {
     @Variant(16)
     record Acquit(int member) implements Motion {}
 
+    /** Accepts that the checkpoints before a position are lost. */
+    @Variant(17)
+    record WaiveCheckpoints(long before) implements Motion {}
+
     /** A member's two offline keys, in the order of their numbers. */
     enum KeyRole {
         /** The key that signs its administrative requests. */
