@@ -71,8 +71,12 @@ impl File {
                 read = self.file.read_at(offset, into);
             }
         }
-        match read {
-            Err(error) if is_eio(&error) && self.may_give_up(offset / SECTOR_BYTES)? => {
+        if !read.as_ref().is_err_and(is_eio) || !self.may_give_up()? {
+            return read;
+        }
+        // An outage may have ended just before the disk was seen to work.
+        match self.file.read_at(offset, into) {
+            Err(error) if is_eio(&error) && self.has_room_to_lose(offset / SECTOR_BYTES) => {
                 tracing::warn!(%error, offset, "a sector cannot be read, and counts as damaged; replace the disk soon");
                 into.fill(WRONG_BYTE);
                 Ok(())
@@ -81,12 +85,16 @@ impl File {
         }
     }
 
-    fn may_give_up(&self, sector: u64) -> io::Result<bool> {
+    fn is_history(&self) -> bool {
+        ["log-", "fill-", "checkpoint"].iter().any(|start| self.name.starts_with(start))
+            && !self.name.ends_with(INDEX)
+    }
+
+    fn may_give_up(&self) -> io::Result<bool> {
         if self.name.ends_with(UNFINISHED) {
             return Ok(false);
         }
-        let is_history = ["log-", "fill-", "checkpoint"].iter().any(|start| self.name.starts_with(start));
-        if !is_history || self.name.ends_with(INDEX) {
+        if !self.is_history() {
             return Ok(true);
         }
         let segments = self.folder.disk.list()?.into_iter().filter_map(|name| SegmentName::parse(&name));
@@ -101,12 +109,16 @@ impl File {
             0 => log.iter().rev().take(WITNESSES).any(can_read_other),
             _ => [0, last / 2, last].into_iter().any(|sector| reads_from_disk(&*self.file, sector)),
         };
-        if !disk_works || log.last().is_some_and(|newest| newest.to_string() == self.name) {
-            return Ok(false);
+        Ok(disk_works && log.last().is_none_or(|newest| newest.to_string() != self.name))
+    }
+
+    fn has_room_to_lose(&self, sector: u64) -> bool {
+        if !self.is_history() {
+            return true;
         }
         let mut lost = self.folder.lost.lock();
         lost.insert((self.name.clone(), sector));
-        Ok(lost.len() <= MAX_LOST_SECTORS)
+        lost.len() <= MAX_LOST_SECTORS
     }
 }
 

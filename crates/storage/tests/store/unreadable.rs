@@ -217,3 +217,23 @@ fn neither_an_empty_file_nor_the_page_cache_shows_that_a_disk_works() {
     assert_eq!(disk.list().unwrap(), files);
     assert!(has_stopped);
 }
+
+/// The disk comes back between the last read that fails and the look at another file.
+#[test]
+fn an_outage_that_ends_as_it_is_looked_into_loses_no_checkpoint() {
+    let (disk, is_out) = (finished(), Arc::new(AtomicBool::new(false)));
+    let bad = failing(&disk, {
+        let is_out = is_out.clone();
+        move |name, _| {
+            is_out.fetch_and(name.starts_with("checkpoint-"), Relaxed) && name.starts_with("checkpoint-")
+        }
+    });
+    let node = Node::open_on(bad, options()).unwrap();
+    let files = disk.list().unwrap();
+    // It rests for 30 steps after a start, and then reads a checkpoint first.
+    (0..30).for_each(|_| node.store.scrub().unwrap());
+    is_out.store(true, Relaxed);
+    node.store.scrub().unwrap();
+    assert!(!is_out.load(Relaxed));
+    assert_eq!(disk.list().unwrap(), files);
+}
