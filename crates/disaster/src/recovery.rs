@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Safety, SigningRecord};
-use epochal_ledger::{Change, Execution, FreshKeys, Ledger, MemberStatus, grow_log_tree};
+use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, Snapshot, grow_log_tree};
 use epochal_protocol::{
     BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, Entry, Epoch,
     Invalid, LedgerHead, MemberId, PublicKey, QuorumSignature, Time,
@@ -68,8 +68,8 @@ pub struct Recovery {
     committees: Vec<Committee>,
     tallies: Vec<Tally>,
     members: Vec<MemberStatus>,
-    /// If loss is accepted, every member as it was before the recovery's close. Another close may have followed from there.
-    before_close: Vec<MemberStatus>,
+    /// If loss is accepted, the ledger before the recovery's close. Another close may have followed from there.
+    before_close: Option<Snapshot>,
     /// What lies between the survivor's committed ledger and the recovery checkpoint.
     executions: Vec<Execution>,
     checkpoints: Vec<CertifiedCheckpoint>,
@@ -133,7 +133,7 @@ impl Recovery {
         if time + MAX_CLOCK_SKEW < own.time {
             return Err(Error::WrongTime);
         }
-        let before_close = if loss == Loss::Accepted { log.ledger.committed().members() } else { Vec::new() };
+        let before_close = (loss == Loss::Accepted).then(|| log.ledger.committed().clone());
         let checkpoint = log.close(&reports, time)?;
         let Rebuilt { ledger, executions, checkpoints, opening, given_up, .. } = log;
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
@@ -178,7 +178,7 @@ impl Recovery {
                 return Err(Error::TooFewApprovals { epoch: committee.epoch(), approved, needed });
             }
         }
-        check_unseen_committees(&self.before_close, &approving)?;
+        self.before_close.iter().try_for_each(|ledger| check_unseen_committees(ledger, &approving))?;
         Ok(Approved(self))
     }
 }
@@ -452,24 +452,9 @@ fn signed_close(reports: &[&Report], committee: &Committee) -> Option<LedgerHead
         .map(|certified| certified.checkpoint.ledger_head)
 }
 
-/// Fails unless these members are a quorum whether the pending changes of seats were made or not. Those that have not approved
-/// count with their bonds, which cover the most that they have asked for, since their joins may have been made and no others.
-fn check_unseen_committees(members: &[MemberStatus], approving: &BTreeSet<MemberId>) -> Result<(), Error> {
-    let (mut sitting, mut asked, mut others) = (0, 0, 0);
-    for member in members {
-        if approving.contains(&member.id) {
-            let stake = member.stake.unwrap_or_default();
-            sitting += u128::from(stake.0);
-            asked += u128::from(match member.asked {
-                Some(Change::Join(stake) | Change::Restake(stake)) => stake.0,
-                Some(Change::Leave) => 0,
-                None => stake.0,
-            });
-        } else {
-            others += u128::from(member.bond);
-        }
-    }
-    let approved = sitting.min(asked);
+/// Fails unless these members are a quorum whichever of the pending changes of seats were made.
+fn check_unseen_committees(ledger: &Snapshot, approving: &BTreeSet<MemberId>) -> Result<(), Error> {
+    let (approved, others) = ledger.weigh_to_come(|member| approving.contains(&member));
     if others > 0 && approved <= 2 * others {
         return Err(Error::UnseenCommittee { approved, others });
     }

@@ -15,6 +15,7 @@ mod roll_call;
 mod seating;
 mod summons;
 mod trust;
+mod unseen;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -33,6 +34,7 @@ fn main() -> ExitCode {
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_given_up(&mut cases);
+    check_unseen(&mut cases);
     check_trust(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -210,6 +212,14 @@ fn check_disaster(cases: &mut Cases) {
     cases.check("disaster", Disaster(None), None);
     for flaw in [ReportBeforeErasing, OfferedKeyIsKept, KeylessWitness, OnlyOldWitnesses, OnlyNewWitnesses] {
         cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
+    }
+}
+
+fn check_unseen(cases: &mut Cases) {
+    use unseen::{Flaw::*, UNASKED, Unseen};
+    cases.check("unseen", Unseen(None), None);
+    for flaw in [FrozenIsOverlooked, ExpelledSignersCount] {
+        cases.check(&format!("unseen/{flaw:?}"), Unseen(Some(flaw)), Some(UNASKED));
     }
 }
 

@@ -94,3 +94,26 @@ fn its_block_ends_the_day_like_any_other_and_can_be_replayed_from_its_entries() 
     let replayed = follower.ledger.replay(&execution.entries, &[]).unwrap();
     assert_eq!((replayed.entries, replayed.ledger_head), (execution.entries, execution.ledger_head));
 }
+
+/// Members 0 and 1 are no quorum before the disaster, and are all that sits after it, perhaps with empty disks.
+#[test]
+fn claims_from_before_a_disaster_release_no_leaver() {
+    let mut net = Net::new(&[10; 5]);
+    net.does(operator(4), Operation::Leave);
+    net.hand_over_without(&[]);
+    let (epoch, through) = net.ledger.committed().history_wanted(MemberId(0)).unwrap();
+    (0..2).for_each(|id| net.does(node(id), Operation::HoldHistory { epoch, through, revision: 0 }));
+    recover(&mut net, &[0, 1]);
+    assert!(!net.member(4).safe_to_switch_off);
+}
+
+#[test]
+fn a_member_that_is_being_removed_is_sure_of_no_stake() {
+    let mut net = Net::new(&[30, 30, 30, 10]);
+    let weigh = |net: &Net| net.ledger.committed().weigh_to_come(|id| id != MemberId(0));
+    (0..net.ledger.committed().governance().rules.absences_to_remove)
+        .for_each(|_| net.hand_over_without(&[3]));
+    assert_eq!(weigh(&net), (70, 30));
+    assert_eq!(net.enact(Motion::Remove { member: MemberId(3) }), Outcome::Done);
+    assert_eq!(weigh(&net), (60, 30));
+}
