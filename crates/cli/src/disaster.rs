@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_client::now;
+use epochal_client::{Client, Network, now};
 use epochal_disaster::{
     Approval, Loss, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
 };
@@ -12,13 +12,19 @@ use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
 use epochal_protocol::{Checkpoint, Hash, Position, codec};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::output::{Output, date};
+use crate::profile::NetworkArgs;
+use crate::session::{block_on, load_trust};
 use crate::{files, keygen};
 
 /// Each file is one of these, and then the encoding of its value.
 const REPORT_MAGIC: &[u8] = b"epochal report 1\n";
 const PLAN_MAGIC: &[u8] = b"epochal plan 1\n";
+const PLAN_DIGEST_HELP: &str =
+    "The digest that your own check printed or, if your node is lost, that banks you trust have given you";
+const NO_TRUST_FILE: &str = "No trust file was found, so see for yourself that no later epoch has begun than the one that this plan closes.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,17 +65,25 @@ pub enum Command {
         survivor: SurvivorArgs,
     },
     /// Approve a plan, offline. Do so only once your own validator has reported or is lost, and for one plan only
+    ///
+    /// It refuses a plan that knows nothing of a close that your trust file holds, or that an endpoint can prove.
+    #[command(
+        mut_arg("digest", |arg| arg.required(true).help(PLAN_DIGEST_HELP)),
+        mut_arg("timeout", |arg| arg.default_value("2s"))
+    )]
     Sign {
         plan: PathBuf,
-        /// The digest that your own check printed or, if your node is lost, that banks you trust have given you
-        #[arg(long)]
-        digest: Hash,
         /// The operator's secret key: a file, or a pkcs11: URI
         #[arg(long)]
         key: Location,
         /// Where to write the approval
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// Sign although the plan knows nothing of this later checkpoint, because the members that it seated sign too
+        #[arg(long, value_name = "DIGEST")]
+        give_up: Option<Hash>,
+        #[command(flatten)]
+        network: NetworkArgs,
     },
     /// Check a plan and its approvals, write the rest of the log, and trust the recovery checkpoint
     Adopt {
@@ -117,8 +131,14 @@ impl Command {
                     output,
                 )
             }
-            Self::Sign { plan, digest, key, out } => {
-                let checkpoint = read_plan(&plan, digest)?.checkpoint;
+            Self::Sign { plan, key, out, give_up, mut network } => {
+                let digest = network.digest.take().expect("it is required");
+                let plan = read_plan(&plan, digest)?;
+                match block_on(latest_known(&network))? {
+                    Some(known) => check_is_not_overlooked(&plan, &known, give_up)?,
+                    None => output.remark(NO_TRUST_FILE),
+                }
+                let checkpoint = plan.checkpoint;
                 let key = keygen::open(&key)?;
                 let sign = |network, domain, message: &[u8]| key.sign(network, domain, message);
                 files::Json::APPROVAL.write(&out, &Approval::sign(&checkpoint, key.public(), sign)?)?;
@@ -190,6 +210,41 @@ fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs) -> Result<()> 
         home.trust(&approved.anchor())?;
         Ok(approved.write(store)?)
     })
+}
+
+/// The latest checkpoint that the operator's trust file holds, or that an endpoint proves from there. It writes nothing.
+async fn latest_known(network: &NetworkArgs) -> Result<Option<Checkpoint>> {
+    let profile = network.profile()?;
+    // The profile may already name the plan's digest, which the trust file does not list yet.
+    let saved = load_trust(&profile, None)?;
+    let (endpoints, options) = (profile.endpoints.clone(), profile.options()?);
+    let trust = match (saved, profile.digest) {
+        (Some(saved), _) => saved,
+        (None, Some(digest)) if !endpoints.is_empty() => {
+            match timeout(network.timeout, Network::find_checkpoint(digest, &endpoints, &options)).await {
+                Ok(Ok(found)) => found,
+                _ => return Ok(None),
+            }
+        }
+        _ => return Ok(None),
+    };
+    if endpoints.is_empty() {
+        return Ok(Some(trust.latest().clone()));
+    }
+    let client = Client::new(Network::new(trust), endpoints, options);
+    // After a true disaster nobody answers.
+    let _ = client.refresh(network.timeout).await;
+    Ok(Some(client.network().light_client().latest().clone()))
+}
+
+fn check_is_not_overlooked(plan: &Plan, known: &Checkpoint, given_up: Option<Hash>) -> Result<()> {
+    ensure!(
+        !plan.overlooks(known) || given_up == Some(known.digest()),
+        "the plan knows nothing of this checkpoint, whose committee may be going on with the log:\n{}\n\
+         Have its members report. If none can, and they sign this plan too, give --give-up with that digest",
+        describe(known)
+    );
+    Ok(())
 }
 
 fn read_plan(path: &Path, digest: Hash) -> Result<Plan> {

@@ -240,7 +240,7 @@ pub fn saved_light_client(profile: &Profile) -> Result<Option<LightClient>> {
     load_trust(profile, profile.digest)
 }
 
-fn load_trust(profile: &Profile, digest: Option<Hash>) -> Result<Option<LightClient>> {
+pub fn load_trust(profile: &Profile, digest: Option<Hash>) -> Result<Option<LightClient>> {
     let load = |path| match digest {
         Some(digest) => trust_file::load_with(digest, path),
         None => trust_file::load(path),

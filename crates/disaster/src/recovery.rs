@@ -31,6 +31,17 @@ pub struct Plan {
     pub reports: Vec<SignedReport>,
 }
 
+impl Plan {
+    /// Whether this checkpoint ends the epoch that the plan closes, or a later one, and no report knows of it. The committee
+    /// that it seated is then not asked to approve, and may be going on with the log.
+    pub fn overlooks(&self, known: &Checkpoint) -> bool {
+        let reported = self.reports.iter().map(|signed| &signed.report.checkpoint.checkpoint);
+        known.network == self.checkpoint.network
+            && known.epoch() >= self.checkpoint.epoch()
+            && reported.chain([&self.checkpoint]).all(|checkpoint| checkpoint != known)
+    }
+}
+
 /// A stopped node that has stood down.
 pub struct Survivor<'a> {
     /// Its store.

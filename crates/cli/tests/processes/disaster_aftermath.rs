@@ -143,3 +143,36 @@ fn a_report_that_is_repeated_after_the_plan_was_adopted_does_not_erase_the_new_s
     cluster.succeeds(&format!("{report} --recover-again"));
     cluster.fails(&adopt, 1, "no longer has the voting key");
 }
+
+/// Bank 3 goes down before bank 4 is even admitted. The founders leave and erase their homes, and bank 4 goes on alone.
+#[test]
+fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_plan_that_overlooks_them() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    cluster.kill(3);
+    fs::copy(cluster.path().join("epochal.trust"), cluster.path().join("stale.trust")).unwrap();
+    crate::membership::admit(&cluster, 4, 1000);
+    cluster.join(4, 0);
+    cluster.await_role(4, Role::Observing);
+    (0..4).for_each(|founder| assert_eq!(cluster.as_operator(founder, "validator leave"), "done"));
+    cluster.close_epoch();
+    assert_eq!(cluster.committee(), [(4, 1000)]);
+    let seated = cluster.json("trust show")["digest"].take();
+    (0..3).for_each(|founder| cluster.kill(founder));
+
+    cluster.succeeds("disaster report --home node-3 --erase-voting-keys --out report");
+    let digest = cluster.json("disaster plan report --home node-3 --out plan --accept-loss")["digest"].take();
+    let [digest, seated] = [&digest, &seated].map(|it| it.as_str().unwrap());
+    let sign = format!("disaster sign plan --digest {digest} --key operator-0.key --out ok");
+    let by_endpoint = format!("--endpoint {} --timeout 60s", cluster.endpoint(4));
+    for options in [
+        String::new(),
+        format!("--give-up {digest}"),
+        format!("--trust-file stale.trust {by_endpoint}"),
+        format!("--trust-file missing.trust {by_endpoint}"),
+    ] {
+        cluster.fails(&format!("{sign} {options}"), 1, seated);
+    }
+    assert!(!cluster.path().join("ok").exists());
+    cluster.succeeds(&format!("{sign} --give-up {seated}"));
+}
