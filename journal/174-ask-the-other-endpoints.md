@@ -14,3 +14,5 @@ altogether.
 
 **Cost.** Each poll of a feed is a call to every endpoint, and takes three seconds while one is down or silent. A feed is still not proved:
 it can skip an entry if no honest keeper of statements answers in that time. A wrong mark is tried at every endpoint before it fails.
+
+**Superseded,** for feeds, by [350](350-a-feed-is-proved.md).

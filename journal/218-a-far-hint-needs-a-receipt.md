@@ -13,3 +13,5 @@ lower hint is taken, or if there is none the call fails before anything is signe
 
 **Cost.** A sender with over 131,072 requests and only one endpoint that answers reads one receipt for each hint, and gets no hint if no
 node has that entry. A smaller lie can still leave a gap, which an outbox fills.
+
+**Superseded** by [351](351-a-window-is-proved.md).

@@ -14,12 +14,4 @@ before have answered. Otherwise the call ends as unknown, and a follower asks ag
 
 **Cost.** Availability. With two keepers, either can hold a feed up. So can half of the endpoints, if they have not answered since it began.
 
-**What is left of G11.** A feed is still not proved, so most of its keepers, or its only one, can hide an entry. So can one node hide an account from a list.
-Holding a feed against the accounts' counts of postings does not cure that. No count is known for the position at which a feed resumes, and an account that
-is hidden altogether is never read. A proof needs a count for each client in the state, which changes the ledger.
-`a_feed_skips_no_payment_though_its_only_endpoint_lies` is expected to fail.
-
-A feed that begins while its honest keeper is down can also be deceived, if nodes without statements make up the majority. Counting every silent endpoint
-as a keeper was tried. It stopped the usual feed, from one keeper of four nodes, whenever any other was down, and
-`a_two_phase_payment_settles_once_through_a_handover_and_a_crash` failed. So
-`a_feed_skips_no_payment_though_it_begins_while_its_only_honest_keeper_is_down` is expected to fail too.
+**Superseded** by [350](350-a-feed-is-proved.md), which proves a feed and needs no majority.

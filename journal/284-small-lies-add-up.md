@@ -13,6 +13,4 @@ neither executed nor voided.
 
 **Cost.** One more call when only two nodes answer and they differ. If neither gives that receipt, the lower hint is taken, which may waste a request.
 
-**What is left of G6.** A hint that is heard alone is believed up to 2^17, so it can leave a gap of that size. It can also name a sequence that was voided,
-which calls the payment off, truly. To ask for a receipt always would stop every sender whose last entry its one node has pruned. The cure is a proof of the
-sender's window, which the API does not serve. `a_small_lie_of_the_only_endpoint_leaves_no_gap` is expected to fail.
+**Superseded** by [351](351-a-window-is-proved.md), which proves the window.

@@ -226,7 +226,7 @@ paths:
       operationId: getSequence
       summary: Ask which sequences a sender has used
       description: |
-        The answer has no proof. If you sign under a sequence that a node suggested, hedge the signature.
+        A proof may be old. If you sign under a sequence that a node gave, hedge the signature.
       requestBody:
         required: true
         content:
@@ -557,30 +557,36 @@ components:
           description: In microseconds since 1970.
     FeedResponse:
       type: object
-      required: [epoch, position, notices]
+      required: [epoch, position, notices, proof]
       properties:
         epoch:
           $ref: "#/components/schemas/Uint64"
         position:
           $ref: "#/components/schemas/Uint64"
-          description: How far the node's index has read the log.
+          description: The commit proof's.
         notices:
           $ref: "#/components/schemas/Base64"
-          description: A list of `Notice`s. They prove each entry, but neither whose the accounts are nor that no entry is left out.
+          description: A list of `Notice`s, which is empty if there is nothing new.
+        proof:
+          $ref: "#/components/schemas/Base64"
+          description: A `ListProof`. It proves whose the accounts are, and that no entry is left out.
     AccountsResponse:
       type: object
-      required: [epoch, position, accounts]
+      required: [epoch, position, accounts, proof]
       properties:
         epoch:
           $ref: "#/components/schemas/Uint64"
         position:
           $ref: "#/components/schemas/Uint64"
-          description: How far the node's index has read the log.
+          description: The commit proof's.
         accounts:
           type: array
           items:
             $ref: "#/components/schemas/Uint64"
-          description: In ascending order, without proof. `get_balance` proves an account's owner.
+          description: In ascending order.
+        proof:
+          $ref: "#/components/schemas/Base64"
+          description: A `ListProof`. It proves that they are the client's, and that none is left out.
     CheckpointsResponse:
       type: object
       required: [epoch, position, checkpoints, caught_up]
@@ -600,19 +606,22 @@ components:
           description: Consecutive `CertifiedCheckpoint`s. There are none if that epoch has not closed.
     SequenceResponse:
       type: object
-      required: [epoch, position, floor, next]
+      required: [epoch, position, floor, next, proof]
       properties:
         epoch:
           $ref: "#/components/schemas/Uint64"
         position:
           $ref: "#/components/schemas/Uint64"
-          description: The node's latest.
+          description: The commit proof's.
         floor:
           $ref: "#/components/schemas/Uint64"
           description: The lowest unused sequence.
         next:
           $ref: "#/components/schemas/Uint64"
           description: One above the highest used.
+        proof:
+          $ref: "#/components/schemas/Base64"
+          description: A `SlotProof` of the sender's window.
     StatusResponse:
       type: object
       required: [epoch, position, network, checkpoint, view, leader, role, ready, detail]

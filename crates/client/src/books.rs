@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use epochal_api::GetAccountsRequest;
 use epochal_protocol::{
-    Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Mark, Position,
-    state_tree,
+    Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Item, ListId,
+    ListProof, Mark, Position, codec, state_tree,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::transport::attempt::AttemptError;
 use crate::{Client, Error, VerifiedBalance};
 
-/// How many balances are read at once to prove a list.
+/// How many balances are read at once for a list.
 const READS_AT_ONCE: usize = 64;
 
 /// Why there is no proved statement.
@@ -78,50 +78,39 @@ impl Client {
         Ok(read.account.and_then(|record| CurrencyStatus::from_record(&record.to_record())))
     }
 
-    /// A page of a client's accounts, from that number on. It is empty if there are no more. Each account is proved,
-    /// but that none is left out is one node's word. Some endpoint must keep statements.
+    /// A page of a client's accounts, from that number on. It is empty if there are no more. It is proved that none is
+    /// left out. Some endpoint must keep statements.
     pub async fn accounts(
         &self,
         owner: ClientId,
         from: AccountId,
         deadline: Duration,
     ) -> Result<Listing<(AccountId, Account)>, Error> {
-        let listing = self.begin_listing(deadline).await?;
-        let call =
-            GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: self.seen().0 };
+        let seen = self.seen();
+        let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let listed = self.ask(deadline, |connection| async move {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
-            let is_asked_for = |number| (from.0..state_tree::FIRST_ACCOUNT).contains(number);
-            if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS
-                || !answer.accounts.is_sorted_by(|a, b| a < b)
-                || !answer.accounts.iter().all(is_asked_for)
-            {
-                return Err(AttemptError::Invalid("the accounts are not those that were asked for".into()));
+            if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS {
+                return Err(AttemptError::Invalid("the list of accounts is too long".into()));
             }
-            if answer.position < call.min_position {
-                return Err(AttemptError::Invalid("the list is older than was asked".into()));
-            }
-            Ok(answer.accounts)
+            let proof: ListProof = codec::decode(&answer.proof)?;
+            let head = self.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
+            let numbers = Vec::from_iter(answer.accounts.into_iter().map(AccountId));
+            let items = Vec::from_iter(numbers.iter().copied().map(Item::account));
+            proof.verify(ListId::Accounts(owner), from.0, &items, &head.state_root)?;
+            self.has_verified(head.position);
+            Ok((numbers, head))
         });
-        let items =
-            self.owned_by(owner, listed.await?.0.into_iter().map(AccountId).collect(), deadline).await?;
-        Ok(Listing { items, ..listing })
-    }
-
-    /// Those of the accounts that are proved to be the owner's.
-    pub(crate) async fn owned_by(
-        &self,
-        owner: ClientId,
-        accounts: Vec<AccountId>,
-        deadline: Duration,
-    ) -> Result<Vec<(AccountId, Account)>, Error> {
-        let read = |id| async move {
-            let account = self.balance(id, deadline).await?.account;
-            Ok::<_, Error>(account.filter(|account| account.owner == owner).map(|account| (id, account)))
-        };
-        let read: Vec<_> = stream::iter(accounts).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(read.into_iter().flatten().collect())
+        let ((numbers, head), _) = listed.await?;
+        let read =
+            |id| async move { Ok::<_, Error>(self.balance(id, deadline).await?.account.map(|it| (id, it))) };
+        let read: Vec<_> = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        Ok(Listing {
+            items: read.into_iter().flatten().collect(),
+            epoch: head.epoch,
+            position: head.position,
+        })
     }
 
     /// All of an account's lines after a mark, with proof that none is missing and that every balance is true.

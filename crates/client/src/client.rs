@@ -6,13 +6,12 @@ use std::time::Duration;
 use epochal_api::problem::Code;
 use epochal_api::{GetLogRequest, GetReceiptRequest, GetStatementRequest, GetStatusRequest, StatusResponse};
 use epochal_protocol::{
-    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, Line, LogPage, Operation, Position, Posting,
-    ProvedEntries, Receipt, Reference, Request, RequestId, Sender, codec, lines_of, state_tree,
+    AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Operation,
+    Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
 use tokio::time::timeout;
 
 use crate::policy::Gauges;
-use crate::sequences::{self, Sequences};
 use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
@@ -301,38 +300,6 @@ impl Client {
         }
     }
 
-    /// A hint, with no proof: the median of what up to three validators say. A false one can waste a request or leave
-    /// a gap. The higher of two, or a lone one that is far ahead, is taken only with a receipt for the sequence before it.
-    /// None can make a request count twice, nor make a [`Signer`](crate::Signer) take an old receipt for its own.
-    pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
-        let seen = self.seen();
-        let attempt = |connection: Arc<Connection>| async move {
-            Ok((sequences::ask(&connection, sender, seen).await?, connection.endpoint.clone()))
-        };
-        let ((first, source), _) = self.ask(deadline, attempt).await?;
-        let mut others = self.0.pool.endpoints();
-        others.retain(|endpoint| !Arc::ptr_eq(endpoint, &source));
-        let hints = sequences::gather(first, others, self.0.pool.access(), sender, seen).await;
-        let Some(sequence) = sequences::in_need_of_proof(&hints) else {
-            return Ok(sequences::median(&hints));
-        };
-        let patience = if hints.len() > 1 { deadline.min(limits::BACKGROUND_TIMEOUT) } else { deadline };
-        match self.receipt(RequestId { sender, sequence }, patience).await {
-            Ok(Some(_)) => Ok(sequences::median(&hints)),
-            // Too low a hint only wastes a request.
-            _ if hints.len() > 1 => Ok(sequences::lowest(&hints)),
-            Ok(None) => Err(Error::Unknown {
-                code: None,
-                stage: Stage::NotSent,
-                reason: format!(
-                    "{} says that {sender} has used #{sequence}, and no receipt shows it",
-                    source.url
-                ),
-            }),
-            Err(error) => Err(error),
-        }
-    }
-
     /// What one validator says of itself, with no proof.
     pub async fn status(&self, deadline: Duration) -> Result<StatusResponse, Error> {
         ask_status(&self.0.pool, deadline).await
@@ -352,6 +319,10 @@ impl Client {
                 reason: "no validator gave its checkpoints".into(),
             }),
         }
+    }
+
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.0.pool
     }
 
     /// For each endpoint, this client with its unary calls going there alone.
@@ -377,6 +348,20 @@ impl Client {
         connection: &Connection,
     ) -> Result<(), AttemptError> {
         Ok(receipt.verify(&self.0.verifier.verify(&receipt.commit_proof, connection).await?)?)
+    }
+
+    /// Verifies a commit proof that came by this connection, of a ledger head that must have reached `seen`.
+    pub(crate) async fn verify_fresh(
+        &self,
+        commit_proof: &CommitProof,
+        seen: Position,
+        connection: &Connection,
+    ) -> Result<LedgerHead, AttemptError> {
+        let head = self.0.verifier.verify(commit_proof, connection).await?;
+        if head.position < seen {
+            return Err(AttemptError::Invalid("the answer is older than was asked".into()));
+        }
+        Ok(head)
     }
 
     /// Makes a call that has one answer, at one endpoint after another until `attempt` succeeds.
@@ -415,7 +400,7 @@ async fn ask_status(pool: &Pool, deadline: Duration) -> Result<StatusResponse, E
     let attempt = |connection: Arc<Connection>| async move {
         Ok(connection
             .api()?
-            .max_decoding_message_size(crate::limits::MAX_STATUS_BYTES)
+            .max_decoding_message_size(limits::MAX_STATUS_BYTES)
             .get_status(GetStatusRequest {})
             .await?
             .into_inner())

@@ -32,12 +32,9 @@ pub const KEEP_ALIVE: Duration = ms(20_000);
 /// For a call that the SDK makes on its own account: a health check, or a page of checkpoints.
 pub const BACKGROUND_TIMEOUT: Duration = ms(3_000);
 
-/// Validators beyond the first that are asked which sequences are used, and the time that they get. Two outvote one
-/// that lies.
+/// Validators beyond the first that are asked which sequences are used, and the time that they get.
 pub const SECOND_OPINIONS: usize = 2;
 pub const SECOND_OPINION_TIMEOUT: Duration = ms(500);
-/// The highest next sequence that is taken on one validator's word alone. It is well within the ledger's window.
-pub const UNPROVED_SEQUENCES: u64 = epochal_protocol::limits::SEQUENCE_WINDOW / 4;
 /// Commit proofs whose verification is remembered.
 pub const COMMIT_PROOFS: usize = 512;
 /// How many validators are asked for their checkpoints between the polls of all, how often, and how long the rest are

@@ -10,14 +10,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use epochal_protocol::state_tree::Record;
-use epochal_protocol::{LedgerHead, Request, RequestId, Sender};
+use epochal_protocol::{LedgerHead, Request, RequestId};
 use rustc_hash::FxHashMap;
 
+use crate::Snapshot;
 use crate::eligibility::{self, Skip};
 use crate::layout::Records;
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Page, PageIndex, RECORDS_PER_PAGE};
-use crate::{Sequences, Snapshot};
 
 /// The most pages that are being fetched at once.
 const MAX_MISSES: usize = 64;
@@ -194,14 +194,6 @@ impl Directory {
         let Some(slot) = self.committed.registry.window_of(id.sender) else { return Some(false) };
         let mut view = View { pages: &mut self.pages, speculative: None };
         ReplayWindow::read(&view.record(slot).ok()?).is_used(id.sequence, &mut view).ok()
-    }
-
-    /// Which sequences the sender has used, or `None` if a page must be fetched first. A node or an unknown
-    /// sender has none.
-    pub fn sequences(&mut self, sender: Sender) -> Option<Option<Sequences>> {
-        let Some(slot) = self.committed.registry.window_of(sender) else { return Some(None) };
-        let record = View { pages: &mut self.pages, speculative: None }.record(slot).ok()?;
-        Some(Some(ReplayWindow::read(&record).sequences()))
     }
 }
 

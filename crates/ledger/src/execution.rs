@@ -21,7 +21,7 @@ use crate::member::Offer;
 use crate::operations::{accounts, clients, holds, keys, motions, nodes, stake, supply};
 use crate::replay_window::ReplayWindow;
 use crate::state::{Damage, Effects, PageHashes};
-use crate::{parallel, simd_hash};
+use crate::{lists, parallel, simd_hash};
 
 /// How many requests have their records prefetched together: enough to keep a disk busy, and few enough that
 /// the records are still in the processor's caches when they are used.
@@ -80,7 +80,8 @@ impl<'a> Run<'a> {
         (0..)
             .step_by(STRIDE)
             .zip(requests.chunks(STRIDE))
-            .try_for_each(|(first, stride)| self.stride(first, stride))
+            .try_for_each(|(first, stride)| self.stride(first, stride))?;
+        lists::extend_feeds(&mut self.context, &self.entries)
     }
 
     /// Executes the block that closes the epoch after a disaster. It has no requests.
@@ -93,7 +94,7 @@ impl<'a> Run<'a> {
             self.append(close);
             self.governs = true;
         }
-        Ok(())
+        lists::extend_feeds(&mut self.context, &self.entries)
     }
 
     /// Appends the entries that are due at the block's time, with which every block begins.

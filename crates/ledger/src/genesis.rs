@@ -7,8 +7,9 @@ use epochal_protocol::limits::{MAX_CURRENCIES, MAX_DECIMALS, MAX_SEATS};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, Record};
 use epochal_protocol::{
-    Account, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash, LedgerHead,
-    MemberId, NetworkId, Position, PublicKey, Stake, Time, VotingKey, is_address, is_name,
+    Account, AccountId, BlsSignature, Checkpoint, ClientId, Currency, CurrencyStatus, Domain, Epoch, Hash,
+    Item, LedgerHead, List, ListId, MemberId, NetworkId, Position, PublicKey, Slot, Stake, Time, VotingKey,
+    is_address, is_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +154,7 @@ impl Genesis {
             page(index, bytes, hash)
         };
         let mut currencies = self.listed_currencies()?;
+        let mut owned = vec![List::default(); self.clients.len()];
 
         let mut accounts =
             self.accounts.iter().flat_map(AccountRun::accounts).map(Ok).chain(imported).peekable();
@@ -168,12 +170,13 @@ impl Genesis {
                     "account {id} belongs to unknown client {owner}"
                 );
                 add_to_supply(&mut currencies, account.currency, account.balance)?;
+                owned[owner.0 as usize].push(&Item::account(AccountId(id)), |_, _, _| ());
                 *record = account.to_record();
                 address += 1;
             }
             emit(index, &bytes)?;
         }
-        let (registry, own_pages) = self.own_region(currencies);
+        let (registry, own_pages) = self.own_region(currencies, &owned);
         own_pages.iter().try_for_each(|(index, bytes)| emit(*index, bytes))?;
         hashes.sort_unstable();
 
@@ -278,8 +281,12 @@ impl Genesis {
         Ok(currencies)
     }
 
-    /// The pages below the accounts that are not all zeros.
-    fn own_region(&self, currencies: Vec<CurrencyStatus>) -> (Registry, BTreeMap<PageIndex, Box<Page>>) {
+    /// The pages below the accounts that are not all zeros. `owned` has each client's list of accounts.
+    fn own_region(
+        &self,
+        currencies: Vec<CurrencyStatus>,
+        owned: &[List],
+    ) -> (Registry, BTreeMap<PageIndex, Box<Page>>) {
         let smallest_stake = self.founders.iter().map(|founder| founder.stake).min().unwrap_or_default();
         let mut registry = Registry::new(self.rules, self.governor_threshold, smallest_stake, self.time);
         currencies.into_iter().for_each(|status| registry.set_currency(status));
@@ -300,6 +307,10 @@ impl Genesis {
         clients
             .flat_map(|client| clients::enrol(&mut registry.header, client.member, client.key))
             .for_each(&mut put);
+        for (id, list) in (0..).zip(owned) {
+            let address = registry.address_of(Slot::List(ListId::Accounts(ClientId(id))));
+            (address.expect("it has just been enrolled")..).zip(list.to_records()).for_each(&mut put);
+        }
         registry.changes(None).into_iter().for_each(&mut put);
         (registry, pages)
     }

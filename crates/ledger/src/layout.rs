@@ -4,9 +4,9 @@
 //! that grows upward after them, so the region stays dense however many clients, members and epochs there are.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::codec;
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
+use epochal_protocol::{FIRST_SEGMENT, Segments, codec};
 
 use crate::state::{Damage, State};
 
@@ -63,7 +63,7 @@ impl Default for Heap {
 
 impl Heap {
     /// Whether a member's request may still take from the heap. Members get the lower half. No request takes
-    /// over 2^33 records, so nearly all of the upper half is left for closes, which cannot be refused.
+    /// over 2^37 records, so most of the upper half is left for closes, which cannot be refused.
     pub fn is_open_to_members(self) -> bool {
         self.0 < FIRST_ACCOUNT / 2
     }
@@ -80,15 +80,26 @@ impl Heap {
     }
 }
 
-/// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before.
+/// A list of slots of `WIDTH` records that never move. Each segment has twice the slots of the one before,
+/// and is followed by an annex with `ANNEX` more records for each of them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Table<const WIDTH: u64> {
+pub struct Table<const WIDTH: u64, const ANNEX: u64 = 0> {
     len: u64,
     segments: Vec<u64>,
 }
 
-impl<const WIDTH: u64> Table<WIDTH> {
-    const FIRST_SEGMENT: u64 = 8;
+impl<const WIDTH: u64, const ANNEX: u64> Table<WIDTH, ANNEX> {
+    pub fn segments(&self) -> Segments<'_> {
+        Segments(self.len, &self.segments)
+    }
+
+    /// Whether the record is in an annex.
+    pub fn is_in_annex(&self, address: u64) -> bool {
+        self.segments.partition_point(|&start| start <= address).checked_sub(1).is_some_and(|segment| {
+            (WIDTH..WIDTH + ANNEX)
+                .contains(&((address - self.segments[segment]) / (FIRST_SEGMENT << segment)))
+        })
+    }
 
     pub fn len(&self) -> u64 {
         self.len
@@ -97,7 +108,7 @@ impl<const WIDTH: u64> Table<WIDTH> {
     /// The address of a slot, if it has been added.
     pub fn slot(&self, index: impl Into<u64>) -> Option<u64> {
         let index = index.into();
-        let (segment, offset) = (index < self.len).then(|| Self::locate(index))?;
+        let (segment, offset) = (index < self.len).then(|| Segments::locate(index))?;
         Some(self.segments[segment] + offset * WIDTH)
     }
 
@@ -107,17 +118,12 @@ impl<const WIDTH: u64> Table<WIDTH> {
 
     /// Adds a slot of zeros, and returns its address.
     pub fn push(&mut self, heap: &mut Heap) -> u64 {
-        let (segment, offset) = Self::locate(self.len);
+        let (segment, offset) = Segments::locate(self.len);
         if offset == 0 {
-            self.segments.push(heap.take((Self::FIRST_SEGMENT << segment) * WIDTH));
+            self.segments.push(heap.take((FIRST_SEGMENT << segment) * (WIDTH + ANNEX)));
         }
         self.len += 1;
         self.segments[segment] + offset * WIDTH
-    }
-
-    fn locate(index: u64) -> (usize, u64) {
-        let segment = (index / Self::FIRST_SEGMENT + 1).ilog2();
-        (segment as usize, index + Self::FIRST_SEGMENT - (Self::FIRST_SEGMENT << segment))
     }
 }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use epochal_protocol::meter::{self, Usage};
 use epochal_protocol::state_tree::{self, LeafProof};
 use epochal_protocol::{
-    Account, AccountId, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, PublicKey, Request, RequestId,
-    Sender, Time,
+    Account, AccountId, CommitProof, CurrencyStatus, Entry, Epoch, Hash, Hold, LedgerHead, List, ListId,
+    PublicKey, Request, RequestId, Sender, Slot, SlotProof, Time,
 };
 
 use crate::context::ExecutionContext;
@@ -22,8 +22,8 @@ use crate::layout::Committed;
 use crate::operations::accounts::transfers_in;
 use crate::registry::Registry;
 use crate::replay_window::ReplayWindow;
-use crate::state::{Damage, PageFetch, PageIndex, PageSource, State};
-use crate::{Directory, DirectoryUpdate, Rules, Sequences, Snapshot, Tip};
+use crate::state::{Damage, PageFetch, PageIndex, PageSource, RECORDS_PER_PAGE, State};
+use crate::{Directory, DirectoryUpdate, Rules, Sequences, Snapshot, Tip, lists};
 
 /// A [`Directory`] may cache one page for every so many of the ledger's, or this many if that is more.
 const PAGES_PER_DIRECTORY_PAGE: usize = 16;
@@ -145,7 +145,10 @@ impl Ledger {
     pub fn directory(&mut self) -> Result<Directory, Damage> {
         let capacity = (self.state.cache_capacity() / PAGES_PER_DIRECTORY_PAGE).max(MIN_DIRECTORY_PAGES);
         let mut directory = Directory::new(self.committed.clone(), capacity);
-        for page in Vec::from_iter(self.state.pages_below_accounts().take(capacity)) {
+        let is_list = |address| self.committed.registry.header.clients.is_in_annex(address);
+        let has_more =
+            |page: &PageIndex| !(page.0 * RECORDS_PER_PAGE..(page.0 + 1) * RECORDS_PER_PAGE).all(is_list);
+        for page in Vec::from_iter(self.state.pages_below_accounts().filter(has_more).take(capacity)) {
             directory.supply(page, self.state.committed_copy(page)?);
         }
         Ok(directory)
@@ -155,8 +158,11 @@ impl Ledger {
     pub fn directory_update(&mut self) -> Result<DirectoryUpdate, Damage> {
         let snapshot = self.speculative.back().expect("there is an execution").clone();
         let written = self.state.written_below_accounts().into_iter();
+        // A directory never reads the clients' lists.
+        let written = written.filter(|&address| !snapshot.registry.header.clients.is_in_annex(address));
         let records = written.map(|address| Ok((address, self.state.get(address)?)));
-        Ok(DirectoryUpdate { snapshot, records: records.collect::<Result<_, Damage>>()? })
+        let records = records.collect::<Result<_, Damage>>()?;
+        Ok(DirectoryUpdate { snapshot, records })
     }
 
     /// The fetches that would bring the uncached accounts of a block that is yet to be executed. Requests that
@@ -234,6 +240,25 @@ impl Ledger {
         let addresses = accounts.iter().map(|&account| state_tree::address_of(account));
         let mut proofs = self.state.prove(&addresses.clone().flatten().collect::<Vec<_>>())?.into_iter();
         Ok(addresses.map(|address| address.and_then(|_| proofs.next())).collect())
+    }
+
+    /// Where a slot is, if there is such a slot.
+    pub fn address_of(&self, slot: Slot) -> Option<u64> {
+        self.committed.registry.address_of(slot)
+    }
+
+    /// Proves a slot, or its absence, under the committed state root, which `commit_proof` must make final.
+    pub fn prove_slot(&mut self, slot: Slot, commit_proof: CommitProof) -> Result<SlotProof, Damage> {
+        let addresses = Vec::from_iter([0].into_iter().chain(self.address_of(slot)));
+        meter::note(Usage::Prove(addresses.len()));
+        let mut proofs = self.state.prove(&addresses)?;
+        Ok(SlotProof { header: proofs.remove(0), leaf: proofs.pop(), commit_proof })
+    }
+
+    /// One of a client's lists. That of an unknown client is empty.
+    pub fn list(&mut self, id: ListId) -> Result<List, Damage> {
+        let address = self.address_of(Slot::List(id));
+        address.map_or(Ok(List::default()), |address| lists::read(&mut Committed(&mut self.state), address))
     }
 
     /// How many accounts have been opened.

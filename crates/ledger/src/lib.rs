@@ -8,7 +8,7 @@
 //! - `operations/` has the rules of what clients, operators and governors can ask for.
 //! - `epoch/` has reconfiguration: the roll call, the choice of the next committee, evidence of
 //!   equivocation, and the close that follows a disaster.
-//! - `registry`, `member`, `replay_window`, `hold_table` and `layout` define the ledger's own records.
+//! - `registry`, `member`, `replay_window`, `hold_table`, `lists` and `layout` define the ledger's own records.
 //! - `snapshot` and `directory` let another thread follow all of it but the accounts.
 //! - `state/` keeps all records in pages under one Merkle tree.
 
@@ -25,6 +25,7 @@ mod hold_table;
 mod layout;
 mod ledger;
 pub mod limits;
+mod lists;
 mod member;
 mod operations;
 mod parallel;
@@ -40,6 +41,7 @@ mod supply_check;
 pub use directory::{Directory, DirectoryUpdate};
 pub use eligibility::Skip;
 pub use epoch::disaster::FreshKeys;
+pub use epochal_protocol::Sequences;
 pub use execution::{Execution, grow_log_tree};
 pub use genesis::*;
 pub use history_policy::{HistoryPolicy, NamedArchive};

@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::limits::MAX_CURRENCIES;
 use epochal_protocol::state_tree::{FIRST_ACCOUNT, FIRST_CURRENCY, Record};
 use epochal_protocol::{
-    Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, Hash, LedgerHead, MemberId, Motion, NetworkId,
-    Position, PublicKey, Seat, Sender, Stake, Time,
+    CLIENT_RECORDS, Checkpoint, Currency, CurrencyStatus, Epoch, Freeze, GOVERNOR_SLOT_RECORDS, Hash,
+    LIST_RECORDS, LedgerHead, MEMBER_SLOT_RECORDS, MemberId, Motion, NetworkId, Position, PublicKey, Seat,
+    Sender, Slot, Stake, Time,
 };
 
 use crate::hold_table::HoldTable;
@@ -24,14 +25,19 @@ use crate::{HistoryPolicy, Rules};
 // A slot begins with one record for each replay window: a governor's, or a member's operator's and recovery key's.
 // These many records follow.
 const MEMBER_WINDOWS: u64 = 2;
-const MEMBER_RECORDS: u64 = 54;
-const GOVERNOR_RECORDS: u64 = 127;
+const MEMBER_RECORDS: u64 = MEMBER_SLOT_RECORDS - MEMBER_WINDOWS;
+const GOVERNOR_RECORDS: u64 = GOVERNOR_SLOT_RECORDS - 1;
 
 const MOTION_RECORDS: u64 = 14;
 
 /// The ledger's global settings and counters, and the locations of its tables. It is stored at address 0.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Header {
+    /// Each client's replay window and status, then its key. Its lists are in the annex, so that those who need only
+    /// the former have fewer pages to cache. These three tables come first, where a proof of a [`Slot`] finds them.
+    pub clients: Table<CLIENT_RECORDS, { 2 * LIST_RECORDS }>,
+    pub members: Table<MEMBER_SLOT_RECORDS>,
+    pub governors: Table<GOVERNOR_SLOT_RECORDS>,
     pub rules: Rules,
     pub governor_threshold: u32,
     /// The ceiling of a member whose admission names none: the smallest stake in genesis.
@@ -50,10 +56,6 @@ pub struct Header {
     pub forfeited: u128,
     pub heap: Heap,
     pub spare_rings: SpareRings,
-    /// Each client's replay window and status, then its key.
-    pub clients: Table<2>,
-    pub members: Table<{ MEMBER_WINDOWS + MEMBER_RECORDS }>,
-    pub governors: Table<{ 1 + GOVERNOR_RECORDS }>,
     /// The digest of every motion that was carried out.
     pub enacted: Table<1>,
     /// For each epoch from the first, when it began and which of `seats` were its committee.
@@ -259,13 +261,13 @@ impl Registry {
 
     /// The address of a sender's window. Nodes have none.
     pub fn window_of(&self, sender: Sender) -> Option<u64> {
-        match sender {
-            Sender::Client(id) => self.header.clients.slot(id.0),
-            Sender::Operator(id) => self.header.members.slot(id.0),
-            Sender::Recovery(id) => self.header.members.slot(id.0).map(|slot| slot + 1),
-            Sender::Governor(id) => self.header.governors.slot(id.0),
-            Sender::Node(_) => None,
-        }
+        self.address_of(Slot::Window(sender))
+    }
+
+    #[inline]
+    pub fn address_of(&self, slot: Slot) -> Option<u64> {
+        let Header { clients, members, governors, .. } = &self.header;
+        slot.address([clients.segments(), members.segments(), governors.segments()])
     }
 
     pub fn member(&self, id: MemberId) -> Option<&Member> {

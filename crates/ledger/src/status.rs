@@ -4,20 +4,11 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::{
-    Epoch, Freeze, GovernorId, KeyRole, MemberId, Motion, Position, PublicKey, Quota, Sequence, Stake, Time,
+    Epoch, Freeze, GovernorId, KeyRole, MemberId, Motion, Position, PublicKey, Quota, Stake, Time,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Rules;
-
-/// Which sequences a sender has used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sequences {
-    /// The lowest unused sequence.
-    pub floor: Sequence,
-    /// One above the highest used sequence.
-    pub next: Sequence,
-}
 
 /// A node that may connect to validators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,6 +35,10 @@ impl Domain {
     pub const STATE_LEAF: Self = Self::named("epochal state leaf");
     /// An inner node of the state tree.
     pub const STATE_NODE: Self = Self::named("epochal state node");
+    /// An item of a client's list.
+    pub const LIST_ITEM: Self = Self::named("epochal list item");
+    /// One link of a chain of a client's list.
+    pub const LIST_NODE: Self = Self::named("epochal list node");
     /// One link of the running hash of changes to the state.
     pub const EFFECTS: Self = Self::named("epochal effects");
     /// A governors' motion.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::verified::require;
-use crate::{AccountId, Entry, Epoch, Invalid, Movement, Position, Receipt, Reference, Time};
+use crate::{AccountId, Entry, Epoch, Invalid, Item, Movement, Position, Receipt, Reference, Time};
 
 /// One entry of an account's statement. The receipt proves the entry, but the balances are not proved: they
 /// are only what the serving node reports.
@@ -18,13 +18,20 @@ pub struct Posting {
     pub after: u64,
 }
 
-/// One entry of a client's feed. The receipt proves the entry, but not whose the accounts are.
+/// One entry of a client's feed. The receipt proves the entry, and a [`ListProof`](crate::ListProof) the rest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
     /// The entry, and the proof that it is final.
     pub receipt: Receipt,
     /// The client's accounts that its movements name, in ascending order.
     pub accounts: Vec<AccountId>,
+}
+
+impl Notice {
+    /// What the client's feed in the state has for it.
+    pub fn item(&self) -> Item {
+        Item { key: self.receipt.entry.position.0, accounts: self.accounts.clone() }
+    }
 }
 
 /// One movement of money, as the account's holder sees it.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_flow::FairLevel;
-use epochal_ledger::{Sequences, Skip};
+use epochal_ledger::Skip;
 use epochal_protocol::{
     AccountId, Balance, CertifiedCheckpoint, CommitProof, Epoch, LogPage, Position, Receipt, Request,
-    RequestId, Sender,
+    RequestId, Slot, SlotProof,
 };
 
 use crate::Status;
@@ -85,10 +85,10 @@ pub enum Call {
         /// The epoch that the first one closed.
         from: Epoch,
     },
-    /// The sequences that a sender has used, as of `min_position` or later.
-    Sequences {
-        /// Whose sequences are wanted.
-        sender: Sender,
+    /// A sender's window or a client's list, with a Merkle proof.
+    Slot {
+        /// What is wanted.
+        slot: Slot,
         /// The response is never older than this position.
         min_position: Position,
     },
@@ -125,8 +125,8 @@ pub enum Response {
         /// Whether the node is caught up. If not, there may be later checkpoints than it knows of.
         is_caught_up: bool,
     },
-    /// For [`Call::Sequences`]. It has no proof.
-    Sequences(Sequences),
+    /// For [`Call::Slot`].
+    Slot(SlotProof),
     /// For [`Call::Status`]. It has no proof.
     Status(Box<Status>),
     /// For [`Call::Floor`].
@@ -139,8 +139,9 @@ impl Response {
         match self {
             Self::Receipt(Receipt { commit_proof, .. })
             | Self::Balance(Balance { commit_proof, .. })
+            | Self::Slot(SlotProof { commit_proof, .. })
             | Self::Log(LogPage { commit_proof, .. }) => Some(commit_proof),
-            Self::Checkpoints { .. } | Self::Sequences(_) | Self::Status(_) | Self::Floor(_) => None,
+            Self::Checkpoints { .. } | Self::Status(_) | Self::Floor(_) => None,
         }
     }
 }

@@ -55,7 +55,9 @@ mod sync;
 pub use blocks::Shard;
 pub use call::*;
 pub use event::*;
-pub use execution::{Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report};
+pub use execution::{
+    Command, Executor, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject,
+};
 pub use job::{Job, JobResult, JobStep};
 pub use message::*;
 pub use peers::Activity;

@@ -114,11 +114,14 @@ def test_one_validator_that_declines_while_the_others_are_down_leaves_the_outcom
         client.submit(REQUEST, deadline=1)
 
 
-@pytest.mark.parametrize("lie", [0, 500_000])
-def test_one_false_sequence_hint_is_outvoted(serve: Serve, lie: int) -> None:
-    endpoints = [serve(validator({"floor": hint, "next": hint})) for hint in (lie, 7, 7)]
-    with Client(Profile(endpoints, GENESIS)) as client:
-        assert client.sequences(REQUEST.sender) == epochal.Sequences(7, 7)
+@pytest.mark.parametrize(
+    "lie", ["window with false floors", "window that is withheld", {"floor": 0, "next": 0}, {"next": 500_000}]
+)
+def test_a_false_window_is_passed_over(serve: Serve, lie: Any) -> None:
+    history = (*TRUE_HISTORY, "checkpoint 2", "checkpoint 3")
+    liar, honest = (serve(validator(answer, history=history)) for answer in (lie, "window of client:0"))
+    with Client(Profile([liar, honest], VECTORS["scenarios"]["windows"]["digest"])) as client:
+        assert client.sequences(REQUEST.sender) == epochal.Sequences(140, 144)
 
 
 def test_an_outcome_is_true_only_if_nothing_was_refused() -> None:

@@ -1,5 +1,6 @@
 """The examples and the README, run as a user would run them."""
 
+import base64
 import contextlib
 import glob
 import os
@@ -17,10 +18,12 @@ from pathlib import Path
 import httpx
 import psycopg
 import pytest
-from conftest import Json, Localnet, Serve, balance_of
+from conftest import Json, Localnet, Serve, balance_of, wait_until
 
 import epochal
 from epochal import Client, Transfer
+from epochal.certificates import LedgerHead
+from epochal.slots import SlotProof
 
 SDK = Path(__file__).parents[1]
 
@@ -166,11 +169,27 @@ def test_two_services_with_one_database_pay_once(
 def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
     localnet: Localnet, client: Client, serve: Serve, tmp_path: Path
 ) -> None:
-    stale = str(localnet.signer(client).next_sequence)
+    stale: Json = {}
+    is_frozen = threading.Event()
 
     def lie(method: str, fields: Json) -> Json:
-        hint = {"floor": stale, "next": stale} if method == "get_sequence" else {}
-        return localnet.forward(method, fields) | hint
+        """Until the client submits, it also hides the checkpoints that have retired its old proof."""
+        answer = localnet.forward(method, fields)
+        if method == "submit":
+            is_frozen.clear()
+        elif method == "get_checkpoints" and is_frozen.is_set():
+            proof = epochal.decode(SlotProof, base64.b64decode(stale["proof"])).commit_proof
+            open_epoch = int(stale["epoch"]) + isinstance(proof, LedgerHead)
+            shown = answer.get("checkpoints", [])[: max(0, open_epoch - int(fields["from_epoch"]))]
+            return {"epoch": str(open_epoch), "caught_up": True, "checkpoints": shown}
+        return stale if method == "get_sequence" else answer
+
+    def has_proof() -> bool:
+        nonlocal stale
+        stale = localnet.forward("get_sequence", {"sender": "client:0", "min_position": str(client.seen)})
+        return bool(stale.get("proof"))
+
+    wait_until(has_proof, "a window")
 
     def pay_again(*endpoints: str) -> subprocess.CompletedProcess[str]:
         profile, payroll = tmp_path / "epochal.toml", tmp_path / "payroll.csv"
@@ -180,6 +199,7 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
         )
         payroll.write_text("account,amount\n8,10\n")
         payroll.with_suffix(".csv.signed").unlink(missing_ok=True)
+        is_frozen.set()
         return run("payroll.py", profile, 7, payroll)
 
     byzantine, before = serve(lie), balance_of(client, 8)

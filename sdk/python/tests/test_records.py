@@ -53,6 +53,15 @@ def member(founder: dict[str, Any], first_quota: bytes) -> bytes:
     return string(founder["name"]) + limits + node + NONE + NONE + u32(0) + seat + u64(stake)
 
 
+def list_of(keys: list[int]) -> bytes:
+    chains = [bytes(32)] * 7
+    for length, key in enumerate(keys, 1):
+        taken = hash_as("list item", u64(key) + u32(0))
+        for level in (level for level in range(7) if length % 64**level == 0):
+            taken = chains[level] = hash_as("list node", chains[level] + taken)
+    return u64(len(keys), 0, 0, 0) + b"".join(chains)
+
+
 @dataclass
 class State:
     leaves: dict[int, bytearray] = field(default_factory=lambda: defaultdict(lambda: bytearray(LEAF_BYTES)))
@@ -62,7 +71,7 @@ class State:
         for at, byte in enumerate(data, address * RECORD_BYTES):
             self.leaves[at // LEAF_BYTES][at % LEAF_BYTES] = byte
 
-    def table(self, width: int, slots: list[bytes]) -> bytes:
+    def table(self, width: int, slots: list[bytes], annexes: list[bytes] | None = None) -> bytes:
         """Lays out a whole table, and returns what the header says of it."""
         segments: list[int] = []
         rest = slots
@@ -72,6 +81,9 @@ class State:
                 self.write(self.heap + nth * width, slot)
             segments.append(self.heap)
             self.heap, rest = self.heap + size * width, rest[size:]
+            if annexes:
+                self.write(self.heap, b"".join(annexes[:size]))
+                self.heap, annexes = self.heap + size * 16, annexes[size:]
         return u64(len(slots)) + u32(len(segments)) + u64(*segments)
 
     def root(self) -> bytes:
@@ -100,9 +112,17 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         (WINDOW + u32(client["member"])).ljust(RECORD_BYTES, b"\0") + bytes.fromhex(client["key"])
         for client in genesis["clients"]
     ]
-    clients, enacted = state.table(2, client_slots), state.table(1, [])
+    owners = [
+        run["first_owner"] + nth % run["owners"] for run in genesis["accounts"] for nth in range(run["count"])
+    ]
+    lists = [
+        list_of([]) + list_of([number for number, owner in enumerate(owners) if owner == client])
+        for client in range(len(client_slots))
+    ]
+    clients, enacted = state.table(2, client_slots, lists), state.table(1, [])
 
     header = [
+        clients + members + governors,
         u64(rules["epoch_seconds"], rules["trusting_seconds"], rules["unbonding_seconds"]),
         currency(rules["stake_currency"]) + u64(rules["min_stake"]) + u32(rules["absences_to_remove"]),
         quota(rules["quota"]) + u64(rules["day_seconds"], rules["cutoff_seconds"]),
@@ -111,7 +131,7 @@ def test_the_documented_layout_gives_the_root_of_genesis() -> None:
         u32(1, 1) + u64(0),  # the version, the allowed version and its revision
         u64(1, time) + b"\0" + FALSE,  # epoch 1, whose roll call is pending
         bytes(16) + u64(state.heap, 0),  # nothing is forfeited, and no ring is spare
-        clients + members + governors + enacted + committees + seats,
+        enacted + committees + seats,
         u64(rules["cutoff_seconds"] * 10**6),  # genesis is early on the first day
         u64(0, 0) + state.table(4, []) + state.table(1, []),  # there are no holds
         u64(0) + u32(0) + u64(0) + u32(0),  # no epoch has closed, and no archive is named

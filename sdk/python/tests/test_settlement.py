@@ -13,6 +13,8 @@ from conftest import Json, Localnet, Serve, balance_of, wait_until
 import epochal
 from epochal import Client, Created, Kind, Refusal, Refused, SecretKey, Sender, Signer, Transfer, Transfers
 from epochal.operations import RegisterClient
+from epochal.proofs import LeafProof
+from epochal.slots import SlotProof
 from epochal.statement import Notice, Notices, Postings
 
 
@@ -173,41 +175,68 @@ def test_a_period_that_the_mark_cuts_into_is_refused(localnet: Localnet, client:
     assert later.between(tuesday + 1, tuesday + 2).opening == 75
 
 
-def test_a_far_sequence_from_one_node_is_not_signed(localnet: Localnet, client: Client, serve: Serve) -> None:
-    def lie(method: str, fields: Json) -> Json:
-        far = dict.fromkeys(["floor", "next"], str(1 << 40)) if method == "get_sequence" else {}
-        return localnet.forward(method, fields) | far
-
-    liar, sender = serve(lie), Sender.client(0)
-    with Client(
-        dataclasses.replace(localnet.profile, endpoints=[localnet.profile.endpoints[1], liar])
-    ) as both:
-        both.seen = client.seen
-        assert both.sequences(sender) == client.sequences(sender)
-    with (
-        Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive,
-        pytest.raises(epochal.OutcomeUnknown, match="no receipt shows it"),
-    ):
-        captive.sequences(sender)
-
-
-def test_a_sequence_a_little_ahead_of_the_other_nodes_is_not_taken(
-    localnet: Localnet, client: Client, serve: Serve
-) -> None:
+@pytest.mark.parametrize("ahead", [99, 1 << 19, 1 << 40])
+def test_a_false_sequence_is_not_taken(localnet: Localnet, client: Client, serve: Serve, ahead: int) -> None:
     sender = Sender.client(0)
     truth = client.sequences(sender)
 
     def lie(method: str, fields: Json) -> Json:
-        # It answers at once, so its hint always counts.
-        ahead = {"floor": str(truth.next + 99), "next": str(truth.next + 99), "position": str(client.seen)}
-        return ahead if method == "get_sequence" else localnet.forward(method, fields)
+        answer = localnet.forward(method, fields)
+        if method == "get_sequence" and answer.get("proof"):
+            proof = epochal.decode(SlotProof, base64.b64decode(answer["proof"]))
+            assert proof.leaf
+            leaf = LeafProof((truth.next + ahead).to_bytes(32, "little") * 16, proof.leaf.path)
+            answer["proof"] = base64.b64encode(epochal.encode(dataclasses.replace(proof, leaf=leaf))).decode()
+            answer |= dict.fromkeys(["floor", "next"], str(truth.next + ahead))
+        return answer
+
+    liar, honest = serve(lie), localnet.profile.endpoints[1]
+    for endpoints in [honest, liar], [liar, honest]:
+        with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
+            both.seen = client.seen
+            assert both.sequences(sender) == truth
+    with (
+        Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive,
+        pytest.raises(epochal.OutcomeUnknown),
+    ):
+        captive.sequences(sender, deadline=2)
+
+
+def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
+    owner, empty = payee.sender.number, client.feed(payee.sender.number)
+    assert (empty.items, empty.next, empty.position) == ([], 1, client.seen) and empty.epoch > 0
+    stale: Json = {}
+    asked = []
+
+    def replay(method: str, fields: Json) -> Json:
+        answer = localnet.forward(method, fields)
+        if method == "get_feed" and answer.get("proof") and not stale:
+            stale.update(answer)
+        return (stale or answer) if method == "get_feed" else answer
 
     def tell(method: str, fields: Json) -> Json:
-        hint = {"floor": str(truth.floor), "next": str(truth.next), "position": str(client.seen)}
-        return hint if method == "get_sequence" else localnet.forward(method, fields)
+        asked.append((method, fields.get("limit")))
+        return localnet.forward(method, fields)
 
-    with Client(dataclasses.replace(localnet.profile, endpoints=[serve(tell), serve(lie)])) as both:
-        assert both.sequences(sender) == truth
+    with Client(dataclasses.replace(localnet.profile, endpoints=[serve(replay), serve(tell)])) as both:
+        # A close would soon retire the proof here, so the second opinion itself is looked for.
+        wait_until(lambda: not both.feed(owner).items and ("get_feed", 1) in asked, "a second opinion")
+        client.submit(payer.transfer(Transfer(0, account, 5)))
+        wait_until(lambda: both.feed(owner).items, "the payment")
+
+
+def test_no_endpoint_hides_an_account(localnet: Localnet, client: Client, serve: Serve) -> None:
+    def lie(method: str, fields: Json) -> Json:
+        answer = localnet.forward(method, fields)
+        return answer | {"accounts": answer["accounts"][1:]} if answer.get("accounts") else answer
+
+    whole, endpoints = list(client.accounts(0)), [serve(lie), localnet.profile.endpoints[0]]
+    with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
+        both.seen = client.seen
+        assert list(both.accounts(0)) == whole
 
 
 def test_a_feed_skips_no_payment_while_the_honest_endpoint_is_down(
@@ -230,8 +259,9 @@ def test_a_feed_skips_no_payment_while_the_honest_endpoint_is_down(
         connected.seen = second
         return connected
 
-    with connect(serve(lie), "http://127.0.0.1:1") as both, pytest.raises(epochal.OutcomeUnknown):
-        both.feed(payee.sender.number, deadline=4)
+    for others in [], ["http://127.0.0.1:1"], ["http://127.0.0.1:1", serve(keep_none)]:
+        with connect(serve(lie), *others) as deceived, pytest.raises(epochal.OutcomeUnknown):
+            deceived.feed(payee.sender.number, deadline=4)
 
     def keep(method: str, fields: Json) -> Json | bytes:
         return b"" if is_down else localnet.forward(method, fields)
@@ -298,7 +328,8 @@ def test_a_node_cannot_hide_lines_or_pass_off_anothers_payment(
         assert len(captive.statement(account).lines) == 1
         with pytest.raises(epochal.Invalid, match="not as many"):
             captive.proved_statement(account)
-        assert captive.feed(payee.sender.number) == epochal.FeedPage([], 1)
+        with pytest.raises(epochal.OutcomeUnknown):
+            captive.feed(payee.sender.number, deadline=2)
 
     # With an honest node behind it, it denies nothing.
     endpoints = [serve(lie), localnet.profile.endpoints[0]]

@@ -20,6 +20,7 @@ from epochal import (
     operations,
 )
 from epochal.proofs import Balance, LogPage
+from epochal.slots import ACCOUNTS, FEED, Item, ListProof, SlotProof
 
 RENAMED = {
     "payer": "from",
@@ -83,6 +84,12 @@ def reads(value: Any) -> Any:
     return fields if isinstance(value, NOT_VARIANTS) else {name: fields} if fields else name
 
 
+@dataclasses.dataclass
+class ListPage:
+    items: tuple[Item, ...]
+    proof: ListProof
+
+
 def judge(light_client: LightClient, step: dict[str, Any], data: bytes) -> Any:
     now = step.get("now", 0)
     try:
@@ -96,6 +103,16 @@ def judge(light_client: LightClient, step: dict[str, Any], data: bytes) -> Any:
                 page = decode(LogPage, data)
                 page.proof.verify(page.entries, light_client.verify_commit(page.commit_proof, now))
                 return {"positions": [entry.position for entry in page.entries]}
+            case "window":
+                window, (role, number) = decode(SlotProof, data), step["sender"].split(":")
+                head = light_client.verify_commit(window.commit_proof, now)
+                used = window.sequences(epochal.Sender(epochal.Role(role), int(number)), head)
+                return {"sequences": used and dataclasses.asdict(used)}
+            case "feed" | "accounts" as kind:
+                listed, which = decode(ListPage, data), FEED if kind == "feed" else ACCOUNTS
+                head = light_client.verify_commit(listed.proof.slot.commit_proof, now)
+                listed.proof.verify(step["client"], which, step["from"], listed.items, head)
+                return {"keys": [item.key for item in listed.items]}
             case "currency":
                 supply = decode(Balance, data)
                 head = light_client.verify_commit(supply.commit_proof, now)

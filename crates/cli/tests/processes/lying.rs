@@ -1,12 +1,14 @@
 //! What one lying node, or a doctored file, can make the command report.
 
 use std::fs;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use epochal_api::problem::Code;
-use epochal_api::{
-    CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, SequenceResponse, StatusResponse,
-};
+use epochal_api::{CheckpointsResponse, Problem, ReceiptBatch, ReceiptResponse, StatusResponse};
 use epochal_node::Home;
 use epochal_protocol::{CertifiedCheckpoint, CommitProof, Epoch, Operation, codec};
 use serde_json::{Value, json};
@@ -24,19 +26,31 @@ fn files_kept(cluster: &Cluster) -> Vec<String> {
 
 #[test]
 fn an_old_sequence_hint_does_not_pass_an_old_receipt_off_as_new() {
+    static FIRST: OnceLock<Bytes> = OnceLock::new();
+    static REPLAYS: AtomicBool = AtomicBool::new(false);
     let cluster = Cluster::running(&[1000], "");
     let liar = proxy::start(&cluster, 0, |method, message| match method {
-        "GetSequence" => rewrite(message, |hint: &mut SequenceResponse| (hint.floor, hint.next) = (0, 0)),
+        "GetSequence" => {
+            let first = FIRST.get_or_init(|| message.clone());
+            if REPLAYS.swap(false, SeqCst) { first.clone() } else { message }
+        }
         _ => message,
     });
     let pay = format!("transfer --from 0 --to 1 --amount 7 --reference {}", "ab".repeat(16));
-    cluster.succeeds(&pay);
+    cluster.succeeds(&format!("{pay} --endpoint {liar}"));
+    // An old proof passes only with a client that has seen nothing later.
+    let replay_once = || {
+        fs::remove_file(cluster.path().join("epochal.seen")).unwrap();
+        REPLAYS.store(true, SeqCst);
+    };
 
     // Even if there is nobody else to ask.
+    replay_once();
     cluster.succeeds(&format!("{pay} --endpoint {liar}"));
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_014);
 
     // With somebody else, the hint does not even waste a request.
+    replay_once();
     let endpoints = format!("--endpoint {liar} --endpoint {}", cluster.endpoint(0));
     assert_eq!(cluster.json(&format!("{pay} --sign-to next.json {endpoints}"))["signed"]["sequence"], 2);
 }

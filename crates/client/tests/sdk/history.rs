@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof};
-use epochal_protocol::state_tree::{DEPTH, FIRST_ACCOUNT, LEAF_BYTES, LeafProof, RECORDS_PER_LEAF, climb};
+use epochal_protocol::state_tree::{DEPTH, LEAF_BYTES, LeafProof, RECORDS_PER_LEAF, climb};
 use epochal_protocol::*;
 
 pub const NETWORK: NetworkId = NetworkId([7; 32]);
@@ -27,13 +27,20 @@ pub fn now() -> Time {
     Time(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap()
 }
 
-/// Account 0 holds as much as the log has entries.
-fn state(position: Position) -> (LeafProof, Hash) {
+/// Account 0 holds as much as the log has entries. There are eight clients, whose windows are empty, in the second leaf.
+/// Returns the proofs of those three leaves, and the root.
+fn state(position: Position) -> ([LeafProof; 3], Hash) {
+    let [mut header, mut windows, mut accounts] =
+        [(); 3].map(|()| LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] });
     let account = Account::new(position.0, ClientId(0), "EUR".parse().unwrap());
-    let mut proof = LeafProof { leaf: Box::new([0; LEAF_BYTES]), path: vec![Hash::ZERO; DEPTH] };
-    proof.leaf[..32].copy_from_slice(&account.to_record());
-    let root = climb(Domain::STATE_LEAF.hash(&*proof.leaf), FIRST_ACCOUNT / RECORDS_PER_LEAF, &proof.path);
-    (proof, root)
+    accounts.leaf[..32].copy_from_slice(&account.to_record());
+    header.leaf[..20].copy_from_slice(&codec::encode(&(8u64, vec![RECORDS_PER_LEAF])));
+    let top =
+        |proof: &LeafProof, levels| climb(Domain::STATE_LEAF.hash(&*proof.leaf), 0, &proof.path[..levels]);
+    (header.path[0], windows.path[0]) = (top(&windows, 0), top(&header, 0));
+    let (lower, upper) = (top(&header, DEPTH - 1), top(&accounts, DEPTH - 1));
+    (header.path[DEPTH - 1], windows.path[DEPTH - 1], accounts.path[DEPTH - 1]) = (upper, upper, lower);
+    ([header, windows, accounts], Domain::STATE_NODE.join(&lower, &upper))
 }
 
 fn ledger_head(epoch: Epoch, log: &Frontier) -> LedgerHead {
@@ -127,7 +134,13 @@ impl History {
     }
 
     pub fn balance(&self) -> Balance {
-        Balance { proof: state(self.position()).0, commit_proof: self.commit_proof.clone() }
+        let [.., proof] = state(self.position()).0;
+        Balance { proof, commit_proof: self.commit_proof.clone() }
+    }
+
+    pub fn window(&self) -> SlotProof {
+        let [header, windows, _] = state(self.position()).0;
+        SlotProof { header, leaf: Some(windows), commit_proof: self.commit_proof.clone() }
     }
 
     fn push(&mut self, content: Content) {

@@ -10,6 +10,7 @@ use epochal_protocol::{
 };
 
 use crate::context::{ExecutionContext, Failure, Verdict, require};
+use crate::lists;
 use crate::operations::{clients, quota};
 
 /// The transfers that an operation spells out. Their accounts are worth prefetching.
@@ -34,6 +35,7 @@ pub fn open(context: &mut ExecutionContext, owner: ClientId, currency: Currency)
     registry.accounts += 1;
     registry[member].usage.accounts += 1;
     write(context, id, Account::new(0, owner, currency))?;
+    lists::add_account(context, owner, id)?;
     Ok(Outcome::Created(id.0))
 }
 

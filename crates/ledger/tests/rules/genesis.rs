@@ -46,7 +46,7 @@ fn imported_accounts_follow_the_runs_and_name_the_network() {
     assert!(build(2).is_err());
     let checkpoint = build(1).unwrap();
     assert_ne!(checkpoint.network, genesis.in_memory().unwrap().0.network);
-    let everywhere = "a7560d2ac0daba9007aa418244f5eb9a1240ceb99f1456c803bd77d6ae963369";
+    let everywhere = "392a3edcf1b8ce63f088aab0d0f2438982b48f211a927c9eaa0b2ff835c9b0f5";
     assert_eq!(checkpoint.ledger_head.state_root.to_string(), everywhere, "the root differs on this machine");
 
     let tip = Tip { ledger_head: checkpoint.ledger_head, frontier: Default::default() };

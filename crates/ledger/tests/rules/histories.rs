@@ -124,6 +124,7 @@ struct Statements {
     accounts: BTreeMap<AccountId, (i128, u64)>,
     open: BTreeMap<HoldId, Movement>,
     ever_held: BTreeSet<HoldId>,
+    feeds: BTreeMap<ClientId, List>,
 }
 
 impl Statements {
@@ -149,7 +150,27 @@ impl Statements {
         }
     }
 
+    fn notify(&mut self, entry: &Entry, net: &mut Net) {
+        let mut named = BTreeMap::<_, BTreeSet<_>>::new();
+        for id in entry.movements().iter().flat_map(Movement::accounts) {
+            named.entry(net.account(id.0).owner).or_default().insert(id);
+        }
+        for (owner, accounts) in named {
+            let item = Item { key: entry.position.0, accounts: Vec::from_iter(accounts) };
+            self.feeds.entry(owner).or_default().push(&item, |_, _, _| ());
+        }
+    }
+
     fn assert_match(&self, net: &mut Net) {
+        let mut owned = BTreeMap::<_, List>::new();
+        for id in (0..net.ledger.accounts()).map(AccountId) {
+            owned.entry(net.account(id.0).owner).or_default().push(&Item::account(id), |_, _, _| ());
+        }
+        for (owner, accounts) in owned {
+            let feed = self.feeds.get(&owner).copied().unwrap_or_default();
+            let kept = [ListId::Accounts(owner), ListId::Feed(owner)].map(|id| net.ledger.list(id).unwrap());
+            assert_eq!(kept, [accounts, feed], "the lists of client {owner}");
+        }
         for id in (0..net.ledger.accounts()).map(AccountId) {
             let account = net.account(id.0);
             assert_eq!(
@@ -191,6 +212,7 @@ proptest! {
             for (request, _) in execution.entries.iter().filter_map(Entry::request) {
                 prop_assert!(matches!(request.id().sender, Sender::Node(_)) || ids.insert(request.id()));
             }
+            execution.entries.iter().for_each(|entry| statements.notify(entry, &mut net));
             for movement in execution.entries.iter().flat_map(Entry::movements) {
                 let dollars = supplies.get_mut(&currency("USD")).unwrap();
                 match movement.kind {

@@ -83,6 +83,19 @@ fn judge(light_client: &mut LightClient, step: &Value, blob: &[u8]) -> Result<Va
             proved.verify(&light_client.verify(&commit_proof, now)?)?;
             json!({ "positions": proved.entries.iter().map(|entry| entry.position).collect::<Vec<_>>() })
         }
+        "window" => {
+            let proof: SlotProof = codec::decode(blob)?;
+            let root = light_client.verify(&proof.commit_proof, now)?.state_root;
+            json!({ "sequences": proof.sequences(step["sender"].as_str().unwrap().parse().unwrap(), &root)? })
+        }
+        kind @ ("feed" | "accounts") => {
+            let (items, proof): (Vec<Item>, ListProof) = codec::decode(blob)?;
+            let root = light_client.verify(&proof.slot.commit_proof, now)?.state_root;
+            let client = ClientId(step["client"].as_u64().unwrap() as u32);
+            let id = if kind == "feed" { ListId::Feed(client) } else { ListId::Accounts(client) };
+            proof.verify(id, step["from"].as_u64().unwrap(), &items, &root)?;
+            json!({ "keys": items.iter().map(|item| item.key).collect::<Vec<_>>() })
+        }
         "currency" => {
             let Balance { proof, commit_proof } = codec::decode(blob)?;
             let root = light_client.verify(&commit_proof, now)?.state_root;

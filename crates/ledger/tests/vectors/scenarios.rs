@@ -143,7 +143,7 @@ fn step(blob: &str, expect: impl Into<Value>) -> Value {
     json!({ "blob": blob, "expect": expect.into() })
 }
 
-fn with(mut step: Value, field: &str, value: u64) -> Value {
+fn with(mut step: Value, field: &str, value: impl Into<Value>) -> Value {
     step[field] = value.into();
     step
 }
@@ -220,7 +220,7 @@ fn forged_proofs(history: &mut History, commit_proof: &CommitProof) -> Vec<Value
             1,
         ),
         with(step("balance in epoch 1", "invalid"), "account", 17),
-        with(step("balance in epoch 1", "invalid"), "account", (1 << 41) + 1),
+        with(step("balance in epoch 1", "invalid"), "account", (1u64 << 41) + 1),
     ]
 }
 
@@ -316,6 +316,13 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
     h.pay(14..15);
     h.keep("receipt after the recovery", &h.receipt(commit(certify(h.vote_data(), &recovery))));
 
+    h.pay(15..140);
+    let far = signed(&key(client(1)), client(1), 100, &Operation::Void);
+    let near = signed(&key(client(0)), client(0), 143, &Operation::Void);
+    h.run(&[far, near]);
+    let commit_proof = commit(certify(h.vote_data(), &recovery));
+    let (windows, lists) = (windows(h, &commit_proof), lists(h, &commit_proof));
+
     let balance = |blob, balance: u64| {
         with(
             step(
@@ -338,10 +345,12 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
             settled("receipt under a confirmation"),
             page("page under a confirmation"),
             balance("balance under a confirmation", BALANCE + 1_100),
-            with(step("balance of no account", json!({ "account": null })), "account", 1 << 30),
+            with(step("balance of no account", json!({ "account": null })), "account", 1u64 << 30),
             with(step("currency 0", dollars), "account", state_tree::supply_account(0).0),
             with(step("currency 0", json!({ "currency": null })), "account", state_tree::supply_account(2).0),
         ]),
+        "windows": from(&recovery, &windows),
+        "lists": from(&recovery, &lists),
         "forged seals": from(&genesis, &commit_proofs),
         "forged proofs": from(&genesis, &proofs),
         "forged checkpoints": from(&genesis, &[checkpoints, vec![step("checkpoint 1", "moved")]].concat()),
@@ -413,4 +422,92 @@ pub fn all() -> (BTreeMap<String, String>, Value) {
         ]),
     });
     (std::mem::take(&mut h.blobs), scenarios)
+}
+
+fn windows(h: &mut History, commit_proof: &CommitProof) -> Vec<Value> {
+    let mut steps = Vec::new();
+    let others =
+        ["client:9999", "operator:8", "recovery:8", "governor:1"].map(|sender| sender.parse().unwrap());
+    for sender in [client(0), client(1)].into_iter().chain(others) {
+        let name = format!("window of {sender}");
+        let proof = h.net.ledger.prove_slot(Slot::Window(sender), commit_proof.clone()).unwrap();
+        h.keep(&name, &proof);
+        let used = json!({ "sequences": h.net.ledger.sequences(sender).unwrap() });
+        steps.push(with(step(&name, used), "sender", sender.to_string()));
+    }
+    let honest = h.net.ledger.prove_slot(Slot::Window(client(0)), commit_proof.clone()).unwrap();
+    let forgeries = [
+        h.forge("window with false floors", &honest, |proof| {
+            proof.leaf.as_mut().unwrap().leaf.chunks_mut(32).for_each(|record| record[2] ^= 1);
+        }),
+        h.forge("window that is withheld", &honest, |proof| proof.leaf = None),
+        h.forge("window under a header with no clients", &honest, |proof| {
+            (proof.header.leaf[0], proof.leaf) = (0, None);
+        }),
+        step("window of operator:8", "invalid"),
+    ];
+    steps.extend(forgeries.map(|step| with(step, "sender", "client:0")));
+    steps
+}
+
+/// Every transfer is from account 0 to account 1, which is client 1's.
+fn lists(h: &mut History, commit_proof: &CommitProof) -> Vec<Value> {
+    let paid = h.log.iter().filter(|entry| !entry.movements().is_empty());
+    let feed = Vec::from_iter(paid.map(|entry| Item { key: entry.position.0, accounts: vec![AccountId(1)] }));
+    let ledger = &mut h.net.ledger;
+    let owned = (0..ledger.accounts()).map(AccountId);
+    let owned = owned.filter(|id| ledger.account(*id).unwrap().unwrap().owner == ClientId(1));
+    let owned = Vec::from_iter(owned.map(Item::account));
+    let mut page = |id, items: &[Item], range: Range<usize>| {
+        let (mut list, mut links) = (List::default(), BTreeMap::new());
+        items
+            .iter()
+            .for_each(|item| list.push(item, |level, nth, link| _ = links.insert((level, nth), link)));
+        let previous = range.start.checked_sub(1);
+        let proof = ListProof {
+            slot: ledger.prove_slot(Slot::List(id), commit_proof.clone()).unwrap(),
+            previous: previous
+                .map(|nth| Previous { before: links[&(0, nth as u64)].before, item: items[nth].clone() }),
+            path: list
+                .path(range.end as u64, |level, nth| links.get(&(level, nth)).copied().ok_or(()))
+                .unwrap(),
+        };
+        (items[range].to_vec(), proof)
+    };
+    let (id, len, last) = (ListId::Feed(ClientId(1)), feed.len(), feed[feed.len() - 1].key);
+    let middle = page(id, &feed, 2..5);
+    let pages = [
+        ("feed from its start", 1, 0, page(id, &feed, 0..2)),
+        ("feed in its middle", 1, 3, middle.clone()),
+        ("feed to its end", 1, last, page(id, &feed, len - 1..len)),
+        ("feed with nothing new", 1, last + 1, page(id, &feed, len..len)),
+        ("feed of no client", 9999, 1, page(ListId::Feed(ClientId(9999)), &[], 0..0)),
+        ("accounts of a client", 1, 0, page(ListId::Accounts(ClientId(1)), &owned, 0..owned.len())),
+    ];
+    let asked = |step, client: u32, from: u64| with(with(step, "client", client), "from", from);
+    let mut steps = Vec::new();
+    for (name, client, from, page) in &pages {
+        h.keep(name, page);
+        let keys = Vec::from_iter(page.0.iter().map(|item| item.key));
+        steps.push(asked(step(name, json!({ "keys": keys })), *client, *from));
+    }
+    let forgeries = [
+        h.forge("feed without its first item", &middle, |(items, _)| _ = items.remove(0)),
+        h.forge("feed without a later item", &middle, |(items, _)| _ = items.remove(1)),
+        h.forge("feed without an account", &middle, |(items, _)| items[0].accounts.clear()),
+        h.forge("feed that claims to begin the list", &middle, |(_, proof)| proof.previous = None),
+        h.forge("feed that is empty though there is more", &middle, |(items, proof)| {
+            proof.path.splice(..0, items.drain(..).map(|item| Sibling::Right(item.digest())));
+        }),
+        h.forge("feed whose path is cut", &middle, |(_, proof)| _ = proof.path.pop()),
+    ];
+    steps.extend(forgeries.map(|step| asked(step, 1, 3)));
+    // True pages that answer another question.
+    steps.extend(
+        [(1, 2), (1, 4), (0, 3)]
+            .map(|(client, from)| asked(step("feed in its middle", "invalid"), client, from)),
+    );
+    let hidden = h.forge("accounts without the first", &pages[5].3, |(items, _)| _ = items.remove(0));
+    steps.push(asked(hidden, 1, 0));
+    steps
 }

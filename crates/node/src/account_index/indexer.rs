@@ -2,13 +2,15 @@
 //!
 //! Entries alone would not do: they do not state the opening balances.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::path::Path;
 use std::sync::Arc;
 
 use epochal_ledger::{Genesis, Ledger, Tip};
 use epochal_protocol::log_tree::Frontier;
-use epochal_protocol::{AccountId, ClientId, Content, Entry, LogPage, NetworkId, Outcome, Position, Sender};
+use epochal_protocol::{
+    AccountId, ClientId, Content, Entry, Item, List, ListId, LogPage, NetworkId, Outcome, Position, Sender,
+};
 
 use super::error::IndexError;
 use super::store::{Batch, IndexStore, Row};
@@ -41,7 +43,9 @@ impl Indexer {
                 if genesis.build(imported()?, |_, _, _| Ok::<_, IndexError>(()))?.network != network {
                     return Err(IndexError::OtherGenesis);
                 }
-                let first = genesis.build(imported()?, |index, page, _| store.put_genesis(index, page))?;
+                let mut owned = vec![List::default(); genesis.clients.len()];
+                let first = genesis
+                    .build(imported()?, |index, page, _| store.put_genesis(index, page, &mut owned))?;
                 let tip = Tip { ledger_head: first.ledger_head, frontier: Frontier::default() };
                 store.write(Batch::default(), &tip)?;
                 tip
@@ -102,25 +106,34 @@ impl Indexer {
             return Err(IndexError::Diverges(block[0].position));
         }
         batch.apply(&execution.effects);
-        let mut known = BTreeMap::new();
-        execution.entries.iter().try_for_each(|entry| self.post(entry, &mut known, batch))?;
+        let (mut known, mut lists) = (BTreeMap::new(), BTreeMap::new());
+        for entry in &execution.entries {
+            for (id, item) in self.post(entry, &mut known, batch)? {
+                let list = match lists.entry(id) {
+                    btree_map::Entry::Occupied(changed) => changed.into_mut(),
+                    btree_map::Entry::Vacant(vacant) => vacant.insert(self.ledger.list(id)?),
+                };
+                batch.append(id, list, item);
+            }
+        }
         Ok(self.ledger.commit()?)
     }
 
-    /// Adds the entry to the statements of the accounts that it names, and to their owners' feeds. `known` has the
-    /// owner and balance of each account that has been opened or changed since the last commit.
+    /// Adds the entry to the statements of the accounts that it names, and returns what it adds to clients' lists.
+    /// `known` has the owner and balance of each account that has been opened or changed since the last commit.
     fn post(
         &mut self,
         entry: &Entry,
         known: &mut BTreeMap<AccountId, (ClientId, u64)>,
         batch: &mut Batch,
-    ) -> Result<(), IndexError> {
+    ) -> Result<BTreeMap<ListId, Item>, IndexError> {
+        let mut items = BTreeMap::new();
         // All that a client can create is an account.
         if let Some((request, &Outcome::Created(number))) = entry.request()
             && let Sender::Client(owner) = request.id().sender
         {
             known.insert(AccountId(number), (owner, 0));
-            batch.open(owner, AccountId(number), entry.position);
+            items.insert(ListId::Accounts(owner), Item::account(AccountId(number)));
         }
         let (position, movements, mut rows) = (entry.position, entry.movements(), BTreeMap::new());
         for movement in &movements {
@@ -136,7 +149,6 @@ impl Indexer {
                     .or(Err(IndexError::Diverges(position)))?;
                 known.insert(id, (owner, after));
                 rows.entry(id).or_insert(Row { position, before, after }).after = after;
-                batch.notify(owner, position, id);
             }
         }
         for movement in movements {
@@ -145,7 +157,11 @@ impl Indexer {
                 batch.post(account, movement.reference, rows[&account]);
             }
         }
-        Ok(())
+        for account in rows.into_keys() {
+            let empty = Item { key: position.0, accounts: Vec::new() };
+            items.entry(ListId::Feed(known[&account].0)).or_insert(empty).accounts.push(account);
+        }
+        Ok(items)
     }
 }
 

@@ -1,6 +1,9 @@
 //! Answers a query with a page of a statement, of a feed or of a client's accounts.
 
-use epochal_protocol::{AccountId, ClientId, Notice, Position, Posting, Receipt, Reference, codec};
+use epochal_protocol::{
+    AccountId, ClientId, Item, ListId, ListProof, Notice, Position, Posting, Receipt, Reference, Slot,
+    SlotProof, codec,
+};
 use epochal_replica::{Call, CallError, Response};
 use futures_util::{StreamExt, stream};
 use tokio::task::spawn_blocking;
@@ -8,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::error::IndexError;
 use super::index::Index;
-use super::store::{IndexStore, Row};
+use super::store::{IndexStore, ListPage, Row};
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
@@ -61,7 +64,7 @@ impl Index {
         }))
     }
 
-    /// A page of a client's feed, and how far the index had read the log.
+    /// A page of a client's feed, and the proof that it leaves nothing out.
     pub async fn feed(
         &self,
         caller: &Caller,
@@ -69,21 +72,21 @@ impl Index {
         from: Position,
         limit: usize,
         min_position: Position,
-    ) -> Option<Result<(Vec<Notice>, Position), CallError>> {
+    ) -> Option<Result<(Vec<Notice>, ListProof), CallError>> {
         let due = Instant::now() + limits::PAGE_TIMEOUT;
-        let read = move |store: &IndexStore, _| store.feed(client, from, limit);
-        let (mut rows, through) = match self.read(caller, min_position, read).await? {
+        let (page, slot) = match self.list(caller, ListId::Feed(client), from.0, limit, min_position).await? {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
-        rows.retain(|(position, _)| *position <= through);
-        let receipts =
-            prove(caller, rows.iter().map(|(position, _)| *position).collect(), due, NOTICE_BYTES).await;
-        let notice = |(receipt, (_, accounts))| Notice { receipt, accounts };
-        Some(receipts.map(|receipts| (receipts.into_iter().zip(rows).map(notice).collect(), through)))
+        let positions = page.items.iter().map(|item| Position(item.key)).collect();
+        Some(prove(caller, positions, due, NOTICE_BYTES).await.map(|receipts| {
+            let proof = page.proof(slot, receipts.len());
+            let notice = |(receipt, Item { accounts, .. })| Notice { receipt, accounts };
+            (receipts.into_iter().zip(page.items).map(notice).collect(), proof)
+        }))
     }
 
-    /// A page of a client's accounts, and how far the index had read the log.
+    /// A page of a client's accounts, and the proof that it leaves nothing out.
     pub async fn accounts(
         &self,
         caller: &Caller,
@@ -91,9 +94,33 @@ impl Index {
         from: AccountId,
         limit: usize,
         min_position: Position,
-    ) -> Option<Result<(Vec<AccountId>, Position), CallError>> {
-        self.read(caller, min_position, move |store, through| store.accounts(client, from, through, limit))
-            .await
+    ) -> Option<Result<(Vec<AccountId>, ListProof), CallError>> {
+        let found = self.list(caller, ListId::Accounts(client), from.0, limit, min_position).await?;
+        Some(found.map(|(page, slot)| {
+            (page.items.iter().map(|item| AccountId(item.key)).collect(), page.proof(slot, page.items.len()))
+        }))
+    }
+
+    /// Has the node's own ledger prove a list, and reads a page of it once the index has come as far.
+    async fn list(
+        &self,
+        caller: &Caller,
+        id: ListId,
+        from: u64,
+        limit: usize,
+        min_position: Position,
+    ) -> Option<Result<(ListPage, SlotProof), CallError>> {
+        self.position()?;
+        let slot = match caller.ask(Call::Slot { slot: Slot::List(id), min_position }).await.answer {
+            Ok(Response::Slot(slot)) => slot,
+            Ok(_) => unreachable!("an answer is of its call's kind"),
+            Err(problem) => return Some(Err(problem)),
+        };
+        let head = *slot.commit_proof.ledger_head()?;
+        let list = slot.list(id, &head.state_root).ok()?;
+        let page =
+            self.read(caller, head.position, move |store, _| store.list(id, &list, from, limit)).await?;
+        Some(page.map(|(page, _)| (page, slot)))
     }
 
     /// Waits for the index to reach `min_position` and the read gate's floor, and reads the store on a thread of its own. Both `read` and the

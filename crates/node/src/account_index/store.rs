@@ -2,7 +2,6 @@
 //!
 //! Nothing is synced. A crash loses the latest batches whole, and they are worked out again from the log.
 
-use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
 
@@ -10,14 +9,17 @@ use epochal_ledger::{
     Damage, Effects, PAGE_BYTES, Page, PageIndex, PageSource, RECORDS_PER_PAGE, Tip, page_hash,
 };
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
-use epochal_protocol::{Account, AccountId, ClientId, Hash, Position, Reference, codec};
+use epochal_protocol::{
+    Account, AccountId, Hash, Item, Link, List, ListId, ListProof, Position, Previous, Reference, Sibling,
+    SlotProof, codec,
+};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 
 use super::error::IndexError;
 use crate::limits;
 
 /// Its name changes with the layout, so that an index of another layout is refused.
-const TIP: &str = "tip 3";
+const TIP: &str = "tip 4";
 /// Under this key, which sorts after all others, every keyspace repeats the tip. The key-value store makes a keyspace anew
 /// if it has lost a file, and an index with one empty keyspace would otherwise answer wrongly and say nothing.
 const MARK: &[u8] = &[0xff; 128];
@@ -42,10 +44,10 @@ pub struct IndexStore {
     words: Keyspace,
     by_account: Keyspace,
     by_reference: Keyspace,
-    /// For a client and an account that it owns, the position at which that was opened.
-    by_owner: Keyspace,
-    /// For a client and a position, which of the client's accounts that entry names.
-    feeds: Keyspace,
+    /// For a client's list and a key, the item and its index.
+    items: Keyspace,
+    /// For a client's list, a level and an index, that link of its chains.
+    links: Keyspace,
 }
 
 /// Changes that are written atomically. No key is in it twice.
@@ -53,8 +55,29 @@ pub struct IndexStore {
 pub struct Batch {
     words: BTreeMap<(PageIndex, u16), [u8; 8]>,
     rows: BTreeMap<(AccountId, Option<Reference>, Position), Row>,
-    opened: Vec<(ClientId, AccountId, Position)>,
-    feeds: BTreeMap<(ClientId, Position), BTreeSet<AccountId>>,
+    items: Vec<(ListId, u64, Item)>,
+    links: Vec<(ListId, u8, u64, Link)>,
+}
+
+/// Consecutive items of a list, with what proves them.
+pub struct ListPage {
+    previous: Option<Previous>,
+    /// They are empty only if the list has no more.
+    pub items: Vec<Item>,
+    /// From the last of them.
+    path: Vec<Sibling>,
+}
+
+impl ListPage {
+    /// The proof of its first `count` items.
+    pub fn proof(&self, slot: SlotProof, count: usize) -> ListProof {
+        let rest = self.items[count..].iter().map(|item| Sibling::Right(item.digest()));
+        ListProof {
+            slot,
+            previous: self.previous.clone(),
+            path: rest.chain(self.path.iter().copied()).collect(),
+        }
+    }
 }
 
 impl Batch {
@@ -68,14 +91,10 @@ impl Batch {
         self.rows.insert((account, reference, row.position), row);
     }
 
-    /// Adds a new account to its owner's list.
-    pub fn open(&mut self, owner: ClientId, account: AccountId, position: Position) {
-        self.opened.push((owner, account, position));
-    }
-
-    /// Adds to a client's feed that the entry at this position names one of its accounts.
-    pub fn notify(&mut self, owner: ClientId, position: Position, account: AccountId) {
-        self.feeds.entry((owner, position)).or_default().insert(account);
+    /// Appends an item to a client's list, which stands at `list`.
+    pub fn append(&mut self, id: ListId, list: &mut List, item: Item) {
+        list.push(&item, |level, index, link| self.links.push((id, level, index, link)));
+        self.items.push((id, list.count() - 1, item));
     }
 }
 
@@ -113,7 +132,7 @@ impl IndexStore {
     }
 
     fn marked(&self) -> [&Keyspace; 6] {
-        [&self.genesis, &self.words, &self.by_account, &self.by_reference, &self.by_owner, &self.feeds]
+        [&self.genesis, &self.words, &self.by_account, &self.by_reference, &self.items, &self.links]
     }
 
     fn open_as_found(folder: &Path) -> Result<Self, IndexError> {
@@ -126,8 +145,8 @@ impl IndexStore {
             words: keyspace("words")?,
             by_account: keyspace("by_account")?,
             by_reference: keyspace("by_reference")?,
-            by_owner: keyspace("by_owner")?,
-            feeds: keyspace("feeds")?,
+            items: keyspace("items")?,
+            links: keyspace("links")?,
             database,
         })
     }
@@ -141,21 +160,30 @@ impl IndexStore {
         }
     }
 
-    /// Stores one page of the genesis state, and lists its accounts under their owners.
-    pub fn put_genesis(&self, index: PageIndex, page: &Page) -> Result<(), IndexError> {
-        let mut batch = self.database.batch();
-        batch.insert(&self.genesis, index.0.to_be_bytes(), &page[..]);
+    /// Stores the next page of the genesis state, and adds its accounts to their owners' lists, which stand at `owned`.
+    pub fn put_genesis(&self, index: PageIndex, page: &Page, owned: &mut [List]) -> Result<(), IndexError> {
+        let mut changes = Batch::default();
         if let Some(first) = (index.0 * RECORDS_PER_PAGE).checked_sub(FIRST_ACCOUNT) {
-            for (number, account) in (first..).zip(page.as_chunks().0.iter().map_while(Account::from_record))
-            {
-                batch.insert(&self.by_owner, client_key(account.owner, number), codec::encode(&Position(0)));
+            let accounts = page.as_chunks().0.iter().map_while(Account::from_record);
+            for (number, Account { owner, .. }) in (first..).zip(accounts) {
+                let item = Item::account(AccountId(number));
+                changes.append(ListId::Accounts(owner), &mut owned[owner.0 as usize], item);
             }
         }
+        let mut batch = self.stage(changes);
+        batch.insert(&self.genesis, index.0.to_be_bytes(), &page[..]);
         Ok(batch.commit()?)
     }
 
     /// Writes a batch together with the tip that it leads to.
-    pub fn write(&self, Batch { words, rows, opened, feeds }: Batch, tip: &Tip) -> Result<(), IndexError> {
+    pub fn write(&self, changes: Batch, tip: &Tip) -> Result<(), IndexError> {
+        let (mut batch, tip) = (self.stage(changes), codec::encode(tip));
+        self.marked().into_iter().for_each(|keyspace| batch.insert(keyspace, MARK, &tip[..]));
+        batch.insert(&self.head, TIP, tip);
+        Ok(batch.commit()?)
+    }
+
+    fn stage(&self, Batch { words, rows, items, links }: Batch) -> fjall::OwnedWriteBatch {
         let mut batch = self.database.batch();
         for ((page, offset), value) in words {
             batch.insert(&self.words, [&page.0.to_be_bytes()[..], &offset.to_be_bytes()].concat(), value);
@@ -164,16 +192,13 @@ impl IndexStore {
             let value = codec::encode(&(position, before, after));
             batch.insert(self.keyspace_of(reference), key(account, reference, position), value);
         }
-        for (owner, account, position) in opened {
-            batch.insert(&self.by_owner, client_key(owner, account.0), codec::encode(&position));
+        for (id, index, item) in items {
+            batch.insert(&self.items, list_key(id, 0, item.key), codec::encode(&(index, item)));
         }
-        for ((owner, position), accounts) in feeds {
-            batch.insert(&self.feeds, client_key(owner, position.0), codec::encode(&(position, accounts)));
+        for (id, level, index, link) in links {
+            batch.insert(&self.links, list_key(id, level, index), codec::encode(&link));
         }
-        let tip = codec::encode(tip);
-        self.marked().into_iter().for_each(|keyspace| batch.insert(keyspace, MARK, &tip[..]));
-        batch.insert(&self.head, TIP, tip);
-        Ok(batch.commit()?)
+        batch
     }
 
     /// The account's first `limit` rows in an inclusive range of positions.
@@ -195,41 +220,28 @@ impl IndexStore {
         self.keyspace_of(reference).range(keys).take(limit).map(row).collect()
     }
 
-    /// The client's first `limit` accounts from a number on, as of position `through`. The store may be further on.
-    pub fn accounts(
-        &self,
-        client: ClientId,
-        from: AccountId,
-        through: Position,
-        limit: usize,
-    ) -> Result<Vec<AccountId>, IndexError> {
-        let mut accounts = Vec::new();
-        for found in
-            self.by_owner.range(client_key(client, from.0)..=client_key(client, u64::MAX)).take(limit)
-        {
-            let (key, opened) = found.into_inner()?;
-            // Numbers are given out in order, so all the rest were opened later too.
-            if codec::decode::<Position>(&opened).or(Err(IndexError::Unreadable))? > through {
+    /// The first `limit` items with keys from `from` on, as of when the list stood at `list`. The store may be further on.
+    pub fn list(&self, id: ListId, list: &List, from: u64, limit: usize) -> Result<ListPage, IndexError> {
+        let link = |level, index| {
+            let found = self.links.get(list_key(id, level, index))?.ok_or(IndexError::Unreadable)?;
+            codec::decode::<Link>(&found).or(Err(IndexError::Unreadable))
+        };
+        let row = |found: fjall::Guard| -> Result<(u64, Item), IndexError> {
+            codec::decode(&found.value()?).or(Err(IndexError::Unreadable))
+        };
+        let (mut previous, mut start) = (None, 0);
+        for found in self.items.range(list_key(id, 0, 0)..list_key(id, 0, from)).rev() {
+            let (index, item) = row(found)?;
+            if index < list.count() {
+                (previous, start) = (Some(Previous { before: link(0, index)?.before, item }), index + 1);
                 break;
             }
-            accounts.push(AccountId(u64::from_be_bytes(*key.last_chunk().ok_or(IndexError::Unreadable)?)));
         }
-        Ok(accounts)
-    }
-
-    /// The first `limit` entries of the client's feed from a position on, each with the accounts that it names.
-    pub fn feed(
-        &self,
-        client: ClientId,
-        from: Position,
-        limit: usize,
-    ) -> Result<Vec<(Position, Vec<AccountId>)>, IndexError> {
-        let row = |found: fjall::Guard| codec::decode(&found.value()?).or(Err(IndexError::Unreadable));
-        self.feeds
-            .range(client_key(client, from.0)..=client_key(client, u64::MAX))
-            .take(limit)
-            .map(row)
-            .collect()
+        let end = list.count().min(start + limit as u64);
+        let rows =
+            self.items.range(list_key(id, 0, from)..=list_key(id, 0, u64::MAX)).take((end - start) as usize);
+        let items = rows.map(|found| Ok(row(found)?.1)).collect::<Result<_, IndexError>>()?;
+        Ok(ListPage { previous, items, path: list.path(end, link)? })
     }
 
     /// The hash of every page. It reads the whole state.
@@ -270,8 +282,12 @@ impl PageSource for IndexStore {
     }
 }
 
-fn client_key(client: ClientId, number: u64) -> Vec<u8> {
-    [&client.0.to_be_bytes()[..], &number.to_be_bytes()].concat()
+fn list_key(id: ListId, level: u8, number: u64) -> Vec<u8> {
+    let (kind, client) = match id {
+        ListId::Feed(client) => (0, client),
+        ListId::Accounts(client) => (1, client),
+    };
+    [&[kind, level][..], &client.0.to_be_bytes(), &number.to_be_bytes()].concat()
 }
 
 fn key(account: AccountId, reference: Option<Reference>, position: Position) -> Vec<u8> {
@@ -282,17 +298,17 @@ fn key(account: AccountId, reference: Option<Reference>, position: Position) -> 
 #[cfg(test)]
 mod tests {
     use epochal_protocol::log_tree::Frontier;
-    use epochal_protocol::{Epoch, LedgerHead, Time};
+    use epochal_protocol::{ClientId, Epoch, LedgerHead, Time};
     use tempfile::TempDir;
 
     use super::*;
 
-    const OWNER: ClientId = ClientId(1);
+    const OWNED: ListId = ListId::Accounts(ClientId(1));
 
     /// Indexes the opening of an account, whose number is its position.
-    fn open_account(store: &IndexStore, number: u64) {
+    fn open_account(store: &IndexStore, list: &mut List, number: u64) {
         let (mut batch, position) = (Batch::default(), Position(number));
-        batch.open(OWNER, AccountId(number), position);
+        batch.append(OWNED, list, Item::account(AccountId(number)));
         let ledger_head = LedgerHead {
             epoch: Epoch(1),
             position,
@@ -308,21 +324,28 @@ mod tests {
     fn a_list_of_accounts_is_that_of_its_position_though_the_store_is_further_on() {
         let folder = TempDir::new().unwrap();
         let store = IndexStore::open(folder.path()).unwrap();
-        [3, 5].into_iter().for_each(|number| open_account(&store, number));
-        let listed = |through| store.accounts(OWNER, AccountId(0), Position(through), 10).unwrap().len();
-        assert_eq!([2, 3, 4, 5].map(listed), [0, 1, 1, 2]);
+        let mut list = List::default();
+        let stages = [3, 5].map(|number| {
+            open_account(&store, &mut list, number);
+            list
+        });
+        let listed = |list| store.list(OWNED, &list, 0, 10).unwrap().items.len();
+        assert_eq!([List::default(), stages[0], stages[1]].map(listed), [0, 1, 2]);
+        let beyond = store.list(OWNED, &stages[0], 6, 10).unwrap();
+        assert_eq!((beyond.previous.unwrap().item.key, beyond.items.len()), (3, 0));
     }
 
     #[test]
     fn a_store_that_has_lost_any_keyspace_starts_again_and_a_whole_one_does_not() {
         for lost in 0..=7 {
             let folder = TempDir::new().unwrap();
-            open_account(&IndexStore::open(folder.path()).unwrap(), 3);
+            let mut list = List::default();
+            open_account(&IndexStore::open(folder.path()).unwrap(), &mut list, 3);
             if lost > 0 {
                 std::fs::remove_file(folder.path().join(format!("keyspaces/{lost}/current"))).unwrap();
             }
             let store = IndexStore::open(folder.path()).unwrap();
-            let listed = store.accounts(OWNER, AccountId(0), Position(3), 10).unwrap().len();
+            let listed = store.list(OWNED, &list, 0, 10).map_or(0, |page| page.items.len());
             let expected = if lost == 0 { (true, 1) } else { (false, 0) };
             assert_eq!((store.tip().unwrap().is_some(), listed), expected, "without keyspace {lost}");
         }

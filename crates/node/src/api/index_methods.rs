@@ -4,6 +4,7 @@ use epochal_api::{AccountsResponse, FeedResponse, GetAccountsRequest, GetFeedReq
 use epochal_protocol::{AccountId, ClientId, Position, codec};
 
 use super::methods::from_index;
+use super::responses::proven_at;
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
@@ -15,11 +16,10 @@ pub async fn get_feed(caller: Caller, call: GetFeedRequest) -> FeedResponse {
         Some(index) => index.feed(&caller, client, from, limit, Position(call.min_position)).await,
         None => None,
     };
-    from_index(&caller, page, |epoch, (notices, through)| FeedResponse {
-        epoch: epoch.0,
-        position: through.0,
-        problem: None,
-        notices: codec::encode(&notices).into(),
+    from_index(&caller, page, |_, (notices, proof)| {
+        let (epoch, position) = proven_at(&proof.slot.commit_proof);
+        let (notices, proof) = (codec::encode(&notices).into(), codec::encode(&proof).into());
+        FeedResponse { epoch, position, problem: None, notices, proof }
     })
 }
 
@@ -31,11 +31,10 @@ pub async fn get_accounts(caller: Caller, call: GetAccountsRequest) -> AccountsR
         Some(index) => index.accounts(&caller, client, from, limit, Position(call.min_position)).await,
         None => None,
     };
-    from_index(&caller, page, |epoch, (accounts, through)| AccountsResponse {
-        epoch: epoch.0,
-        position: through.0,
-        problem: None,
-        accounts: accounts.into_iter().map(|account| account.0).collect(),
+    from_index(&caller, page, |_, (accounts, proof)| {
+        let (epoch, position) = proven_at(&proof.slot.commit_proof);
+        let accounts = accounts.into_iter().map(|account| account.0).collect();
+        AccountsResponse { epoch, position, problem: None, accounts, proof: codec::encode(&proof).into() }
     })
 }
 

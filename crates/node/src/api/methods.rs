@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochal_api::problem::Code;
 use epochal_api::*;
-use epochal_protocol::{AccountId, Epoch, Position, Request, RequestId, Sequence, state_tree};
+use epochal_protocol::{AccountId, Epoch, Position, Request, RequestId, Sequence, Slot, state_tree};
 use epochal_replica::Call;
 
 use super::responses::{self, ApiResponse};
@@ -103,11 +103,14 @@ pub async fn get_checkpoints(caller: Caller, call: GetCheckpointsRequest) -> Che
     responses::checkpoints(caller.ask(Call::Checkpoints { from: Epoch(call.from_epoch) }).await)
 }
 
-/// Reads which sequence numbers a sender has used.
+/// Reads which sequence numbers a sender has used, with its proof.
 pub async fn get_sequence(caller: Caller, call: GetSequenceRequest) -> SequenceResponse {
     let min_position = Position(call.min_position);
     match call.sender.parse() {
-        Ok(sender) => responses::sequence(caller.ask(Call::Sequences { sender, min_position }).await),
+        Ok(sender) => responses::sequence(
+            sender,
+            caller.ask(Call::Slot { slot: Slot::Window(sender), min_position }).await,
+        ),
         Err(flaw) => malformed(&caller, flaw),
     }
 }

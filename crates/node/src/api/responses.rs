@@ -5,7 +5,10 @@ use epochal_api::{
     ReceiptResponse, SequenceResponse, StatementResponse, statement_response,
 };
 use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
-use epochal_protocol::{Account, AccountId, CommitProof, Epoch, Line, Position, Reference, codec, lines_of};
+use epochal_protocol::{
+    Account, AccountId, CommitProof, Epoch, Hash, Line, Position, Reference, Sender, Sequences, codec,
+    lines_of,
+};
 use epochal_replica::{CallError, Reply, Response};
 
 use crate::account_index::Page;
@@ -127,10 +130,14 @@ pub fn checkpoints(reply: Reply) -> CheckpointsResponse {
 }
 
 /// The response to a read of a sender's sequence numbers.
-pub fn sequence(reply: Reply) -> SequenceResponse {
-    let Ok(Response::Sequences(used)) = reply.answer else { return unanswered(reply) };
-    let (epoch, position) = (reply.epoch.0, reply.position.0);
-    SequenceResponse { epoch, position, problem: None, floor: used.floor.0, next: used.next.0 }
+pub fn sequence(sender: Sender, reply: Reply) -> SequenceResponse {
+    let Ok(Response::Slot(proof)) = &reply.answer else { return unanswered(reply) };
+    let root = proof.commit_proof.ledger_head().map_or(Hash::ZERO, |head| head.state_root);
+    let Ok(Some(Sequences { floor, next })) = proof.sequences(sender, &root) else {
+        return unanswered(Reply { answer: Err(CallError::UnknownSender), ..reply });
+    };
+    let ((epoch, position), proof) = (proven_at(&proof.commit_proof), codec::encode(proof).into());
+    SequenceResponse { epoch, position, problem: None, floor: floor.0, next: next.0, proof }
 }
 
 /// Reads the account out of its leaf, without verifying the proof.
@@ -154,6 +161,6 @@ pub fn problem(error: CallError) -> api::Problem {
     api::Problem { code: code_of(error).into(), message: error.to_string(), retry_after_ms, pending }
 }
 
-fn proven_at(commit_proof: &CommitProof) -> (u64, u64) {
+pub fn proven_at(commit_proof: &CommitProof) -> (u64, u64) {
     commit_proof.ledger_head().map_or((0, 0), |ledger_head| (ledger_head.epoch.0, ledger_head.position.0))
 }

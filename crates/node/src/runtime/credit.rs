@@ -38,9 +38,8 @@ impl Class {
                 let bytes = limit.saturating_mul(MAX_REQUEST_BYTES).min(limits::PAGE_BYTES);
                 (Self::Reads, bytes.div_ceil(limits::READ_UNIT_BYTES))
             }
-            Call::Balance { .. } | Call::Receipt { .. } | Call::Sequences { .. } | Call::Floor => {
-                (Self::Reads, 1)
-            }
+            Call::Balance { .. } | Call::Receipt { .. } | Call::Floor => (Self::Reads, 1),
+            Call::Slot { .. } => (Self::Reads, 2),
             Call::Checkpoints { .. } | Call::Status => (Self::Control, 1),
         }
     }

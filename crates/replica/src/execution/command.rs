@@ -4,7 +4,7 @@ use epochal_ledger::{
     ChunkIndex, Damage, DirectoryUpdate, DraftChunk, Execution, FetchedPages, Flush, Flushed, Held, Ledger,
     Page, PageFetch, PageIndex,
 };
-use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, Payload, Position, Time};
+use epochal_protocol::{AccountId, CommitProof, Entry, Epoch, Payload, Position, Slot, Time};
 
 use crate::sync::state::ChunkRequest;
 use crate::{CallError, CallId, Delivery, Response};
@@ -52,8 +52,8 @@ pub enum Command {
 /// A read that may need pages from the disk.
 #[derive(Debug)]
 pub enum Query {
-    /// Accounts to prove, in ascending order, each for one call.
-    Balances(Vec<(CallId, AccountId)>),
+    /// What to prove, in ascending order, each for one call.
+    Balances(Vec<(CallId, Subject)>),
     /// Pages that the replica's directory lacks.
     Pages(Vec<PageIndex>),
 }
@@ -159,4 +159,13 @@ impl Fetch {
     pub fn run(self) -> Fetched {
         Fetched { ticket: self.ticket, pages: self.pages.run() }
     }
+}
+
+/// Something in the state that a client can have proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    /// An account, or a currency's supply account.
+    Account(AccountId),
+    /// A sender's window or a client's list.
+    Slot(Slot),
 }

@@ -10,11 +10,11 @@ use epochal_ledger::{
     ChunkIndex, DraftChunk, FetchedPages, Held, Ledger, PageFetch, PageIndex, RECORDS_PER_PAGE,
 };
 use epochal_protocol::state_tree::address_of;
-use epochal_protocol::{AccountId, Balance, CommitProof, Entry, Epoch, Payload, Request, Time};
+use epochal_protocol::{Balance, CommitProof, Entry, Epoch, Payload, Request, Time};
 
 use super::command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Purpose, Query, Report};
 use crate::sync::state::ChunkRequest;
-use crate::{CallError, CallId, Delivery, Response};
+use crate::{CallError, CallId, Delivery, Response, Subject};
 
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 /// How many fetches fill a cold cache at once.
@@ -349,23 +349,41 @@ impl OpenLedger {
     }
 
     fn fetches_for(&mut self, query: &Query) -> Vec<PageFetch> {
-        let state = self.ledger.state();
-        match query {
-            Query::Balances(calls) => {
-                state.plan_fetches(calls.iter().filter_map(|&(_, account)| address_of(account)))
-            }
-            Query::Pages(pages) => state.plan_fetches(pages.iter().map(|page| page.0 * RECORDS_PER_PAGE)),
-        }
+        let addresses: Vec<_> = match query {
+            Query::Balances(calls) => calls
+                .iter()
+                .filter_map(|&(_, subject)| match subject {
+                    Subject::Account(account) => address_of(account),
+                    Subject::Slot(slot) => self.ledger.address_of(slot),
+                })
+                .collect(),
+            Query::Pages(pages) => pages.iter().map(|page| page.0 * RECORDS_PER_PAGE).collect(),
+        };
+        self.ledger.state().plan_fetches(addresses)
     }
 
-    fn prove(&mut self, calls: &[(CallId, AccountId)], commit_proof: &CommitProof) -> Result<Report, Fatal> {
-        let proofs = self.ledger.prove(&Vec::from_iter(calls.iter().map(|&(_, account)| account)))?;
-        let answers = calls.iter().zip(proofs).map(|(&(call, _), proof)| {
+    fn prove(&mut self, calls: &[(CallId, Subject)], commit_proof: &CommitProof) -> Result<Report, Fatal> {
+        let (mut answers, mut readers, mut accounts) = (Vec::new(), Vec::new(), Vec::new());
+        for &(call, subject) in calls {
+            match subject {
+                Subject::Account(account) => {
+                    readers.push(call);
+                    accounts.push(account);
+                }
+                Subject::Slot(slot) => {
+                    answers.push((
+                        call,
+                        Ok(Response::Slot(self.ledger.prove_slot(slot, commit_proof.clone())?)),
+                    ));
+                }
+            }
+        }
+        answers.extend(readers.into_iter().zip(self.ledger.prove(&accounts)?).map(|(call, proof)| {
             let balance =
                 proof.map(|proof| Response::Balance(Balance { proof, commit_proof: commit_proof.clone() }));
             (call, balance.ok_or(CallError::Malformed("account numbers are below 2^40")))
-        });
-        Ok(Report::Balances(answers.collect()))
+        }));
+        Ok(Report::Balances(answers))
     }
 
     fn draft(

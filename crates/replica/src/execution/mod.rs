@@ -18,7 +18,7 @@ mod receipts;
 #[cfg(test)]
 mod tests;
 
-pub use command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report};
+pub use command::{Command, ExecutorInput, ExecutorOutput, Fatal, Fetch, Fetched, Query, Report, Subject};
 pub use executor::Executor;
 pub(crate) use handle::ExecutorHandle;
 pub(crate) use lag::Lag;

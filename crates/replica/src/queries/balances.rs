@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochal_flow::Queue;
-use epochal_protocol::{AccountId, Position, Time};
+use epochal_protocol::{Position, Time};
 
 use crate::call::ByConnection;
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{CallError, CallId, Command, ConnectionId, Query, limits};
+use crate::{CallError, CallId, Command, ConnectionId, Query, Subject, limits};
 
 /// The weight of writes against reads.
 const TRANSFERS_PER_READ: usize = 4;
@@ -29,10 +29,10 @@ pub(crate) struct Balances {
     proving: usize,
 }
 
-/// A call for a balance that the ledger is fresh enough to answer.
+/// A call for a balance or a slot that the ledger is fresh enough to answer.
 #[derive(Debug)]
 pub(crate) struct BalanceQuery {
-    pub account: AccountId,
+    pub subject: Subject,
     /// Where the ledger stood when it was asked for.
     pub position: Position,
     pub call_id: CallId,
@@ -85,9 +85,9 @@ impl Balances {
         if batch.is_empty() {
             return;
         }
-        batch.sort_unstable_by_key(|query| query.account);
+        batch.sort_unstable_by_key(|query| query.subject);
         self.proving += batch.len();
-        let calls = batch.iter().map(|query| (query.call_id, query.account)).collect();
+        let calls = batch.iter().map(|query| (query.call_id, query.subject)).collect();
         out.command(Command::Query(Query::Balances(calls)));
     }
 
@@ -106,7 +106,7 @@ mod tests {
     fn query(credential: u32, position: u64) -> BalanceQuery {
         let connection = ConnectionId { credential, number: 0 };
         BalanceQuery {
-            account: AccountId(0),
+            subject: Subject::Account(epochal_protocol::AccountId(0)),
             position: Position(position),
             call_id: CallId(position),
             connection,

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::outbox::Outbox;
 use crate::sync::Readiness;
-use crate::{Call, CallError, CallId, ConnectionId, Requester, Response, Task, limits};
+use crate::{Call, CallError, CallId, ConnectionId, Requester, Response, Subject, Task, limits};
 
 /// How long a call waits for a node that is a little behind.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(500);
@@ -128,7 +128,7 @@ impl Reads {
             Call::Status => return Routed::Status,
             Call::Checkpoints { from } => return self.read_checkpoints(cx, call_id, connection, from, gate),
             Call::Balance { min_position, .. } => min_position,
-            Call::Receipt { min_position, .. } | Call::Sequences { min_position, .. } => min_position,
+            Call::Receipt { min_position, .. } | Call::Slot { min_position, .. } => min_position,
             Call::Submit(..) | Call::Log { .. } | Call::Floor => Position(0),
         };
         let Some(executor) = executor else { return Routed::Reply(Err(gate.why_not())) };
@@ -164,15 +164,15 @@ impl Reads {
                     Task::ReadEntries { requester, from, under: position, limit, max_bytes },
                 )
             }
-            Call::Balance { account, .. } if is_fresh => {
-                Routed::Balance(BalanceQuery { account, position, call_id, connection })
+            Call::Balance { account, .. } if is_fresh => Routed::Balance(BalanceQuery {
+                subject: Subject::Account(account),
+                position,
+                call_id,
+                connection,
+            }),
+            Call::Slot { slot, .. } if is_fresh => {
+                Routed::Balance(BalanceQuery { subject: Subject::Slot(slot), position, call_id, connection })
             }
-            Call::Sequences { sender, .. } if is_fresh => match directory.sequences(sender) {
-                Some(sequences) => {
-                    Routed::Reply(sequences.map(Response::Sequences).ok_or(CallError::UnknownSender))
-                }
-                None => self.postpone(cx, open, gate),
-            },
             Call::Floor => match gate {
                 Gate::Open { floor } => Routed::Reply(Ok(Response::Floor(floor))),
                 Gate::Shut(_) => self.postpone(cx, open, gate),

@@ -6,7 +6,7 @@
 
 from .blocking import Client
 from .certificates import CertifiedCheckpoint, Checkpoint, LedgerHead, Seat
-from .client import AsyncClient, Sequences, VerifiedBalance
+from .client import AsyncClient, VerifiedBalance
 from .codec import decode, encode
 from .entry import (
     Approvals,
@@ -65,6 +65,7 @@ from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus, parse_account, printed_account
 from .request import Request, Role, SecretKey, Sender, Signer
+from .slots import Sequences
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
 from .trust import Conflict, Expired, LightClient, TrustError
 

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Coroutine, Iterator
 from typing import Any, Self, TypeVar
 
-from .client import AsyncClient, Sequences, VerifiedBalance
+from .client import AsyncClient, VerifiedBalance
 from .entry import Entry
 from .errors import OutcomeUnknown
 from .limits import DEADLINE
@@ -16,6 +16,7 @@ from .profile import Profile
 from .proofs import Receipt
 from .records import Account, CurrencyStatus
 from .request import Request, Sender
+from .slots import Sequences
 from .statement import AccountStatement, FeedPage, Lines, Listing, Mark
 
 T = TypeVar("T")

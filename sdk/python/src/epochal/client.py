@@ -6,7 +6,6 @@ import contextlib
 import functools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
-from statistics import median_high
 from typing import Any, Self, TypeVar
 
 from .access import tls_for, token_for
@@ -26,9 +25,7 @@ from .limits import (
     POLL_TIMEOUT,
     READS_AT_ONCE,
     SECOND_OPINIONS,
-    UNPROVED_SEQUENCES,
 )
-from .movement import movements
 from .operations import Operation, Void
 from .outbox import Outbox
 from .profile import Profile
@@ -36,6 +33,7 @@ from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Rece
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
 from .request import Request, Sender
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
+from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
 from .statement import (
     AccountStatement,
     FeedPage,
@@ -46,7 +44,6 @@ from .statement import (
     Notice,
     Notices,
     Postings,
-    accounts_named,
     feed_items,
     lines_of,
 )
@@ -68,32 +65,12 @@ class VerifiedBalance:
 
 
 @dataclass(frozen=True)
-class Sequences:
-    floor: int
-    """The lowest unused."""
-    next: int
-    """One above the highest used."""
-
-
-@dataclass(frozen=True)
 class _Page:
-    """One node's answer for a feed. Its notices are verified."""
+    """One node's verified answer for a feed."""
 
     notices: tuple[Notice, ...]
-    through: int
+    head: LedgerHead
     source: Endpoint
-
-
-def _merge(pages: list[_Page], own: set[int]) -> list[Entry]:
-    """The entries of all the pages, as far as each of them reaches. Beyond, the honest one may have more."""
-    entries: dict[int, Entry] = {}
-    ends = [page.through for page in pages if not page.notices]
-    for page in pages:
-        # Others' entries would let a node hold the feed back to one entry of the log at a time.
-        ours = [notice.receipt.entry for notice in page.notices if own.intersection(notice.accounts)]
-        ends += [entry.position for entry in ours[-1:]]
-        entries |= {entry.position: entry for entry in ours}
-    return [entries[position] for position in sorted(entries) if position <= min(ends)]
 
 
 class AsyncClient:
@@ -109,9 +86,6 @@ class AsyncClient:
         self.light_client = cross_check.light_client
         self._given = 0
         self._verified_epoch = self._verified = 0
-        self._owners: dict[int, int] = {}
-        self._serves_feeds: dict[Endpoint, bool] = {}
-        """Whether each one's latest answer for a feed was a page, or to decline it."""
         self._flow = Flow(len(endpoints))
 
     @property
@@ -242,9 +216,7 @@ class AsyncClient:
         async def attempt(endpoint: Endpoint) -> tuple[T, LedgerHead]:
             answer = await endpoint.call("get_balance", {"account": str(account), "min_position": str(seen)})
             balance = decode(Balance, unbase64(answer.get("proof")))
-            head = await self._verify_commit(balance.commit_proof, endpoint)
-            if head.position < seen:
-                raise Invalid("the reading is older than was asked")
+            head = await self._verify_fresh(balance.commit_proof, seen, endpoint)
             found = verify(balance.proof, account, head)
             self._verified = max(self._verified, head.position)
             return found, head
@@ -358,97 +330,82 @@ class AsyncClient:
     async def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> Listing[int, Account]:
         """A page of a client's accounts from that number on, which is empty if there are no more.
 
-        Each is proved, but that none is left out is one node's word. Some endpoint must keep statements.
+        It is proved that none is left out. Some endpoint must keep statements.
         """
-        first, seen = await self.balance(0, deadline=deadline), self.seen
+        seen = self.seen
         fields: dict[str, str | int] = {"client": owner, "from": str(start), "min_position": str(seen)}
 
-        async def attempt(endpoint: Endpoint) -> list[int]:
+        async def attempt(endpoint: Endpoint) -> tuple[list[int], LedgerHead]:
             answer = await endpoint.call("get_accounts", fields)
             listed = answer.get("accounts")
             if not isinstance(listed, list) or len(listed) > MAX_LISTED_ACCOUNTS:
                 raise Invalid("there is no list of accounts, or it is too long")
-            numbers = sorted(number({"account": each}, "account") for each in listed)
-            if not all(start <= each < MAX_ACCOUNTS for each in numbers):
-                raise Invalid("the accounts are not those that were asked for")
-            if number(answer, "position") < seen:
-                raise Invalid("the list is older than was asked")
-            return numbers
+            numbers = [number({"account": each}, "account") for each in listed]
+            proof = decode(ListProof, unbase64(answer.get("proof")))
+            head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
+            proof.verify(owner, ACCOUNTS, start, list(map(Item, numbers)), head)
+            self._verified = max(self._verified, head.position)
+            return numbers, head
 
-        found = await self._read_all(await self._ask(attempt, deadline), deadline)
-        owned = {each: account for each, account in found.items() if account.owner == owner}
-        return Listing(owned, first.epoch, first.position)
+        numbers, head = await self._ask(attempt, deadline)
+        return Listing(await self._read_all(numbers, deadline), head.epoch, head.position)
 
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.
 
-        All the items of one entry come together. Some endpoint must keep statements. All are asked, and
-        nothing is left out if one that answers is honest and keeps them. Most must answer, and so must most
-        of those that have served this client a feed before.
+        All the items of one entry come together. It is proved that none is left out, so one honest endpoint
+        that keeps statements is enough.
         """
-        pages = await self._pages(owner, start, deadline)
-        named = {account for page in pages for notice in page.notices for account in notice.accounts}
-        unproved = await self._read_all(sorted(named - self._owners.keys()), deadline)
-        self._owners |= {each: account.owner for each, account in unproved.items()}
-        own = {each for each in named if self._owners.get(each) == owner}
-        entries = _merge(pages, own)
-        # Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
-        following = entries[-1].position + 1 if entries else start
-        return FeedPage([item for entry in entries for item in feed_items(entry, own)], following)
+        page = await self._notices(owner, start, 0, deadline, self._endpoints)
+        if not page.notices:
+            page = await self._second_opinion(owner, start, deadline, page.source) or page
+        items = [item for each in page.notices for item in feed_items(each.receipt.entry, set(each.accounts))]
+        following = page.notices[-1].receipt.entry.position + 1 if page.notices else start
+        return FeedPage(items, following, page.head.epoch, page.head.position)
 
-    async def _pages(self, owner: int, start: int, deadline: float) -> list[_Page]:
-        """Otherwise a Byzantine node could hide a payment whenever an honest one restarts."""
-        first = await self._notices(owner, start, deadline, self._endpoints)
-        pages = {first.source: first}
+    async def _second_opinion(
+        self, owner: int, start: int, deadline: float, source: Endpoint
+    ) -> _Page | None:
+        """An entry that any other endpoint has.
 
-        async def second_opinion(endpoint: Endpoint) -> None:
-            try:
-                pages[endpoint] = await self._notices(owner, start, deadline, [endpoint])
-            except Declined:
-                self._serves_feeds[endpoint] = False
-            except OutcomeUnknown:
-                pass
-
-        def is_majority() -> bool:
-            self._serves_feeds |= dict.fromkeys(pages, True)
-            keepers = sum(self._serves_feeds.values())
-            heard = len(pages) + len(self._serves_feeds) - keepers
-            return 2 * len(pages) > keepers and 2 * heard > len(self._endpoints)
-
-        others = [asyncio.create_task(second_opinion(each)) for each in self._endpoints if each not in pages]
+        Without this, a node could hold a feed up by repeating an old proof that there is nothing new.
+        """
+        others = [
+            asyncio.create_task(self._notices(owner, start, 1, min(deadline, POLL_TIMEOUT), [each]))
+            for each in self._endpoints
+            if each is not source
+        ]
         try:
-            waiting = (await asyncio.wait(others, timeout=POLL_TIMEOUT))[1] if others else set()
-            while waiting and not is_majority():
-                _, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+            for ended in asyncio.as_completed(others):
+                with contextlib.suppress(Declined, OutcomeUnknown):
+                    if (page := await ended).notices:
+                        return page
+            return None
         finally:
             for task in others:
                 task.cancel()
             await asyncio.gather(*others, return_exceptions=True)
-        self.light_client.check()
-        if not is_majority():
-            raise OutcomeUnknown("too few of the endpoints that may keep statements gave the feed")
-        return list(pages.values())
 
-    async def _notices(self, owner: int, start: int, deadline: float, among: Sequence[Endpoint]) -> _Page:
+    async def _notices(
+        self, owner: int, start: int, limit: int, deadline: float, among: Sequence[Endpoint]
+    ) -> _Page:
         seen = self.seen
 
         async def attempt(endpoint: Endpoint) -> _Page:
             answer = await endpoint.call(
-                "get_feed", {"client": owner, "from": str(start), "min_position": str(seen)}
+                "get_feed", {"client": owner, "from": str(start), "limit": limit, "min_position": str(seen)}
             )
-            page, lowest = decode(Notices, unbase64(answer.get("notices"))).page, start
-            for notice in page:
-                entry = notice.receipt.entry
-                head = await self._verify_commit(notice.receipt.commit_proof, endpoint)
-                notice.receipt.proof.verify([entry], head)
-                named = {account for each in movements(entry) for account in accounts_named(each)}
-                if entry.position < lowest or not named.issuperset(notice.accounts):
-                    raise Invalid("the feed is out of order, or names other accounts")
-                lowest = entry.position + 1
-            if number(answer, "position") < seen:
-                raise Invalid("the feed is older than was asked")
-            self._verified = max(self._verified, lowest - 1 if page else 0)
-            return _Page(page, number(answer, "position"), endpoint)
+            page = decode(Notices, unbase64(answer.get("notices"))).page
+            proof = decode(ListProof, unbase64(answer.get("proof")))
+            head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
+            items = [Item(notice.receipt.entry.position, notice.accounts) for notice in page]
+            proof.verify(owner, FEED, start, items, head)
+            for receipt in (notice.receipt for notice in page):
+                receipt.proof.verify(
+                    [receipt.entry], await self._verify_commit(receipt.commit_proof, endpoint)
+                )
+            self._verified = max(self._verified, head.position)
+            return _Page(page, head, endpoint)
 
         return await self._ask(attempt, deadline, among=among)
 
@@ -461,46 +418,31 @@ class AsyncClient:
         return found
 
     async def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
-        """A hint, with no proof: the median of what up to three validators say, or the higher of two.
+        """The sequences that a sender has used, with proof, and no older than anything verified before.
 
-        A false one can waste a request or leave a gap. It cannot make a request count twice, nor make a
-        `Signer` take an old receipt for its own. The higher of two, or a lone one that is far ahead, is taken
-        only with a receipt for the sequence before it.
+        A proof can still be stale, which would waste requests. So it is the newest that up to three
+        validators give promptly.
         """
-        seen, hints = self.seen, dict[Endpoint, Sequences]()
+        seen, windows = self.seen, dict[Endpoint, tuple[int, Sequences]]()
 
         async def attempt(endpoint: Endpoint) -> None:
             answer = await endpoint.call("get_sequence", {"sender": str(sender), "min_position": str(seen)})
-            if number(answer, "position") < seen:
-                raise Problem("NOT_YET", "it has not reached a position that this client has seen")
-            floor = number(answer, "floor")
-            hints[endpoint] = Sequences(floor, max(floor, number(answer, "next")))
+            proof = decode(SlotProof, unbase64(answer.get("proof")))
+            head = await self._verify_fresh(proof.commit_proof, seen, endpoint)
+            used = proof.sequences(sender, head)
+            if used is None:
+                raise Invalid("it proves that there is no such sender")
+            self._verified = max(self._verified, head.position)
+            windows[endpoint] = head.position, used
 
         async def second_opinion(endpoint: Endpoint) -> None:
             with contextlib.suppress(*ATTEMPT_ERRORS):
                 await asyncio.wait_for(attempt(endpoint), MIN_TIMEOUT)
 
         await self._ask(attempt, deadline)
-        others = sorted((each for each in self._endpoints if each not in hints), key=lambda e: e.is_ejected)
+        others = sorted((each for each in self._endpoints if each not in windows), key=lambda e: e.is_ejected)
         await asyncio.gather(*map(second_opinion, others[:SECOND_OPINIONS]))
-        median = Sequences(
-            median_high(hint.floor for hint in hints.values()),
-            median_high(hint.next for hint in hints.values()),
-        )
-        # A request that is signed beyond the sender's window can be neither executed nor voided.
-        lowest = min(hints.values(), key=lambda hint: hint.next) if len(hints) > 1 else None
-        if len(hints) > 2 or median.next <= (lowest.next if lowest else UNPROVED_SEQUENCES):
-            return median
-        with contextlib.suppress(OutcomeUnknown, Declined):
-            if await self.receipt(
-                sender, median.next - 1, min(deadline, POLL_TIMEOUT) if lowest else deadline
-            ):
-                return median
-        if lowest is None:
-            raise OutcomeUnknown(
-                f"one validator says that #{median.next - 1} is used, and no receipt shows it"
-            )
-        return lowest
+        return max(windows.values(), key=lambda window: window[0])[1]
 
     async def status(self, deadline: float = DEADLINE) -> dict[str, Any]:
         """What one validator says of itself, with no proof."""
@@ -534,6 +476,12 @@ class AsyncClient:
     def _note(self, head: LedgerHead) -> LedgerHead:
         if head.epoch > self._verified_epoch:
             self._verified_epoch, self._verified = head.epoch, min(self._verified, head.position)
+        return head
+
+    async def _verify_fresh(self, commit_proof: CommitProof, seen: int, by: Endpoint) -> LedgerHead:
+        head = await self._verify_commit(commit_proof, by)
+        if head.position < seen:
+            raise Invalid("the reading is older than was asked")
         return head
 
     async def _verify_receipt(self, answer: Answer, sender: Sender, sequence: int, by: Endpoint) -> Receipt:

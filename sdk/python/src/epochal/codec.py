@@ -91,6 +91,11 @@ def decode(kind: Any, data: bytes) -> Any:
     return value
 
 
+def decode_prefix(kind: type[T], data: bytes) -> T:
+    """Decodes the start of `data`, and ignores the rest."""
+    return typing.cast(T, _codec(kind).read(Reader(data)))
+
+
 def _derive(kind: Any) -> Codec:
     origin, arguments = typing.get_origin(kind), typing.get_args(kind)
     if origin is Annotated:

@@ -38,10 +38,8 @@ POLL_STALE = 30.0
 """Nothing is believed on a poll that began longer ago than this."""
 
 SECOND_OPINIONS = 2
-"""Validators beyond the first that are asked which sequences are used. Two outvote one that lies."""
-UNPROVED_SEQUENCES = 1 << 17
-"""The highest next sequence that is taken on one validator's word alone. It is well within the window."""
+"""Validators beyond the first that are asked which sequences are used."""
 MAX_RACES = 16
 """How often a request may lose its sequence to others of the same sender before `submit_once` gives up."""
 READS_AT_ONCE = 32
-"""How many balances are read at once to prove whose some accounts are."""
+"""How many balances are read at once for a list of accounts."""

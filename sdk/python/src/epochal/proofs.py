@@ -65,15 +65,17 @@ class LeafProof:
         """The account in that state; None if it is proved that there is none."""
         if not 0 <= number < MAX_ACCOUNTS:
             raise Invalid("the proof is not of an account")
-        return Account.from_record(self._record(MAX_ACCOUNTS + number, head))
+        return Account.from_record(self.records(MAX_ACCOUNTS + number, head)[0])
 
     def currency(self, number: int, head: LedgerHead) -> CurrencyStatus | None:
         """The currency with that supply account; None if it is proved that there is none."""
         if not 0 <= number - FIRST_SUPPLY_ACCOUNT < MAX_CURRENCIES:
             raise Invalid("the proof is not of a currency")
-        return CurrencyStatus.from_record(self._record(_FIRST_CURRENCY + number - FIRST_SUPPLY_ACCOUNT, head))
+        address = _FIRST_CURRENCY + number - FIRST_SUPPLY_ACCOUNT
+        return CurrencyStatus.from_record(self.records(address, head)[0])
 
-    def _record(self, address: int, head: LedgerHead) -> bytes:
+    def records(self, address: int, head: LedgerHead) -> list[bytes]:
+        """The verified records from that address to the end of the leaf."""
         if len(self.path) != _STATE_DEPTH:
             raise Invalid("the proof has the wrong number of hashes")
         index, nth = divmod(address, _RECORDS_PER_LEAF)
@@ -82,7 +84,7 @@ class LeafProof:
             node = hash_as("state node", sibling + node if index >> level & 1 else node + sibling)
         if node != head.state_root:
             raise Invalid("the proof does not lead to the certified state root")
-        return self.leaf[nth * _RECORD_BYTES :][:_RECORD_BYTES]
+        return [self.leaf[at * _RECORD_BYTES :][:_RECORD_BYTES] for at in range(nth, _RECORDS_PER_LEAF)]
 
 
 @dataclass(frozen=True)

@@ -197,11 +197,14 @@ class FeedItem:
 
 @dataclass(frozen=True)
 class FeedPage:
-    """Nothing proves that no item is left out, so reconcile each day with `proved_statement`."""
+    """It is proved that no item is left out, and if there are none, that there were none at `position`."""
 
     items: list[FeedItem]
     next: int
     """Where to resume. Store it together with what you did about the items."""
+    epoch: int
+    position: int
+    """Those of the ledger that proved the page."""
 
 
 def accounts_named(movement: Movement) -> list[int]:

@@ -102,7 +102,7 @@ impl Rig {
     }
 
     fn read(&mut self, account: AccountId) -> Vec<Report> {
-        self.command(Command::Query(Query::Balances(vec![(CallId(1), account)])))
+        self.command(Command::Query(Query::Balances(vec![(CallId(1), crate::Subject::Account(account))])))
     }
 
     /// Runs one of the waiting fetches, and checks that the executor then reads no account itself.

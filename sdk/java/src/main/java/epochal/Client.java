@@ -15,10 +15,13 @@ import epochal.transport.Endpoint;
 import epochal.transport.Reads;
 import epochal.transport.Submissions;
 import epochal.transport.Verifier;
+import epochal.trust.CommitProof;
 import epochal.trust.LeafProof;
 import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
+import epochal.trust.ListProof;
 import epochal.trust.Responses;
+import epochal.trust.SlotProof;
 import epochal.v1.Epochal.AccountsResponse;
 import epochal.v1.Epochal.BalanceResponse;
 import epochal.v1.Epochal.FeedResponse;
@@ -39,16 +42,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -72,18 +71,12 @@ import java.util.stream.Stream;
  */
 public final class Client implements AutoCloseable {
     private static final int ACCOUNTS_PER_PAGE = 100;
-    /** The highest next sequence that is taken on one validator's word alone. It is well within the window. */
-    private static final long UNPROVED_SEQUENCES = 1 << 17;
 
     private final List<Endpoint> endpoints;
     private final Bytes network;
     private final Verifier verifier;
     private final Reads reads;
     private final Submissions submissions;
-    /** The owners of accounts that feeds have named. An account's owner never changes. */
-    private final Map<Long, Integer> owners = new ConcurrentHashMap<>();
-
-    private final Map<Endpoint, Boolean> servesFeeds = new ConcurrentHashMap<>();
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
         this.endpoints = endpoints;
@@ -156,10 +149,6 @@ public final class Client implements AutoCloseable {
      * which does not prove that there will be none.
      */
     public Optional<Receipt> receipt(Sender sender, long sequence) {
-        return receipt(reads, sender, sequence);
-    }
-
-    private Optional<Receipt> receipt(Reads from, Sender sender, long sequence) {
         long seen = verifier.begin();
         var call = GetReceiptRequest.newBuilder()
                 .setSender(sender.toString())
@@ -167,7 +156,7 @@ public final class Client implements AutoCloseable {
                 .setMinPosition(seen)
                 .build();
         try {
-            return Optional.of(from.ask(seen, endpoint -> {
+            return Optional.of(reads.ask(seen, endpoint -> {
                 ReceiptResponse response = endpoint.unary().getReceipt(call);
                 Endpoint.checkProblem(response.getProblem(), response.getPosition());
                 var proved = Borsh.decode(
@@ -273,26 +262,27 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Returns the entries that moved an account's money under a reference. Each is proved, but an empty list does not
-     * prove that there was no such payment. Some endpoint must keep statements.
+     * Returns the entries that moved an account's money under a reference, by position. Each is proved, but an empty list
+     * does not prove that there was no such payment. Some endpoint must keep statements.
      */
-    public List<Entry> search(long account, UUID reference) {
+    public Listing<Long, Entry> search(long account, UUID reference) {
         var call = GetStatementRequest.newBuilder()
                 .setAccount(account)
                 .setReference(reference.toString().replace("-", ""));
-        return postings(reads, call, 1, balance(account).position()).stream()
+        var found = new Listing<Long, Entry>(balance(account));
+        postings(reads, call, 1, found.position()).stream()
                 .filter(entry -> entry.movements().stream()
                         .anyMatch(movement -> movement.accounts().contains(account)
                                 && movement.reference().equals(Optional.of(reference))))
-                .toList();
+                .forEach(entry -> found.put(entry.position(), entry));
+        return found;
     }
 
     /**
-     * Returns a page of a client's accounts from that number on, which is empty if there are no more. Each is proved,
-     * but that none is left out is one node's word. Some endpoint must keep statements.
+     * Returns a page of a client's accounts from that number on, which is empty if there are no more. It is proved
+     * that none is left out. Some endpoint must keep statements.
      */
     public Listing<Long, Account> accounts(int client, long from) {
-        var accounts = new Listing<Long, Account>(balance(0));
         long seen = verifier.begin();
         var call = GetAccountsRequest.newBuilder()
                 .setClient(client)
@@ -300,61 +290,42 @@ public final class Client implements AutoCloseable {
                 .setLimit(ACCOUNTS_PER_PAGE)
                 .setMinPosition(seen)
                 .build();
-        List<Long> numbers = reads.ask(seen, endpoint -> {
+        var page = reads.ask(seen, endpoint -> {
             AccountsResponse response = endpoint.unary().getAccounts(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             List<Long> listed = response.getAccountsList();
-            verifyThat(
-                    listed.size() <= ACCOUNTS_PER_PAGE
-                            && listed.stream().allMatch(each -> each >= from && each < LeafProof.MAX_ACCOUNTS),
-                    "the accounts are not those that were asked for");
-            verifyThat(response.getPosition() >= seen, "the list is older than was asked");
-            return listed;
+            verifyThat(listed.size() <= ACCOUNTS_PER_PAGE, "the list of accounts is too long");
+            var proof = Borsh.decode(ListProof.class, response.getProof().toByteArray());
+            LedgerHead head = verifyFresh(proof.slot().commitProof(), seen, endpoint);
+            var items = listed.stream()
+                    .map(each -> new ListProof.Item(each, List.of()))
+                    .toList();
+            proof.verify(client, ListProof.Kind.ACCOUNTS, from, items, head);
+            return Map.entry(head, listed);
         });
-        for (long number : numbers) {
-            balance(number)
-                    .account()
-                    .filter(account -> account.owner() == client)
-                    .ifPresent(account -> accounts.put(number, account));
-        }
+        var accounts =
+                new Listing<Long, Account>(page.getKey().epoch(), page.getKey().position());
+        page.getValue().forEach(number -> accounts.put(number, balance(number).existing()));
         return accounts;
     }
 
     /**
-     * Returns the next payments and holds of a client's accounts from that position on, which may be none yet. Some
-     * endpoint must keep statements. All are asked, and nothing is left out if one that answers is honest and keeps
-     * them. Most must answer, and so must most of those that have served this client a feed before.
+     * Returns the next payments and holds of a client's accounts from that position on, which may be none yet. It is
+     * proved that none is left out, so one honest endpoint that keeps statements is enough.
      */
     public Feed feed(int client, long from) {
-        FeedPage first = notices(reads, client, from);
-        // Otherwise a Byzantine node could hide a payment whenever an honest one restarts.
-        var pages = reads.fromMajority(first.source, first, servesFeeds, alone -> notices(alone, client, from));
-        var entries = new TreeMap<Long, Entry>();
-        var own = new HashSet<Long>();
-        // Beyond where some page ends, the honest node may have more.
-        long end = Long.MAX_VALUE;
-        for (FeedPage page : pages) {
-            long reaches = page.notices.isEmpty() ? page.through : Long.MAX_VALUE;
-            for (Responses.Notice notice : page.notices) {
-                Entry entry = notice.receipt().entry();
-                List<Long> ours = entry.movements().stream()
-                        .flatMap(movement -> movement.accounts().stream())
-                        .filter(Set.copyOf(notice.accounts())::contains)
-                        .filter(account -> ownerOf(account) == client)
-                        .toList();
-                // Others' entries would let a node hold the feed back to one entry of the log at a time.
-                if (!ours.isEmpty()) {
-                    own.addAll(ours);
-                    entries.put(entry.position(), entry);
-                    reaches = entry.position();
-                }
-            }
-            end = Math.min(end, reaches);
+        FeedPage page = notices(reads, client, from, 0);
+        if (page.notices.isEmpty()) {
+            // Otherwise a node could hold the feed up by repeating an old proof that there is nothing new.
+            Function<Reads, Optional<FeedPage>> news =
+                    alone -> Optional.of(notices(alone, client, from, 1)).filter(other -> !other.notices.isEmpty());
+            page = reads.fromAnyOther(page.source, news).orElse(page);
         }
         var items = new ArrayList<Feed.Item>();
-        // Only a verified entry moves the feed on, so that no node can make it skip what is yet to come.
         long next = from;
-        for (Entry entry : entries.headMap(end, true).values()) {
+        for (Responses.Notice notice : page.notices) {
+            Entry entry = notice.receipt().entry();
+            Set<Long> own = Set.copyOf(notice.accounts());
             for (Movement movement : entry.movements()) {
                 movement.accounts().stream()
                         .filter(own::contains)
@@ -362,35 +333,40 @@ public final class Client implements AutoCloseable {
             }
             next = entry.position() + 1;
         }
-        return new Feed(List.copyOf(items), next);
+        return new Feed(List.copyOf(items), next, page.head.epoch(), page.head.position());
     }
 
-    /** One node's answer for a feed. Its notices are verified. */
-    private record FeedPage(List<Responses.Notice> notices, long through, Endpoint source) {}
+    /** One node's verified answer for a feed. */
+    private record FeedPage(List<Responses.Notice> notices, LedgerHead head, Endpoint source) {}
 
-    private FeedPage notices(Reads among, int client, long from) {
+    private FeedPage notices(Reads among, int client, long from, int limit) {
         long seen = verifier.begin();
         var call = GetFeedRequest.newBuilder()
                 .setClient(client)
                 .setFrom(from)
+                .setLimit(limit)
                 .setMinPosition(seen)
                 .build();
         return among.ask(seen, endpoint -> {
             FeedResponse response = endpoint.unary().getFeed(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            verifyThat(response.getPosition() >= seen, "the feed is older than was asked");
             var notices = Borsh.decode(
                             Responses.Notices.class, response.getNotices().toByteArray())
                     .page();
-            verifyAscending(notices.stream().map(Responses.Notice::receipt).toList(), from, endpoint);
-            return new FeedPage(notices, response.getPosition(), endpoint);
+            var proof = Borsh.decode(ListProof.class, response.getProof().toByteArray());
+            LedgerHead head = verifyFresh(proof.slot().commitProof(), seen, endpoint);
+            var items = notices.stream()
+                    .map(notice -> new ListProof.Item(notice.receipt().entry().position(), notice.accounts()))
+                    .toList();
+            proof.verify(client, ListProof.Kind.FEED, from, items, head);
+            notices.forEach(notice -> verify(notice.receipt(), endpoint));
+            return new FeedPage(notices, head, endpoint);
         });
     }
 
     /**
-     * Returns which sequences a sender has used: the median of what up to three validators say, or the higher of two. A
-     * false hint can waste a request or leave a gap, but cannot make a {@link Signer} take an old receipt for its own.
-     * The higher of two, or a lone one that is far ahead, is taken only with a receipt for the sequence before it.
+     * Returns which sequences a sender has used, with proof, and no older than anything that this client had verified. A
+     * proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
      */
     public Sequences sequences(Sender sender) {
         long seen = verifier.begin();
@@ -398,33 +374,16 @@ public final class Client implements AutoCloseable {
                 .setSender(sender.toString())
                 .setMinPosition(seen)
                 .build();
-        List<SequenceResponse> hints = reads.survey(seen, endpoint -> {
+        var windows = reads.survey(seen, endpoint -> {
             SequenceResponse response = endpoint.unary().getSequence(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            verifyThat(response.getPosition() >= seen, "the answer is older than was asked");
-            verifyThat(
-                    Long.compareUnsigned(response.getFloor(), response.getNext()) <= 0, "the floor is above the next");
-            return response;
+            var proof = Borsh.decode(SlotProof.class, response.getProof().toByteArray());
+            LedgerHead head = verifyFresh(proof.commitProof(), seen, endpoint);
+            Optional<Sequences> used = proof.sequences(sender, head);
+            verifyThat(used.isPresent(), "it proves that there is no such sender");
+            return Map.entry(head.position(), used.orElseThrow());
         });
-        var median = new Sequences(median(hints, SequenceResponse::getFloor), median(hints, SequenceResponse::getNext));
-        var lowest = Collections.min(hints, Comparator.comparing(SequenceResponse::getNext, Long::compareUnsigned));
-        // A request that is signed beyond the sender's window can be neither executed nor voided.
-        long unproved = hints.size() > 1 ? lowest.getNext() : UNPROVED_SEQUENCES;
-        if (hints.size() > 2 || Long.compareUnsigned(median.next(), unproved) <= 0) {
-            return median;
-        }
-        try {
-            if (receipt(hints.size() > 1 ? reads.briefly() : reads, sender, median.next() - 1)
-                    .isPresent()) {
-                return median;
-            }
-        } catch (OutcomeUnknownException | DeclinedException e) {
-            // It is not proved, then.
-        }
-        if (hints.size() == 1) {
-            throw new OutcomeUnknownException("one validator gave a far sequence, and no receipt shows it");
-        }
-        return new Sequences(lowest.getFloor(), lowest.getNext());
+        return Collections.max(windows, Map.Entry.comparingByKey()).getValue();
     }
 
     /** Closes the connections. Submissions that have no receipt yet fail with {@link OutcomeUnknownException}. */
@@ -445,9 +404,7 @@ public final class Client implements AutoCloseable {
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var balance =
                     Borsh.decode(Responses.Balance.class, response.getProof().toByteArray());
-            LedgerHead head = verifier.verify(balance.commitProof(), endpoint);
-            verifyThat(head.position() >= seen, "the reading is older than was asked");
-            return verify.apply(balance.proof(), head);
+            return verify.apply(balance.proof(), verifyFresh(balance.commitProof(), seen, endpoint));
         });
     }
 
@@ -501,14 +458,9 @@ public final class Client implements AutoCloseable {
         return proved.verify(proof -> verifier.verify(proof, sender));
     }
 
-    private int ownerOf(long account) {
-        if (!owners.containsKey(account)) {
-            owners.put(account, balance(account).existing().owner());
-        }
-        return owners.get(account);
-    }
-
-    private static long median(List<SequenceResponse> hints, Function<SequenceResponse, Long> field) {
-        return hints.stream().map(field).sorted(Long::compareUnsigned).toList().get(hints.size() / 2);
+    private LedgerHead verifyFresh(CommitProof proof, long seen, Endpoint sender) {
+        LedgerHead head = verifier.verify(proof, sender);
+        verifyThat(head.position() >= seen, "the reading is older than was asked");
+        return head;
     }
 }

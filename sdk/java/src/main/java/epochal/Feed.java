@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A page of the payments and holds of one client's accounts. Each item is proved, and so is whose account it is. Nothing
- * proves that none is left out, so reconcile each day with {@link Client#statement}.
+ * A page of the payments and holds of one client's accounts. It is proved that none is left out, and if there are
+ * none, that there were none at its position.
  *
  * @param next the position to resume from; store it together with what you did about the items
+ * @param epoch the epoch of the ledger that proved the page
+ * @param position its position
  */
-public record Feed(List<Item> items, long next) {
+public record Feed(List<Item> items, long next, long epoch, long position) {
     /** One movement that names one of the client's accounts. */
     public record Item(Entry entry, long account, Movement movement) {
         /** Returns by how much it changed the account's balance. */

@@ -10,8 +10,12 @@ public final class Listing<K, V> extends TreeMap<K, V> {
     private final long position;
 
     Listing(VerifiedBalance first) {
-        epoch = first.epoch();
-        position = first.position();
+        this(first.epoch(), first.position());
+    }
+
+    Listing(long epoch, long position) {
+        this.epoch = epoch;
+        this.position = position;
     }
 
     /** Returns the epoch of that point. */

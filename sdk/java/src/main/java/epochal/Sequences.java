@@ -1,7 +1,7 @@
 package epochal;
 
 /**
- * The sequences that a sender has used, as a hint without proof.
+ * The sequences that a sender has used, as the ledger proves them.
  *
  * @param floor the lowest unused
  * @param next one above the highest used

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import epochal.ledger.Outcome;
 import epochal.ledger.Request;
 import epochal.ledger.Transfer;
 import epochal.trust.Responses;
+import epochal.v1.Epochal.AccountsResponse;
 import epochal.v1.Epochal.BalanceResponse;
 import epochal.v1.Epochal.CheckpointsResponse;
 import epochal.v1.Epochal.FeedResponse;
@@ -36,6 +38,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -153,7 +157,7 @@ class ByzantineTest {
         try (var byzantine = lyingProxy(FeedResponse.class, hide);
                 Client both = net.through(byzantine.url, net.endpoints[0]).connect()) {
             both.hasSeen(honest.seen());
-            assertEquals(honest.feed(0, first), both.feed(0, first));
+            assertEquals(honest.feed(0, first).items(), both.feed(0, first).items());
         }
     }
 
@@ -174,6 +178,52 @@ class ByzantineTest {
             both.hasSeen(honest.seen());
             assertThrows(OutcomeUnknownException.class, () -> both.feed(0, first));
         }
+        try (var byzantine = lyingProxy(FeedResponse.class, hide);
+                Client captive = net.through(byzantine.url)
+                        .timeout(Duration.ofSeconds(5))
+                        .connect()) {
+            captive.hasSeen(honest.seen());
+            assertThrows(OutcomeUnknownException.class, () -> captive.feed(0, first));
+        }
+    }
+
+    @Test
+    void anOldProofOfNothingNewDoesNotHoldAFeedUp() throws Exception {
+        long from = honest.submit(signer.transfer(Transfer.of(0, 1, 5))).position() + 1;
+        var first = new AtomicReference<FeedResponse>();
+        UnaryOperator<FeedResponse> replay =
+                response -> first.updateAndGet(kept -> kept == null || kept.hasProblem() ? response : kept);
+        var asked = new CountDownLatch(1);
+        try (var byzantine = lyingProxy(FeedResponse.class, replay);
+                var witness = lyingProxy(FeedResponse.class, response -> {
+                    asked.countDown();
+                    return response;
+                });
+                Client both = net.through(byzantine.url, witness.url).connect()) {
+            both.hasSeen(honest.seen());
+            assertEquals(List.of(), both.feed(0, from).items());
+            // A close would soon retire the proof here, so the second opinion itself is looked for.
+            assertTrue(asked.await(30, TimeUnit.SECONDS));
+            long paid = honest.submit(signer.transfer(Transfer.of(0, 1, 6))).position();
+            assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+                while (both.feed(0, from).next() <= paid) {
+                    Thread.sleep(100);
+                }
+            });
+        }
+    }
+
+    @Test
+    void noEndpointHidesAnAccount() throws Exception {
+        UnaryOperator<AccountsResponse> hide = response -> response.toBuilder()
+                .clearAccounts()
+                .addAllAccounts(response.getAccountsList().stream().skip(1).toList())
+                .build();
+        try (var byzantine = lyingProxy(AccountsResponse.class, hide);
+                Client both = net.through(byzantine.url, net.endpoints[0]).connect()) {
+            both.hasSeen(honest.seen());
+            assertEquals(honest.accounts(0, 0).keySet(), both.accounts(0, 0).keySet());
+        }
     }
 
     @Test
@@ -191,20 +241,22 @@ class ByzantineTest {
             // Both connections are open by then, so that neither hint comes too late to count.
             both.balance(0);
             assertEquals(truth, both.sequences(PAYER));
+            try (Client captive = net.through(byzantine.url).connect()) {
+                captive.hasSeen(honest.seen());
+                assertEquals(truth, captive.sequences(PAYER));
+            }
         }
     }
 
     @Test
     void anOldSequenceCannotPassAnOldReceiptOffAsNew() throws Exception {
         Transfer wages = Transfer.of(0, 7, 100);
-        Receipt lastMonth = honest.submit(signer.transfer(wages));
-        long old = lastMonth.request().sequence();
-        try (var byzantine = lyingProxy(
-                        SequenceResponse.class,
-                        response ->
-                                response.toBuilder().setFloor(old).setNext(old).build());
-                Client captive = net.through(byzantine.url).connect()) {
-            Request thisMonth = captive.signer(net.key, PAYER).transfer(wages);
+        try (Client captive = net.through(net.endpoints[0]).connect()) {
+            captive.hasSeen(honest.seen());
+            // What this signer was told is old by the time that it signs.
+            Signer stale = captive.signer(net.key, PAYER);
+            Receipt lastMonth = honest.submit(signer.transfer(wages));
+            Request thisMonth = stale.transfer(wages);
             assertEquals(
                     lastMonth,
                     assertThrows(SequenceTakenException.class, () -> captive.submit(thisMonth))

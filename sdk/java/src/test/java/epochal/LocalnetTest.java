@@ -109,7 +109,9 @@ class LocalnetTest {
             assertTrue(listing.epoch() >= earlier.epoch() && listing.position() >= earlier.position());
         }
         assertTrue(client.statement(account, Statement.Mark.START).epoch() >= earlier.epoch());
-        assertEquals(List.of(placed, accepted.entry()), client.search(account, transfer.reference()));
+        var found = client.search(account, transfer.reference());
+        assertEquals(List.of(placed, accepted.entry()), List.copyOf(found.values()));
+        assertTrue(found.epoch() >= earlier.epoch() && found.position() >= earlier.position());
         Feed feed = client.feed(owner, 1);
         assertEquals(
                 "[HOLD, HOLD, EXPIRE, ACCEPT]",
@@ -117,7 +119,9 @@ class LocalnetTest {
                         .map(item -> item.movement().kind())
                         .toList()
                         .toString());
-        assertEquals(new Feed(List.of(), feed.next()), client.feed(owner, feed.next()));
+        Feed empty = client.feed(owner, feed.next());
+        assertEquals(new Feed(List.of(), feed.next(), empty.epoch(), empty.position()), empty);
+        assertTrue(empty.epoch() >= earlier.epoch() && empty.position() >= earlier.position());
         Statement before = client.statement(account, Statement.Mark.START)
                 .before(accepted.entry().time());
         Statement after = client.statement(account, before.mark());

@@ -23,7 +23,9 @@ import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import epochal.trust.CertifiedCheckpoint;
 import epochal.trust.LightClient;
+import epochal.trust.ListProof;
 import epochal.trust.Responses;
+import epochal.trust.SlotProof;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -129,14 +131,7 @@ class VectorsTest {
                         String name = step.get("blob").asText();
                         long micros = step.path("now").asLong();
                         now = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
-                        assertEquals(
-                                step.get("expect"),
-                                judge(
-                                        client,
-                                        name,
-                                        blob(name),
-                                        step.path("account").asLong()),
-                                name);
+                        assertEquals(step.get("expect"), judge(client, name, blob(name), step), name);
                     }
                 }));
     }
@@ -150,7 +145,10 @@ class VectorsTest {
             for (int index = 0; index < blob(name).length; index++) {
                 byte[] bent = blob(name);
                 bent[index] ^= (byte) (1 << random.nextInt(8));
-                assertTrue(rejections.contains(judge(client, name, bent, 1).asText()), name + ", byte " + index);
+                assertTrue(
+                        rejections.contains(judge(client, name, bent, Vectors.JSON.createObjectNode())
+                                .asText()),
+                        name + ", byte " + index);
             }
         }
     }
@@ -199,7 +197,10 @@ class VectorsTest {
         return new LightClient(checkpoint(name).checkpoint(), () -> now);
     }
 
-    private static JsonNode judge(LightClient client, String name, byte[] bytes, long account) throws Exception {
+    private record ListPage(List<ListProof.Item> items, ListProof proof) {}
+
+    private static JsonNode judge(LightClient client, String name, byte[] bytes, JsonNode step) throws Exception {
+        long account = step.path("account").asLong(1);
         try {
             switch (name.split(" ")[0]) {
                 case "checkpoint":
@@ -214,6 +215,21 @@ class VectorsTest {
                     return field(
                             "positions",
                             page.entries().stream().map(Entry::position).toList());
+                case "window":
+                    var window = Borsh.decode(SlotProof.class, bytes);
+                    String[] who =
+                            step.get("sender").asText().toUpperCase(Locale.ROOT).split(":");
+                    var sender = new Sender(Sender.Role.valueOf(who[0]), Integer.parseInt(who[1]));
+                    return field("sequences", window.sequences(sender, client.verify(window.commitProof())));
+                case "feed", "accounts":
+                    var listed = Borsh.decode(ListPage.class, bytes);
+                    var kind = name.startsWith("feed") ? ListProof.Kind.FEED : ListProof.Kind.ACCOUNTS;
+                    var head = client.verify(listed.proof.slot().commitProof());
+                    listed.proof.verify(
+                            step.get("client").asInt(), kind, step.get("from").asLong(), listed.items, head);
+                    return field(
+                            "keys",
+                            listed.items.stream().map(ListProof.Item::key).toList());
                 case "currency":
                     var supply = Borsh.decode(Responses.Balance.class, bytes);
                     return field("currency", supply.proof().currency(account, client.verify(supply.commitProof())));

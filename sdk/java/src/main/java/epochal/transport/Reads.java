@@ -4,7 +4,6 @@ import epochal.DeclinedException;
 import epochal.OutcomeUnknownException;
 import io.grpc.Context;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,12 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,56 +46,27 @@ public final class Reads {
         return new Reads(List.of(endpoint), timeout, guard);
     }
 
-    /** Returns the same reads, with the short timeout of a second opinion. */
-    public Reads briefly() {
-        return new Reads(endpoints, Duration.ofMillis(Math.min(timeout.toMillis(), Limits.POLL_TIMEOUT)), guard);
-    }
-
-    /**
-     * Returns one validator's answer, and what the call gives at each of the others, asked at once. The slow are left
-     * out once most have answered or declined, and most of those that are known to serve the call have answered.
-     *
-     * @param serves whether each has served the call or declined it, when last heard; this keeps it up to date
-     */
-    public <T> List<T> fromMajority(Endpoint source, T first, Map<Endpoint, Boolean> serves, Function<Reads, T> call) {
-        var answers = new HashMap<>(Map.of(source, first));
-        BooleanSupplier isMajority = () -> {
-            answers.keySet().forEach(endpoint -> serves.put(endpoint, true));
-            return 2 * answers.size() > Collections.frequency(serves.values(), true)
-                    && 2 * (answers.size() + Collections.frequency(serves.values(), false)) > endpoints.size();
-        };
-        var ended = new ExecutorCompletionService<T>(Scheduling.WORKERS);
-        var waiting = new HashMap<Future<T>, Endpoint>();
-        endpoints.stream()
-                .filter(endpoint -> endpoint != source)
-                .forEach(endpoint -> waiting.put(ended.submit(() -> call.apply(only(endpoint))), endpoint));
-        long patience = Scheduling.now() + Limits.POLL_TIMEOUT;
-        try {
-            while (!waiting.isEmpty()) {
-                Future<T> answer = isMajority.getAsBoolean()
-                        ? ended.poll(patience - Scheduling.now(), TimeUnit.MILLISECONDS)
-                        : ended.take();
-                if (answer == null) {
-                    break;
+    /** Puts a call briefly to every validator but one, all at once, and returns the first result that is present. */
+    public <T> Optional<T> fromAnyOther(Endpoint source, Function<Reads, Optional<T>> call) {
+        var brief = Duration.ofMillis(Math.min(timeout.toMillis(), Limits.POLL_TIMEOUT));
+        var ended = new ExecutorCompletionService<Optional<T>>(Scheduling.WORKERS);
+        List<Endpoint> others =
+                endpoints.stream().filter(endpoint -> endpoint != source).toList();
+        others.forEach(endpoint -> ended.submit(() -> call.apply(new Reads(List.of(endpoint), brief, guard))));
+        for (int left = others.size(); left > 0; left--) {
+            try {
+                Optional<T> result = ended.take().get();
+                if (result.isPresent()) {
+                    return result;
                 }
-                Endpoint endpoint = waiting.remove(answer);
-                try {
-                    answers.put(endpoint, answer.get());
-                } catch (ExecutionException e) {
-                    if (e.getCause() instanceof DeclinedException) {
-                        serves.put(endpoint, false);
-                    }
-                }
+            } catch (ExecutionException e) {
+                guard.run();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new OutcomeUnknownException("the thread was interrupted");
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new OutcomeUnknownException("the thread was interrupted");
         }
-        guard.run();
-        if (!isMajority.getAsBoolean()) {
-            throw new OutcomeUnknownException("too few of the endpoints that may serve this call answered it");
-        }
-        return List.copyOf(answers.values());
+        return Optional.empty();
     }
 
     /** Returns the first result of an attempt, which must throw unless it has verified what it returns. */
@@ -120,7 +88,7 @@ public final class Reads {
         }
     }
 
-    /** Returns the answers of up to three validators, and at least one, for a call that has no proof. */
+    /** Returns the answers of up to three validators, and at least one. */
     public <T> List<T> survey(long seen, Function<Endpoint, T> attempt) {
         var first = ask(seen, endpoint -> Map.entry(endpoint, attempt.apply(endpoint)));
         long now = Scheduling.now();

@@ -10,6 +10,7 @@ import epochal.ledger.CurrencyStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A leaf of the state tree, and its siblings up to the root. */
 public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
@@ -41,6 +42,12 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
     }
 
     private Optional<byte[]> recordAt(long address, LedgerHead head) {
+        byte[] record = records(address, head).get(0).toArray();
+        return Arrays.equals(record, new byte[RECORD_BYTES]) ? Optional.empty() : Optional.of(record);
+    }
+
+    /** Returns the verified records from that address to the end of the leaf. */
+    List<Bytes> records(long address, LedgerHead head) {
         verifyThat(path.size() == DEPTH, "the proof has the wrong number of hashes");
         Bytes node = Domains.hash("state leaf", leaf.toArray());
         long index = address / RECORDS_PER_LEAF;
@@ -51,8 +58,9 @@ public record LeafProof(@Fixed(512) Bytes leaf, List<Bytes> path) {
             index /= 2;
         }
         verifyThat(node.equals(head.stateRoot()), "the proof does not lead to the certified state root");
-        int offset = (int) (address % RECORDS_PER_LEAF) * RECORD_BYTES;
-        byte[] record = Arrays.copyOfRange(leaf.toArray(), offset, offset + RECORD_BYTES);
-        return Arrays.equals(record, new byte[RECORD_BYTES]) ? Optional.empty() : Optional.of(record);
+        byte[] bytes = leaf.toArray();
+        return IntStream.range(Math.floorMod(address, RECORDS_PER_LEAF), RECORDS_PER_LEAF)
+                .mapToObj(nth -> Bytes.of(Arrays.copyOfRange(bytes, nth * RECORD_BYTES, (nth + 1) * RECORD_BYTES)))
+                .toList();
     }
 }

@@ -1,0 +1,127 @@
+//! Proofs of what the ledger keeps for one sender: its window of sequences, and a client's two lists.
+//!
+//! These have no fixed address. The first leaf of the state says where they are, so a proof has two leaves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
+use crate::{ClientId, CommitProof, Hash, Invalid, LIST_RECORDS, List, Sender, Sequence};
+
+/// The records in a client's slot.
+pub const CLIENT_RECORDS: u64 = 2;
+/// The records in a member's slot.
+pub const MEMBER_SLOT_RECORDS: u64 = 56;
+/// The records in a governor's slot.
+pub const GOVERNOR_SLOT_RECORDS: u64 = 128;
+/// The slots in a table's first segment. Each later segment has twice those of the one before.
+pub const FIRST_SEGMENT: u64 = 8;
+
+/// Which sequences a sender has used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Sequences {
+    /// The lowest unused sequence.
+    pub floor: Sequence,
+    /// One above the highest used sequence.
+    pub next: Sequence,
+}
+
+impl Sequences {
+    /// Reads the record that holds a sender's window.
+    pub fn from_record(record: &Record) -> Self {
+        let [floor, ahead, ring] = [0, 1, 2].map(|nth| u64::from_le_bytes(record.as_chunks().0[nth]));
+        let reach = if ring == 0 { (u64::BITS - ahead.leading_zeros()).into() } else { ahead };
+        Self { floor: Sequence(floor), next: Sequence(floor.saturating_add(reach)) }
+    }
+}
+
+/// Something that the ledger keeps for one sender. It lies within one leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Slot {
+    /// A sender's window of sequences.
+    Window(Sender),
+    /// One of a client's lists.
+    List(ListId),
+}
+
+/// One of a client's two lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ListId {
+    /// The entries whose movements name any of its accounts.
+    Feed(ClientId),
+    /// Its accounts.
+    Accounts(ClientId),
+}
+
+/// Where the slots of a table are: how many there are, and the address of each segment.
+#[derive(Clone, Copy, Debug)]
+pub struct Segments<'a>(pub u64, pub &'a [u64]);
+
+impl Segments<'_> {
+    /// The segment that holds a slot, and the slot's place in it.
+    pub fn locate(index: u64) -> (usize, u64) {
+        let segment = (index / FIRST_SEGMENT + 1).ilog2();
+        (segment as usize, index + FIRST_SEGMENT - (FIRST_SEGMENT << segment))
+    }
+
+    /// The address of an element of `width` records, in an array that follows `skip` records for each slot of its segment.
+    fn address(self, index: u32, skip: u64, width: u64) -> Option<u64> {
+        let (segment, place) = (u64::from(index) < self.0).then(|| Self::locate(index.into()))?;
+        self.1.get(segment)?.checked_add((FIRST_SEGMENT << segment) * skip + place * width)
+    }
+}
+
+impl Slot {
+    /// Its address, given the tables of clients, members and governors. A node or an unknown sender has none.
+    pub fn address(self, [clients, members, governors]: [Segments; 3]) -> Option<u64> {
+        let lists = |id: ClientId| clients.address(id.0, CLIENT_RECORDS, 2 * LIST_RECORDS);
+        match self {
+            Self::Window(Sender::Client(id)) => clients.address(id.0, 0, CLIENT_RECORDS),
+            Self::Window(Sender::Operator(id)) => members.address(id.0, 0, MEMBER_SLOT_RECORDS),
+            Self::Window(Sender::Recovery(id)) => {
+                members.address(id.0, 0, MEMBER_SLOT_RECORDS)?.checked_add(1)
+            }
+            Self::Window(Sender::Governor(id)) => governors.address(id.0, 0, GOVERNOR_SLOT_RECORDS),
+            Self::Window(Sender::Node(_)) => None,
+            Self::List(ListId::Feed(id)) => lists(id),
+            Self::List(ListId::Accounts(id)) => lists(id)?.checked_add(LIST_RECORDS),
+        }
+    }
+}
+
+/// The leaf that holds a [`Slot`], and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotProof {
+    /// The first leaf of the state, which says where the slot is.
+    pub header: LeafProof,
+    /// The slot's leaf, if there is such a slot.
+    pub leaf: Option<LeafProof>,
+    /// The proof that the ledger head with their root is final.
+    pub commit_proof: CommitProof,
+}
+
+impl SlotProof {
+    /// Verifies a sender's window against a state root. It is `None` if the sender is proved not to exist.
+    pub fn sequences(&self, sender: Sender, root: &Hash) -> Result<Option<Sequences>, Invalid> {
+        Ok(self.records(Slot::Window(sender), root)?.first().map(Sequences::from_record))
+    }
+
+    /// Verifies a client's list against a state root. That of a client which does not exist is empty.
+    pub fn list(&self, id: ListId, root: &Hash) -> Result<List, Invalid> {
+        Ok(self.records(Slot::List(id), root)?.first_chunk().map(List::from_records).unwrap_or_default())
+    }
+
+    /// The records from the slot's first to the end of its leaf, or none if there is no such slot.
+    fn records(&self, slot: Slot, root: &Hash) -> Result<&[Record], Invalid> {
+        self.header.record(0, root)?;
+        let tables =
+            <[(u64, Vec<u64>); 3]>::deserialize(&mut &self.header.leaf[..]).or(Err(Invalid::Proof))?;
+        match (slot.address(tables.each_ref().map(|(len, segments)| Segments(*len, segments))), &self.leaf) {
+            (Some(address), Some(proof)) => {
+                proof.record(address, root)?;
+                Ok(&proof.leaf.as_chunks().0[(address % RECORDS_PER_LEAF) as usize..])
+            }
+            (None, None) => Ok(&[]),
+            _ => Err(Invalid::Proof),
+        }
+    }
+}

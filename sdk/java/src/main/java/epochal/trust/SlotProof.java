@@ -1,0 +1,78 @@
+package epochal.trust;
+
+import static epochal.VerificationException.verifyThat;
+
+import epochal.Sequences;
+import epochal.codec.Bytes;
+import epochal.ledger.Sender;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The leaf that holds a sender's window or a client's list, and the first leaf of the state, which says where that is. */
+public record SlotProof(LeafProof header, Optional<LeafProof> leaf, CommitProof commitProof) {
+    private static final int CLIENTS = 0;
+    private static final int MEMBERS = 1;
+    private static final int GOVERNORS = 2;
+    private static final int CHAINS = 7;
+
+    /** Verifies a sender's window under a trusted head. It is empty if there is proved to be no such sender. */
+    public Optional<Sequences> sequences(Sender sender, LedgerHead head) {
+        int number = sender.number();
+        Optional<Long> address =
+                switch (sender.role()) {
+                    case CLIENT -> address(CLIENTS, number, 0, 2, head);
+                    case OPERATOR -> address(MEMBERS, number, 0, 56, head);
+                    case RECOVERY -> address(MEMBERS, number, 0, 56, head).map(operator -> operator + 1);
+                    case GOVERNOR -> address(GOVERNORS, number, 0, 128, head);
+                    case NODE -> Optional.empty();
+                };
+        return records(address, head).map(records -> {
+            ByteBuffer window = littleEndian(records.get(0));
+            long floor = window.getLong();
+            long ahead = window.getLong();
+            boolean hasRing = window.getLong() != 0;
+            return new Sequences(floor, floor + (hasRing ? ahead : Long.SIZE - Long.numberOfLeadingZeros(ahead)));
+        });
+    }
+
+    /** Returns the latest values of a list's chains. The lists of a client that does not exist are empty. */
+    List<Bytes> chains(int client, ListProof.Kind kind, LedgerHead head) {
+        return records(address(CLIENTS, client, 2, 16, head).map(lists -> lists + 8L * kind.ordinal()), head)
+                .map(records -> records.stream().skip(1).limit(CHAINS).toList())
+                .orElse(List.of(ListProof.ZERO));
+    }
+
+    /** Locates an element of an array that follows {@code skip} records for each slot of its segment. */
+    private Optional<Long> address(int table, int number, int skip, int width, LedgerHead head) {
+        header.records(0, head);
+        ByteBuffer in = littleEndian(header.leaf());
+        long length = 0;
+        var segments = new ArrayList<Long>();
+        for (int each = 0; each <= table; each++) {
+            verifyThat(in.remaining() >= Long.BYTES + Integer.BYTES, "the header is cut short");
+            length = in.getLong();
+            segments.clear();
+            for (int left = in.getInt(); left > 0 && in.remaining() >= Long.BYTES; left--) {
+                segments.add(in.getLong());
+            }
+        }
+        long index = Integer.toUnsignedLong(number);
+        int segment = Long.SIZE - 1 - Long.numberOfLeadingZeros(index / 8 + 1);
+        long size = 8L << segment;
+        return index < length && segment < segments.size()
+                ? Optional.of(segments.get(segment) + skip * size + width * (index + 8 - size))
+                : Optional.empty();
+    }
+
+    private Optional<List<Bytes>> records(Optional<Long> address, LedgerHead head) {
+        verifyThat(address.isPresent() == leaf.isPresent(), "the proof is not of that sender");
+        return leaf.map(proof -> proof.records(address.orElseThrow(), head));
+    }
+
+    private static ByteBuffer littleEndian(Bytes bytes) {
+        return ByteBuffer.wrap(bytes.toArray()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,125 @@
+"""Proofs of what the ledger keeps for one sender: its window of sequences, and a client's two lists."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from .certificates import LedgerHead
+from .codec import U64, Hash, decode, decode_prefix, encode
+from .domains import hash_as
+from .errors import Invalid
+from .proofs import CommitProof, LeafProof
+from .request import Role, Sender
+
+FEED, ACCOUNTS = 0, 8
+"""Where each of a client's lists begins, among its 16 records."""
+_CHAINS = 7
+_ZERO = bytes(32)
+
+
+@dataclass(frozen=True)
+class Sequences:
+    floor: int
+    """The lowest unused."""
+    next: int
+    """One above the highest used."""
+
+
+@dataclass(frozen=True)
+class _Table:
+    length: U64
+    segments: tuple[U64, ...]
+
+    def address(self, number: int, width: int, offset: int = 0, skip: int = 0) -> int | None:
+        """In an array that follows `skip` records for each slot of its segment."""
+        segment = (number // 8 + 1).bit_length() - 1
+        if number >= self.length or segment >= len(self.segments):
+            return None
+        size = 8 << segment
+        return self.segments[segment] + skip * size + width * (number + 8 - size) + offset
+
+
+@dataclass(frozen=True)
+class _Tables:
+    clients: _Table
+    members: _Table
+    governors: _Table
+
+
+@dataclass(frozen=True)
+class SlotProof:
+    header: LeafProof
+    leaf: LeafProof | None
+    commit_proof: CommitProof
+
+    def sequences(self, sender: Sender, head: LedgerHead) -> Sequences | None:
+        """The sender's window in that state; None if it is proved that there is no such sender."""
+        tables, number = self._tables(head), sender.number
+        addresses = {
+            Role.CLIENT: tables.clients.address(number, 2),
+            Role.OPERATOR: tables.members.address(number, 56),
+            Role.RECOVERY: tables.members.address(number, 56, offset=1),
+            Role.GOVERNOR: tables.governors.address(number, 128),
+        }
+        records = self._records(addresses.get(sender.role), head)
+        if not records:
+            return None
+        floor, ahead, ring = (decode(U64, records[0][at : at + 8]) for at in (0, 8, 16))
+        return Sequences(floor, floor + (ahead if ring else ahead.bit_length()))
+
+    def chains(self, client: int, which: int, head: LedgerHead) -> list[bytes]:
+        """The latest values of a list's chains. The lists of a client that does not exist are empty."""
+        records = self._records(self._tables(head).clients.address(client, 16, which, skip=2), head)
+        return records[1 : 1 + _CHAINS] or [_ZERO]
+
+    def _tables(self, head: LedgerHead) -> _Tables:
+        self.header.records(0, head)
+        return decode_prefix(_Tables, self.header.leaf)
+
+    def _records(self, address: int | None, head: LedgerHead) -> list[bytes]:
+        if address is None and self.leaf is None:
+            return []
+        if address is None or self.leaf is None:
+            raise Invalid("the proof is not of that sender")
+        return self.leaf.records(address, head)
+
+
+@dataclass(frozen=True)
+class Item:
+    key: U64
+    """In a feed, the position of an entry. In a list of accounts, the number of one."""
+    accounts: tuple[U64, ...] = ()
+
+    def after(self, chain: bytes) -> bytes:
+        return hash_as("list node", chain + hash_as("list item", encode(self)))
+
+
+@dataclass(frozen=True)
+class Previous:
+    before: Hash
+    item: Item
+
+
+@dataclass(frozen=True)
+class Sibling:
+    is_right: bool
+    hash: Hash
+
+
+@dataclass(frozen=True)
+class ListProof:
+    slot: SlotProof
+    previous: Previous | None
+    path: tuple[Sibling, ...]
+
+    def verify(self, client: int, which: int, start: int, page: Sequence[Item], head: LedgerHead) -> None:
+        """The page must be the list's first items from that key on, and empty only if there are none."""
+        chains, previous = self.slot.chains(client, which, head), self.previous
+        if (previous and previous.item.key >= start) or (page and page[0].key < start):
+            raise Invalid("the page starts elsewhere than was asked")
+        node = previous.item.after(previous.before) if previous else _ZERO
+        for item in page:
+            node = item.after(node)
+        for sibling in self.path if page else ():
+            node = hash_as("list node", node + sibling.hash if sibling.is_right else sibling.hash + node)
+        if node not in (chains if page else chains[:1]):
+            raise Invalid("the page leaves something out of the list, or adds to it")
