@@ -129,10 +129,11 @@ impl Feed {
             let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
             let items = Vec::from_iter(notices.iter().map(Notice::item));
             proof.verify(ListId::Feed(owner), from.0, &items, &head.state_root)?;
+            // Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
+            client.has_verified(head.position);
             for Notice { receipt, .. } in &notices {
                 client.verify(receipt, &connection).await?;
             }
-            client.has_verified(head.position);
             Ok(Page { notices, head, source: connection.endpoint.clone() })
         });
         Ok(fetched.await?.0)

@@ -400,11 +400,12 @@ class AsyncClient:
             head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
             items = [Item(notice.receipt.entry.position, notice.accounts) for notice in page]
             proof.verify(owner, FEED, start, items, head)
+            # Now, since a receipt may be of a later epoch, and the position would then be kept with that one.
+            self._verified = max(self._verified, head.position)
             for receipt in (notice.receipt for notice in page):
                 receipt.proof.verify(
                     [receipt.entry], await self._verify_commit(receipt.commit_proof, endpoint)
                 )
-            self._verified = max(self._verified, head.position)
             return _Page(page, head, endpoint)
 
         return await self._ask(attempt, deadline, among=among)
