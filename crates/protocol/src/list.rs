@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state_tree::Record;
 use crate::verified::require;
-use crate::{AccountId, Domain, Hash, Invalid, ListId, SlotProof};
+use crate::{AccountId, Domain, Hash, Invalid};
 
 /// The records that a list takes: one for its length, and one for each chain.
 pub const LIST_RECORDS: u64 = 1 + CHAINS as u64;
@@ -124,7 +124,7 @@ impl List {
     ///
     /// Items and chains are hashed in different domains, so only the lowest chain can be passed off as taking in an item.
     /// A path from its value to any of the latest values therefore shows that the items follow one another in this list.
-    fn verify(
+    pub(crate) fn verify(
         &self,
         previous: Option<&Previous>,
         page: &[Item],
@@ -153,25 +153,6 @@ pub struct Previous {
     pub before: Hash,
     /// The item.
     pub item: Item,
-}
-
-/// The proof that a page of a list leaves nothing out.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ListProof {
-    /// The list in the state.
-    pub slot: SlotProof,
-    /// The item before the page, unless the page begins the list.
-    pub previous: Option<Previous>,
-    /// From the lowest chain's value after the page, to the latest value of some chain.
-    pub path: Vec<Sibling>,
-}
-
-impl ListProof {
-    /// Verifies, against a state root, that the page is the list's first items with keys from `from` on. An empty page
-    /// is accepted only if there are none.
-    pub fn verify(&self, id: ListId, from: u64, page: &[Item], root: &Hash) -> Result<(), Invalid> {
-        self.slot.list(id, root)?.verify(self.previous.as_ref(), page, &self.path, from)
-    }
 }
 
 #[cfg(test)]

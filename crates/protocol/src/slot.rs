@@ -5,7 +5,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state_tree::{LeafProof, RECORDS_PER_LEAF, Record};
-use crate::{ClientId, CommitProof, Hash, Invalid, LIST_RECORDS, List, Sender, Sequence};
+use crate::{
+    ClientId, CommitProof, Hash, Invalid, Item, LIST_RECORDS, List, Previous, Sender, Sequence, Sibling,
+};
 
 /// The records in a client's slot.
 pub const CLIENT_RECORDS: u64 = 2;
@@ -123,5 +125,24 @@ impl SlotProof {
             (None, None) => Ok(&[]),
             _ => Err(Invalid::Proof),
         }
+    }
+}
+
+/// The proof that a page of a list leaves nothing out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListProof {
+    /// The list in the state.
+    pub slot: SlotProof,
+    /// The item before the page, unless the page begins the list.
+    pub previous: Option<Previous>,
+    /// From the lowest chain's value after the page, to the latest value of some chain.
+    pub path: Vec<Sibling>,
+}
+
+impl ListProof {
+    /// Verifies, against a state root, that the page is the list's first items with keys from `from` on. An empty page
+    /// is accepted only if there are none.
+    pub fn verify(&self, id: ListId, from: u64, page: &[Item], root: &Hash) -> Result<(), Invalid> {
+        self.slot.list(id, root)?.verify(self.previous.as_ref(), page, &self.path, from)
     }
 }
