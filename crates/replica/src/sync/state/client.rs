@@ -15,7 +15,8 @@ use super::check::{Claim, Proved, ProvedRun, StateSyncJob, StateSyncJobResult};
 use super::effects_tail::EffectsTail;
 use super::limits::{
     BACKOFF_BUSY, BACKOFF_BYZANTINE, LAST_POLL, MAX_CLOSING_ROUNDS, MAX_REPAIR_EFFECTS_BYTES,
-    MAX_UNRECORDED_TASKS, MAX_UNWRITTEN_CHUNKS, POLL, PROBE, REPORT, StateSyncTuning, prefers_pages,
+    MAX_UNRECORDED_TASKS, MAX_UNWRITTEN_CHUNKS, POLL, PROBE, REPORT, STRANDED, StateSyncTuning,
+    prefers_pages,
 };
 use super::message::{StateSyncAnswer, StateSyncMessage, Want};
 use super::pace::Pace;
@@ -56,6 +57,8 @@ struct Pass {
     settled: Position,
     /// The tail must reach the newest chunk.
     newest: Position,
+    /// The position that an earlier process had reached, until a server shows that it has too, and since when none has.
+    inherited: Option<(Position, Option<Time>)>,
     /// In a repair, how many more bytes of effects the store may be given.
     repair_allowance: Option<usize>,
     /// How often a long gap in the effects has put the end off.
@@ -166,6 +169,9 @@ impl StateSyncClient {
                 }
                 return self.failed(now, id, BACKOFF_BUSY);
             }
+            (Subject::Effects, StateSyncAnswer::NotNow, _) if pass.is_stranded(now, None) => {
+                return self.begin_pass();
+            }
             (_, StateSyncAnswer::NotNow, _) => return self.failed(now, id, BACKOFF_BUSY),
             _ => return self.failed(now, id, BACKOFF_BYZANTINE),
         };
@@ -176,6 +182,11 @@ impl StateSyncClient {
     /// Takes the verdict on an answer.
     pub fn worked(&mut self, now: Time, StateSyncJobResult { id, verdict }: StateSyncJobResult) {
         let (Some(pass), Some(subject)) = (&mut self.pass, self.sources.subject(id)) else { return };
+        if let Ok(Proved::Effects(_, tip, _)) = &verdict
+            && pass.is_stranded(now, Some(tip.ledger_head.position))
+        {
+            return self.begin_pass();
+        }
         let tail_end = pass.tail.end().map_or(pass.floor, |end| end.position);
         match (verdict, subject) {
             (Ok(Proved::Chunk(chunk, position)), Subject::Chunk(index)) if position >= pass.settled => {
@@ -369,12 +380,22 @@ impl Pass {
             is_polling: false,
             settled: resumed.map_or(floor, |progress| progress.settled),
             newest: resumed.map_or(floor, |progress| progress.newest),
+            inherited: resumed.map(|progress| (progress.newest.max(progress.tail.position), None)),
             repair_allowance: is_repair.then_some(MAX_REPAIR_EFFECTS_BYTES),
             closing_rounds: 0,
             unwritten_chunks: 0,
             unrecorded_tasks: 0,
             recorded: None,
         }
+    }
+
+    /// Takes a server's proved position, or its refusal, and returns whether the pass must be given up.
+    ///
+    /// A pass that was resumed may rest on a commit whose certificate went with the earlier process and a dead server. The
+    /// others may be unable to make another until this node has a state and votes.
+    fn is_stranded(&mut self, now: Time, reached: Option<Position>) -> bool {
+        self.inherited.take_if(|(needed, _)| reached >= Some(*needed));
+        self.inherited.as_mut().is_some_and(|(_, since)| now - *since.get_or_insert(now) > STRANDED)
     }
 
     /// Lets the request go to another peer, at once.

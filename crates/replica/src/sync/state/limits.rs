@@ -46,6 +46,8 @@ pub const REPORT: Duration = Duration::from_secs(5);
 /// How often a client asks for new effects, and how often once it has all its chunks.
 pub const POLL: Duration = Duration::from_millis(200);
 pub const LAST_POLL: Duration = Duration::from_millis(10);
+/// A resumed pass is given up once servers have answered for this long, and none has reached the position that it needs.
+pub const STRANDED: Duration = Duration::from_secs(30);
 /// The least and the most time that an answer is waited for.
 pub const TIMEOUT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// How long a peer is left alone after it refused, timed out, or sent something false.
