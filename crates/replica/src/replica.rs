@@ -1270,7 +1270,9 @@ impl Replica {
     // ---- Reads ----
 
     fn keep_gate(&mut self) {
-        let (inputs, view) = (self.gate_inputs(), self.safety.view());
+        // A certificate that commits nothing can bring the node into a view whose past it does not know.
+        let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
+        let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
         self.gate_keeper.update(inputs, || self.peers.level_at(&self.cx, view));
         if self.gate_keeper.poll_inquiry(inputs, &mut self.out) {
             self.ping(self.peers.connected_seats(&self.cx));
