@@ -8,4 +8,4 @@
 
 **Test.** `no_token_is_asked_for_or_taken_from_another_machine`.
 
-**Cost.** A tunnel or a proxy must end on the node's machine, or within its container. The rest of the port is as before.
+**Cost.** A tunnel or a proxy must end on the node's machine, or within its container ([U16](413-u16-a-tunnel-to-the-ports-own-address.md)). The rest of the port is as before.

@@ -30,6 +30,14 @@ pub fn assume(home: Option<PathBuf>, profile: Option<PathBuf>) -> Result<()> {
     for (path, is_home) in [(home, true), (profile, false)] {
         let Some(path) = path else { continue };
         let Some(step) = first_step(&path, MAX_LINKS, &|step| !is_under_roots_control(step)) else {
+            // The group's bits also stand for an access control list, and a container's user may be in root's group.
+            let is_lent =
+                |home: Metadata| Mode::from_raw_mode(home.mode()).intersects(Mode::WGRP | Mode::WOTH);
+            ensure!(
+                !(is_home && path.metadata().is_ok_and(is_lent)),
+                "{} is root's, and others may write to it; run this as the node's user, or give the folder to that user",
+                path.display()
+            );
             continue;
         };
         let found =

@@ -373,3 +373,22 @@ fn root_refuses_a_home_that_somebody_other_than_its_owner_could_swap() {
     }
     cluster.succeeds(&format!("apply --home sticky/roots {bank} --out a.json"));
 }
+
+/// A volume is often root's, and lent to the node's user through its group, its mode or an access control list.
+#[test]
+fn root_does_not_keep_its_rights_in_a_home_of_its_own_that_others_may_write_to() {
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let path = |name: &str| cluster.path().join(name);
+    let bank = format!("--name new --address a:1 --operator-key {}", cluster.keygen("other"));
+    cluster.succeeds(&format!("apply --home lent {bank} --out application.json"));
+    fs::write(path("secret"), "only root may read this").unwrap();
+    fs::set_permissions(path("secret"), fs::Permissions::from_mode(0o600)).unwrap();
+    fs::remove_file(path("lent/config.toml")).unwrap();
+    symlink(path("secret"), path("lent/config.toml")).unwrap();
+    lchown(path("lent/config.toml"), Some(NOBODY), Some(NOBODY)).unwrap();
+    for (group, mode) in [(NOBODY, 0o2770), (0, 0o770), (0, 0o777), (0, 0o1777)] {
+        chown(path("lent"), None, Some(group)).unwrap();
+        fs::set_permissions(path("lent"), fs::Permissions::from_mode(mode)).unwrap();
+        cluster.fails("credential payroll --out payroll.token --home lent", 1, "others may write");
+    }
+}

@@ -36,16 +36,34 @@ impl FromRequestParts<Caller> for MayRead {
 
     async fn from_request_parts(parts: &mut Parts, caller: &Caller) -> Result<Self, Failure> {
         let auth = parts.extensions.get::<Arc<Auth>>().expect("the admin port adds it to every request");
-        let from = *parts.extensions.get::<IpAddr>().expect("and the caller's address");
-        Self::check(auth, from, &parts.headers)
+        let origin = *parts.extensions.get::<Origin>().expect("and where it came from");
+        Self::check(auth, origin, &parts.headers)
             .inspect_err(|_| _ = caller.dispatcher.metrics.unauthorized.inc())
+    }
+}
+
+/// Where a connection comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    ThisMachine,
+    Elsewhere,
+}
+
+impl Origin {
+    /// A connection to one of the machine's own addresses comes from that same address, unless it is a loopback one.
+    pub fn of(from: IpAddr, to: Option<IpAddr>) -> Self {
+        if from.to_canonical().is_loopback() || Some(from) == to {
+            Self::ThisMachine
+        } else {
+            Self::Elsewhere
+        }
     }
 }
 
 impl MayRead {
     /// This port has no TLS, so a caller on another machine is never asked for a token, and gets nothing for one.
-    fn check(auth: &Auth, from: IpAddr, headers: &HeaderMap) -> Result<Self, Failure> {
-        if auth.anyone().is_none() && !from.to_canonical().is_loopback() {
+    fn check(auth: &Auth, origin: Origin, headers: &HeaderMap) -> Result<Self, Failure> {
+        if auth.anyone().is_none() && origin == Origin::Elsewhere {
             let advice = "this port has no TLS, so look-ups must come through a tunnel that ends on the node's machine";
             return Err((StatusCode::FORBIDDEN, advice.into()));
         }
@@ -119,10 +137,15 @@ fn no_token_is_asked_for_or_taken_from_another_machine() {
     let auth = Auth::new(&Home::at("unused"), &config, 8).unwrap();
     let token = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, "Bearer secret".parse().unwrap())]);
     let statuses = |from: &str| {
-        let status =
-            |headers| MayRead::check(&auth, from.parse().unwrap(), headers).err().map(|(it, _)| it.as_u16());
+        let origin = Origin::of(from.parse().unwrap(), Some([10, 0, 0, 5].into()));
+        let status = |headers| MayRead::check(&auth, origin, headers).err().map(|(it, _)| it.as_u16());
         [&HeaderMap::new(), &token].map(status)
     };
     assert_eq!(["127.0.0.1", "::1", "::ffff:127.0.0.1"].map(statuses), [[Some(401), None]; 3]);
     assert_eq!(statuses("10.0.0.1"), [Some(403); 2]);
+    assert_eq!(
+        statuses("10.0.0.5"),
+        [Some(401), None],
+        "a tunnel ends at the address on which the port listens"
+    );
 }

@@ -54,8 +54,9 @@ pub async fn serve(listener: TcpListener, connections: usize, auth: Arc<Auth>, d
     loop {
         let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
         let routes: Router = routes.clone().with_state(dispatcher.caller());
+        let origin = lookup::Origin::of(from.ip(), socket.local_addr().ok().map(|to| to.ip()));
         let respond = move |mut request: Request| {
-            request.extensions_mut().insert(from.ip());
+            request.extensions_mut().insert(origin);
             Verdict::Answer(routes.clone().oneshot(request))
         };
         open.spawn(&runtime, from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond)).await;
