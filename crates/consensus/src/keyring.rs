@@ -7,6 +7,8 @@
 //! A checkpoint that was only heard may itself be such a forgery. So retiring a key, after which it signs nothing, is
 //! one step, and erasing it is another.
 
+use std::ops::RangeBounds;
+
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
     BlsSignature, CertifiedCheckpoint, Checkpoint, Epoch, NetworkId, PublicKey, QuorumSignature, Request,
@@ -88,9 +90,9 @@ impl Keyring {
         self.keys.iter().filter(|key| key.retired_by.is_some()).map(|key| key.secret.public())
     }
 
-    /// Erases the keys that are retired, and returns whether there were any.
-    pub(crate) fn erase_retired(&mut self) -> bool {
-        self.keys.extract_if(.., |key| key.retired_by.is_some()).count() > 0
+    /// Erases the keys that the checkpoints of these epochs have retired, and returns whether there were any.
+    pub(crate) fn erase_retired(&mut self, by: impl RangeBounds<Epoch>) -> bool {
+        self.keys.extract_if(.., |key| key.retired_by.is_some_and(|epoch| by.contains(&epoch))).count() > 0
     }
 
     /// Goes over to a checkpoint that rules out the keyring's own. It keeps the keys which that names, unless they
@@ -112,12 +114,16 @@ impl Keyring {
 
     /// Erases every key that could sign, those offered for the next epoch included. A second call keeps the standby key.
     pub(crate) fn stand_down(&mut self, rng: &mut SeededRng) -> &Standby {
-        self.erase_retired();
+        self.erase_retired(..);
         let fresh = || Standby { secret: VotingSecret::generate(rng), erased: Vec::new() };
         let standby = self.standby.get_or_insert_with(fresh);
         standby.erased.extend(self.keys.iter().map(|key| key.secret.public()));
         self.keys.clear();
         standby
+    }
+
+    pub(crate) fn has_usable_key(&self) -> bool {
+        self.keys.iter().any(|key| key.retired_by.is_none())
     }
 
     pub(crate) fn disown_keys(&mut self) {

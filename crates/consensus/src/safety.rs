@@ -1,9 +1,10 @@
 //! The safety rules, and the only code that signs with a voting key. The crate's documentation numbers them.
 
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Hash, Header, Height, MemberId,
+    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash, Header, Height, MemberId,
     Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender,
     Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
@@ -121,11 +122,9 @@ impl Safety {
         self.node_key = node_key;
     }
 
-    /// Erases the keys that checkpoints have retired, and returns whether there were any. The next pledge persists it.
-    pub fn erase_retired_keys(&mut self) -> bool {
-        let has_erased = self.keyring.erase_retired();
-        self.keyring_changed |= has_erased;
-        has_erased
+    /// Erases the keys that the checkpoints of these epochs have retired. The next pledge persists it.
+    pub fn erase_retired_keys(&mut self, by: impl RangeBounds<Epoch>) {
+        self.keyring_changed |= self.keyring.erase_retired(by);
     }
 
     /// Leaves a history that an operator's digest has ruled out, for `checkpoint`, which seated `committee`.
@@ -448,9 +447,9 @@ impl Safety {
         self.last_signed.checkpoint
     }
 
-    /// The keys that are retired and not yet erased.
-    pub fn retired_keys(&self) -> impl Iterator<Item = VotingKey> {
-        self.keyring.retired_keys()
+    /// Whether this node holds a voting key that sits, or that the next checkpoint could seat.
+    pub fn has_key(&self) -> bool {
+        self.keyring.has_usable_key()
     }
 
     /// The current view.

@@ -56,12 +56,6 @@ impl Snapshot {
         welcome.flat_map(|(id, member)| member.contacts(id)).collect()
     }
 
-    /// Whether the ledger has entered `epoch`, and has no seat for this key.
-    pub fn has_retired(&self, key: epochal_protocol::VotingKey, epoch: Epoch) -> bool {
-        self.registry.header.epoch >= epoch
-            && self.registry.members().all(|(_, member)| member.seat.is_none_or(|seat| seat.key != key))
-    }
-
     /// The member for which the node with this key answers roll calls, if there is one.
     pub fn answered_for_by(&self, node_key: PublicKey) -> Option<MemberId> {
         self.registry.members().find(|(_, member)| member.answering_key() == node_key).map(|(id, _)| id)

@@ -18,7 +18,7 @@ use rand::Rng;
 
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
 use crate::context::Context;
-use crate::epoch::{self, CheckpointFetcher, EpochState};
+use crate::epoch::{self, CheckpointFetcher, EpochState, Hearing};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, ProposalQueue, Unchecked};
@@ -68,6 +68,7 @@ pub struct Replica {
     trust: Trust,
     epoch: EpochState,
     startup: Startup,
+    hearing: Hearing,
 
     mempool: Mempool,
     forwarder: Forwarder,
@@ -138,6 +139,7 @@ impl Replica {
         let mut replica = Self {
             entropy,
             startup,
+            hearing: Hearing::new(now),
             out,
             epoch: EpochState::new(&cx, &safety, last_commit.as_ref()),
             mempool,
@@ -246,22 +248,27 @@ impl Replica {
     /// Each step looks at the state and does what is due, so the order of events seldom matters. Any order of steps would
     /// be correct, since one that enables an earlier step asks for another turn. This one is the quickest.
     fn take_steps(&mut self) -> Result<(), Fatal> {
+        self.follow_checkpoints();
+        if self.has_halted {
+            return Ok(());
+        }
         if self.is_outdated() {
             self.serve_only();
             return Ok(());
         }
         self.verify_qcs();
         // Bring the ledger up to date, since all that follows depends on where it stands.
-        self.replay()?;
-        self.assemble_blocks();
-        self.commit()?;
+        if self.hearing.is_over() {
+            self.replay()?;
+            self.assemble_blocks();
+            self.commit()?;
+        }
         self.lag.observe(
             self.cx.now,
             ordering::committed_position(&self.cx, &self.safety),
             self.mode.position(),
         );
         self.close_epoch();
-        self.erase_retired_keys();
         self.execute();
         self.start_up();
         // Consensus, which others are waiting for.
@@ -1508,35 +1515,63 @@ impl Replica {
         if self.backfill.on_checkpoints(&page, self.cx.now, &mut self.out)? {
             self.on_history_changed();
         }
-        for certified in page.iter().map(|certified| CertifiedCheckpoint::clone(certified)) {
-            match self.take_checkpoint(certified) {
-                Ok(()) => {}
-                // The ban spares us verifying it again and again.
-                Err(TrustError::Conflict(_)) => {
-                    self.participation.add_rival(from);
-                    self.peers.ban(&from, self.cx.now);
-                    return Ok(());
-                }
-                Err(TrustError::Invalid(invalid)) => return Err(invalid),
-                Err(TrustError::Diverges { from: epoch }) => {
-                    CheckpointFetcher::ask_now(from, epoch, &mut self.out);
-                    return Ok(());
-                }
-                Err(error) => {
-                    if matches!(error, TrustError::Overruled { .. }) {
-                        self.participation.add_rival(from);
-                    }
-                    self.epoch.checkpoints.on_rejected(&error);
-                    return Ok(());
-                }
+        for (nth, certified) in page.iter().enumerate() {
+            if certified.checkpoint.epoch() == self.cx.epoch() {
+                self.hearing.hold(from, &page[nth..], self.cx.now);
+                self.follow_checkpoints();
+                break;
+            }
+            if !self.take_from_peer(from, certified)? {
+                return Ok(());
             }
         }
         // A page that ends before the pinned checkpoint was fetched for the backfill, which goes the other way.
-        let pinned = self.trust.light_client().pinned().epoch();
-        if page.last().is_some_and(|last| last.checkpoint.epoch() >= pinned) {
+        let followed = self.trust.light_client().pinned().epoch()..self.cx.epoch();
+        if page.last().is_some_and(|last| followed.contains(&last.checkpoint.epoch())) {
             CheckpointFetcher::ask_for_next_page(from, &page, &mut self.out);
         }
         Ok(())
+    }
+
+    /// Whether a forged history could cost this node a key, and it has no checkpoint of its own to hold that against.
+    fn must_hear_others(&self) -> bool {
+        self.safety.has_key() && self.own_checkpoint().is_none()
+    }
+
+    fn follow_checkpoints(&mut self) {
+        while !self.has_halted {
+            let (waits, handover) = (self.must_hear_others(), &self.epoch.handover);
+            let next = self.hearing.poll(&self.cx, waits, |seat| handover.digest_of(seat), &mut self.out);
+            let Some((from, certified)) = next else { return };
+            let taken = self.take_from_peer(from, &certified);
+            if taken != Ok(true) {
+                self.hearing.dismiss(&from);
+            }
+            if let Err(invalid) = taken {
+                self.ban(from, invalid);
+            }
+        }
+    }
+
+    /// Returns whether the checkpoints that the peer has sent after this one are worth looking at.
+    fn take_from_peer(&mut self, from: PublicKey, certified: &CertifiedCheckpoint) -> Result<bool, Invalid> {
+        match self.take_checkpoint(certified.clone()) {
+            Ok(()) => return Ok(true),
+            // The ban spares us verifying it again and again.
+            Err(TrustError::Conflict(_)) => {
+                self.participation.add_rival(from);
+                self.peers.ban(&from, self.cx.now);
+            }
+            Err(TrustError::Invalid(invalid)) => return Err(invalid),
+            Err(TrustError::Diverges { from: epoch }) => CheckpointFetcher::ask_now(from, epoch, &mut self.out),
+            Err(error) => {
+                if matches!(error, TrustError::Overruled { .. }) {
+                    self.participation.add_rival(from);
+                }
+                self.epoch.checkpoints.on_rejected(&error);
+            }
+        }
+        Ok(false)
     }
 
     fn on_conflict(&mut self) {
@@ -1544,11 +1579,11 @@ impl Replica {
         self.stop_if_in_doubt();
     }
 
-    /// An observer that cannot tell which history is true stops. A validator goes on voting and refuses reads, or else
-    /// the keys of a retired committee could stop the sitting one.
+    /// An observer that cannot tell which history is true stops. A validator goes on and refuses reads, or else the keys
+    /// of a retired committee could stop the sitting one. So does one that has lost its key, and waits for another.
     fn stop_if_in_doubt(&mut self) {
         let Some(conflict) = self.trust.conflict().cloned() else { return };
-        if self.safety.seat().is_none() {
+        if self.cx.committee.seat_of(&self.cx.me).is_none() {
             self.halt(Action::Conflict(conflict));
         } else {
             tracing::error!("goes on voting, but serves no reads: {}", TrustError::Conflict(conflict));
@@ -1592,25 +1627,10 @@ impl Replica {
         early.into_iter().for_each(|(peer, message)| self.on_message(peer, message));
     }
 
-    /// A checkpoint that was only heard may be forged, and the true one may seat the very key that it retires. So the key
-    /// is kept until our own ledger has retired it too. Standing at the checkpoint's head is not enough, since a forger can
-    /// name any head. Nor is waiting for a rival, since all the peers that we know may be forgers.
-    fn erase_retired_keys(&mut self) {
-        if self.safety.retired_keys().next().is_some()
-            && self.trust.conflict().is_none()
-            && let Mode::Live(executor) = &self.mode
-            && self.safety.retired_keys().all(|key| executor.committed().has_retired(key, self.cx.epoch()))
-        {
-            self.safety.erase_retired_keys();
-            self.out.pledge(self.safety.save());
-        }
-    }
-
-    /// Records the latest checkpoint. If it is beyond doubt, that erases the keys which it retires.
+    /// Records the latest checkpoint. One that was only heard may be forged, and the true one may seat the very key that it
+    /// retires. So a key is erased only when the checkpoint that retired it is beyond doubt.
     fn record_epoch(&mut self) {
-        if self.trust.light_client().heard().is_empty() {
-            self.safety.erase_retired_keys();
-        }
+        self.safety.erase_retired_keys(self.trust.may_erase());
         self.out.pledge(self.safety.save());
         if let Err(why) = epoch::check_version(&self.cx) {
             tracing::error!("{why}");
@@ -1720,6 +1740,7 @@ impl Replica {
     fn sync_state(&mut self) {
         let now = self.cx.now;
         if matches!(self.mode, Mode::StateSync(None))
+            && self.hearing.is_over()
             && !self.out.has_pledges()
             && !self.out.is_closing_ledger()
         {
@@ -1944,6 +1965,7 @@ impl Replica {
     fn on_disconnected(&mut self, peer: PublicKey) {
         self.peers.on_disconnected(&peer);
         self.overdue.on_disconnected(&peer);
+        self.hearing.on_disconnected(&peer);
         self.participation.remove_rival(&peer);
         self.participation.set_whole(peer, false);
         if let Some(client) = self.mode.state_sync_mut() {
@@ -1983,6 +2005,10 @@ impl Replica {
     /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One in doubt
     /// waits for a digest.
     fn hear_strangers(&mut self) {
+        // What a peer has shown is followed first.
+        if self.hearing.is_pending() {
+            return;
+        }
         let committee = &self.cx.committee;
         let linked = self.peers.connected_seats(&self.cx).into_iter().chain([self.cx.me]);
         let has_quorum =
@@ -2029,6 +2055,7 @@ impl Replica {
     /// In a stall the other validators are sent our last commit, since no later block will tell them of it.
     fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
         self.peers.on_status(&peer, status, self.cx.now);
+        self.hearing.on_status(peer, status.checkpoint);
         self.participation.set_whole(peer, status.is_whole && self.peers.is_connected(&peer));
         if status.checkpoint == self.cx.committee.checkpoint() {
             self.participation.remove_rival(&peer);
@@ -2066,7 +2093,7 @@ impl Replica {
         if self.is_outdated() {
             return Readiness::CatchingUp;
         }
-        let readiness = self.startup.readiness(self.mode.is_live());
+        let readiness = self.startup.readiness(self.mode.is_live() && !self.hearing.is_pending());
         if self.doubt().is_some() { readiness.min(Readiness::Writable) } else { readiness }
     }
 

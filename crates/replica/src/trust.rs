@@ -6,6 +6,7 @@
 //! [`LightClient`] has the rule of what is beyond doubt. This adds what only a node has: it may have signed a checkpoint or
 //! executed its close, and with a seat it must go on voting after a conflict.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use epochal_protocol::codec::{self, Malformed};
@@ -122,6 +123,15 @@ impl Trust {
     /// The chain from the latest checkpoint that is beyond doubt.
     pub fn light_client(&self) -> &LightClient {
         &self.light_client
+    }
+
+    /// The epochs whose checkpoints may erase the keys that they retire: those that are beyond doubt. A ledger that has
+    /// executed the close proves nothing, since retired keys could have led it there.
+    ///
+    /// A node in doubt may be signing a false history, so its signature vouches for no earlier checkpoint.
+    pub(crate) fn may_erase(&self) -> RangeInclusive<Epoch> {
+        let pinned = self.light_client.pinned().epoch();
+        if self.conflict.is_some() { pinned..=pinned } else { Epoch(0)..=pinned }
     }
 
     /// The committee of the epoch before, or nobody if the node does not know it.

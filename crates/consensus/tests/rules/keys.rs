@@ -19,7 +19,7 @@ fn record(stage: &mut Stage, epoch: u64, key: VotingKey) -> Vec<VotingKey> {
     let certified = checkpoint(epoch, key);
     let committee = Arc::new(certified.checkpoint.next_committee().unwrap());
     stage.safety.begin_epoch(certified, committee);
-    stage.safety.erase_retired_keys();
+    stage.safety.erase_retired_keys(..);
     let pledge = stage.safety.save();
     stage.persist(pledge);
     stage.disk.0.public_keys().collect()

@@ -56,6 +56,11 @@ impl Handover {
         self.closing.as_ref().map(|closing| closing.aggregator.subject())
     }
 
+    /// The digest of a seat's first share. The share may be false, but the seat's own link has brought it.
+    pub fn digest_of(&self, seat: SeatIndex) -> Option<Hash> {
+        self.shares.get(&seat).map(|(digest, _)| *digest)
+    }
+
     /// Our own ledger has committed the close, and has made this checkpoint.
     pub fn on_close(&mut self, checkpoint: Checkpoint, commit_qc: Arc<Qc>, now: Time) {
         assert!(self.closing.is_none(), "an epoch closes once");

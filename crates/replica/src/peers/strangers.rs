@@ -11,13 +11,12 @@ use std::time::Duration;
 use epochal_protocol::{CertifiedCheckpoint, Conflict, Hash, PublicKey, Time, TrustError};
 
 use crate::context::Context;
+use crate::epoch::HEARING;
 use crate::outbox::Outbox;
 use crate::{Action, Message, Trust, limits};
 
 /// How long a node goes without a quorum before it turns to strangers.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How long it waits for a rival to the first checkpoint that one of them shows. Every peer dials more often than this.
-const HEARING: Duration = Duration::from_secs(3);
 /// A stranger is asked once in this period, and at most [`MAX_ASKED`] are. That bounds the signatures to be verified.
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 64;

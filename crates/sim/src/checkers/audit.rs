@@ -28,19 +28,19 @@ impl World {
         }
         let (keyring, record) = signing.ok_or_else(|| broken!(RecordFirst, "no signing record"))?;
         let (certified, mut held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
-        // A retired key may wait while its checkpoint could yet prove false, which a vote shows to be over. One that the
-        // validator signed could never prove false.
+        // A retired key may wait while the checkpoint that retired it could yet prove false, and no longer.
         let trust = &self.machines[id].trust;
-        let is_beyond_doubt =
-            trust.light_client().heard().is_empty() && *trust.light_client().pinned() == certified.checkpoint;
-        let has_voted = all.iter().any(|signed| match signed {
-            Signed::Vote(vote) => vote.vote_data.epoch == record.epoch(),
-            Signed::Proposal(proposal) => proposal.header.epoch == record.epoch(),
-            _ => false,
-        });
-        if !is_beyond_doubt && (!has_voted || trust.conflict().is_some()) {
+        let pinned = trust.light_client().pinned().epoch();
+        // The trust file is written first, so these disks may have yet to follow it.
+        if trust.latest().checkpoint != certified.checkpoint {
             held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
         }
+        let sat_in = |epoch, key| self.history.seats(epoch).iter().any(|seat| seat.voting_key == key);
+        let may_wait = |key| {
+            (pinned.0 + 1..=certified.checkpoint.epoch().0).any(|epoch| sat_in(Epoch(epoch), key))
+                || (trust.conflict().is_some() && !sat_in(pinned, key))
+        };
+        held.retain(|&key| !may_wait(key) || keyring.retired_keys().all(|retired| retired != key));
         let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
         let (epoch, node_key) =
             (committee.epoch(), self.safety_checker.name_of(self.machines[id].node_key, committee.seats()));
