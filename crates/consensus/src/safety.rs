@@ -511,7 +511,12 @@ impl Safety {
 
     /// Whether only a timeout may be signed in the current view. See [`Self::sit_out_through`].
     pub fn is_sitting_out(&self) -> bool {
-        self.view() <= self.sits_out_through
+        self.sits_out(self.view())
+    }
+
+    /// Whether only a timeout may be signed in this view.
+    pub fn sits_out(&self, view: View) -> bool {
+        view <= self.sits_out_through
     }
 
     /// Whether this validator has timed out in the current view.

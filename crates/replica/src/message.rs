@@ -69,6 +69,8 @@ pub enum Message {
         nonce: u64,
         /// The certificates of the sender's view, high QC and highest commit.
         certificates: Vec<ViewCertificate>,
+        /// Whether the sender has timed out in its view.
+        has_timed_out: bool,
     },
 
     /// Asks for a block and its ancestors, `count` in all, newest first.

@@ -439,8 +439,12 @@ impl Replica {
             Message::Challenge { nonce, .. } => {
                 self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
                 self.epoch.view_timer.on_challenged(&self.cx, &from);
+                self.startup.on_challenged(&self.cx, &from);
             }
-            Message::Report { nonce, certificates, .. } => self.on_report(from, nonce, certificates)?,
+            Message::Report { nonce, certificates, has_timed_out, .. } => {
+                certificates.into_iter().try_for_each(|certificate| self.on_certificate(None, certificate))?;
+                self.startup.on_report(&self.cx, &from, nonce, has_timed_out);
+            }
 
             Message::FetchBlocks { newest, count, .. } => {
                 self.block_server.ask_for_blocks(
@@ -1131,6 +1135,7 @@ impl Replica {
             || self.safety.seat().is_none()
             || self.safety.is_rolled_back()
             || self.epoch.handover.is_closing()
+            || self.holds_timeout()
         {
             return;
         }
@@ -1157,6 +1162,9 @@ impl Replica {
     }
 
     fn time_out(&mut self) {
+        if self.holds_timeout() {
+            return;
+        }
         let Ok(pledge) = self.safety.time_out() else { return };
         self.out.pledge(pledge);
         if self.epoch.view_timer.on_timed_out(&self.cx, &self.timing, &mut self.out) {
@@ -1673,15 +1681,8 @@ impl Replica {
         }
     }
 
-    fn on_report(
-        &mut self,
-        from: PublicKey,
-        nonce: u64,
-        certificates: Vec<ViewCertificate>,
-    ) -> Result<(), Invalid> {
-        certificates.into_iter().try_for_each(|certificate| self.on_certificate(None, certificate))?;
-        self.startup.on_report(&self.cx, &from, nonce);
-        Ok(())
+    fn holds_timeout(&mut self) -> bool {
+        self.startup.holds_timeout(&self.cx, &self.safety, self.epoch.view_timer.timed_out(), &mut self.out)
     }
 
     fn replay(&mut self) -> Result<(), Fatal> {
@@ -2153,7 +2154,9 @@ impl Replica {
     }
 
     fn can_lead(&self) -> bool {
-        self.can_vote() && !self.has_resigned && !self.declines_to_lead()
+        let sits_out = |view| self.safety.sits_out(view) && self.cx.leads(view);
+        let sits_out_its_turn = sits_out(self.safety.view()) || sits_out(self.safety.view().next());
+        self.can_vote() && !self.has_resigned && !self.declines_to_lead() && !sits_out_its_turn
     }
 
     /// A term that has begun is always ended in good order.

@@ -3,7 +3,8 @@
 //!
 //! Its signing record may be as old as its data, if the whole machine was rolled back. So it asks a quorum of the *others*
 //! if it can. They have an honest member in common with any quorum that its earlier life signed with, and so are at most
-//! one view behind that life. It sits out their view and the next.
+//! one view behind that life. It sits out their view and the next. It times out there only after they have, since its
+//! timeout must report any QC that its earlier life voted on.
 //!
 //! ```text
 //!              a quorum has reported;              all that they proved              their high QC
@@ -30,6 +31,8 @@ const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
 /// How long a node whose own report would complete a quorum waits for others instead. It cannot wait for ever, since
 /// they may be dead, and a bare quorum must commit.
 const WAIT_FOR_OTHERS: Duration = Duration::from_secs(6);
+/// How long it waits for the others' timeouts, in the views that it sits out, before it signs its own all the same.
+const WAIT_FOR_TIMEOUTS: Duration = Duration::from_secs(2);
 
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +61,10 @@ pub(crate) struct Startup {
     absent: BTreeSet<PublicKey>,
     /// What is left of [`WAIT_FOR_OTHERS`]. A new epoch does not renew it, or short epochs would keep it from ever ending.
     wait_left: Duration,
+    /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
+    starting: BTreeSet<SeatIndex>,
+    /// When [`WAIT_FOR_TIMEOUTS`] ends.
+    times_out_at: Time,
 }
 
 #[derive(Debug)]
@@ -65,6 +72,8 @@ enum Stage {
     Asking {
         nonce: u64,
         reported: BTreeSet<SeatIndex>,
+        /// Whether any of them had timed out in its view, so that the next view may be open.
+        has_any_timed_out: bool,
         next_challenge: Time,
         /// When its own report will count. The wait begins only once that would make a quorum, so that a node which
         /// was cut off when it started does not settle for the first to answer.
@@ -80,6 +89,7 @@ impl Stage {
         Self::Asking {
             nonce: rng.next_u64(),
             reported: BTreeSet::new(),
+            has_any_timed_out: false,
             next_challenge: Time(0),
             own_counts_at: None,
         }
@@ -95,6 +105,8 @@ impl Startup {
             earlier_life: View(0),
             absent: BTreeSet::new(),
             wait_left: WAIT_FOR_OTHERS,
+            starting: BTreeSet::new(),
+            times_out_at: Time(0),
         }
     }
 
@@ -122,6 +134,7 @@ impl Startup {
     pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety, rng: &mut SeededRng) {
         let key = safety.seat().map(|seat| cx.committee[seat].voting_key);
         (self.in_doubt, self.earlier_life) = (None, View(0));
+        self.starting.clear();
         self.pause_wait(cx.now);
         if !matches!(self.stage, Stage::Awake) || key.is_some_and(|key| Some(key) != self.fresh_key) {
             self.stage = Stage::asking(rng);
@@ -144,13 +157,42 @@ impl Startup {
     }
 
     /// Counts a report whose certificates have been observed. The nonce shows that it was made after we started.
-    pub fn on_report(&mut self, cx: &Context, from: &PublicKey, nonce: u64) {
-        if let Stage::Asking { nonce: asked, reported, .. } = &mut self.stage
+    pub fn on_report(&mut self, cx: &Context, from: &PublicKey, nonce: u64, has_timed_out: bool) {
+        if let Stage::Asking { nonce: asked, reported, has_any_timed_out, .. } = &mut self.stage
             && *asked == nonce
             && *from != cx.me
         {
             reported.extend(cx.committee.seat_of(from));
+            *has_any_timed_out |= has_timed_out;
         }
+    }
+
+    pub fn on_challenged(&mut self, cx: &Context, from: &PublicKey) {
+        self.starting.extend(cx.committee.seat_of(from));
+    }
+
+    /// Whether to keep back the timeout of a view that is sat out. `timed_out` are the seats whose own have been counted.
+    ///
+    /// A Byzantine leader may hold a vote of an earlier life, and complete a commit with it after the others have reported.
+    /// A quorum of the others has an honest member in common with that commit, whose timeout brings the forgotten QC.
+    pub fn holds_timeout(
+        &self,
+        cx: &Context,
+        safety: &Safety,
+        timed_out: impl Iterator<Item = SeatIndex>,
+        out: &mut Outbox,
+    ) -> bool {
+        if !safety.is_sitting_out() || safety.has_timed_out() {
+            return false;
+        }
+        let done: BTreeSet<_> = timed_out.chain(self.starting.iter().copied()).collect();
+        let is_awaited = |seat: SeatIndex| {
+            let peer = cx.committee[seat].node_key;
+            peer != cx.me && !done.contains(&seat) && !self.absent.contains(&peer)
+        };
+        cx.committee.weigh(done.iter().copied()) < cx.committee.quorum()
+            && cx.committee.indices().any(is_awaited)
+            && !out.poll(self.times_out_at)
     }
 
     pub fn on_message(&mut self, from: &PublicKey) {
@@ -178,7 +220,7 @@ impl Startup {
         peers: &Peers,
         out: &mut Outbox,
     ) -> Option<View> {
-        let Stage::Asking { reported, next_challenge, own_counts_at, .. } = &mut self.stage else {
+        let Stage::Asking { reported, has_any_timed_out, next_challenge, own_counts_at, .. } = &mut self.stage else {
             return None;
         };
         let others = cx.committee.weigh(reported.iter().copied());
@@ -194,8 +236,8 @@ impl Startup {
                 && (missing().all(|peer| self.absent.contains(&peer))
                     || out.poll(*own_counts_at.get_or_insert(cx.now + self.wait_left))));
         if has_quorum {
-            // At genesis every founder starts, and none has had an earlier life.
-            let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1));
+            // Every founder sits out the first view, so only timeouts can open the second.
+            let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1)) && !*has_any_timed_out;
             let sits_out_through = if is_founding { safety.view() } else { safety.view().next() };
             if !is_sure {
                 self.absent = missing().collect();
@@ -203,6 +245,7 @@ impl Startup {
             }
             self.earlier_life =
                 if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
+            self.times_out_at = cx.now + WAIT_FOR_TIMEOUTS;
             self.stage = Stage::CatchingUp(safety.committed_height());
             self.in_doubt = Some(safety.high_qc().vote_data.block.height);
             out.reached(Milestone::Recovered);
@@ -271,7 +314,7 @@ mod tests {
 
         fn has_quorum_with(&mut self, reporters: &[u16]) -> bool {
             for &seat in reporters {
-                self.startup.on_report(&self.fixture.cx, &node(seat), self.nonce);
+                self.startup.on_report(&self.fixture.cx, &node(seat), self.nonce, false);
             }
             self.poll()
         }

@@ -109,6 +109,16 @@ pub fn stakes(world: &World) -> Vec<u64> {
     world.machines().map(|id| world.stake(id)).collect()
 }
 
+/// The QC that a message of consensus carries.
+pub fn qc_in(message: &Message) -> Option<&epochal_protocol::Qc> {
+    match message {
+        Message::Certificate(epochal_consensus::ViewCertificate::Qc(qc)) => Some(qc),
+        Message::Timeout { high_qc, .. } => Some(high_qc),
+        Message::Block(block) => Some(&block.header().justify),
+        _ => None,
+    }
+}
+
 /// So that a whole term of m0's lies ahead.
 pub fn wait_for_a_fresh_term_of_m0(world: &mut World) -> Verdict {
     wait(world, "m1 leads", |world| leader(world, 0) == 1)?;
