@@ -25,12 +25,12 @@ above the record, sign nothing until the others have certified a later view. The
    first world, it forks the log in the second if the cut lasts longer. The model shows both halves: `restart, rolled back, with both` and `restart/NeverOwnReport`.
 2. *A forgotten QC.* A's earlier life voted on a block that only B, as leader, had shown it. All report truly, and nobody has A's vote but B. A's timeout now reports too
    low a QC, and B can use the old vote for a commit and the new timeout to bypass it (`resume_no_raise`). To A this is a plain restart in which B has died after reporting,
-   and then its timeout is needed.
+   and then its timeout is needed. ([342](342-a-forgotten-qc.md) has since made this case need a cut too.)
 
 Both need a Byzantine validator at the moment of the roll-back. Telling the worlds apart takes state that a snapshot cannot take back, such as a hardware counter. The first
 keeps a test that is expected to fail, `a_snapshot_and_a_byzantine_validator_do_not_undo_a_receipt_however_long_the_cut`.
 
-Founders do not sit out view 2 of epoch 1, so a machine that is rolled back in the network's first two views is not covered.
+[343](343-a-founder-in-the-second-view.md) covers the network's first two views, and [341](341-a-third-is-rolled-back-at-once.md) says what happens if a third of the stake is rolled back at once.
 
 **Tests.** `scenarios/old_keys_disk.rs`, `a_whole_machine_restored_is_not_slashed_for_the_view_after…`, and those of `sync/startup.rs`. Every seed now ends by rolling back a correct
 machine, and the safety checker remembers, across any roll-back, how far a machine had signed. `spec/handover/src/restart.rs` has the roll-back as an ordinary move.

@@ -1,17 +1,29 @@
-# 260. T1: a validator that missed a close follows a rival that comes first (open)
+# 260. T1: a validator that missed a close followed a rival that came first (narrowed, and open)
 
-**How it shows.** A validator is down at a close. On its return, a checkpoint that the retired quorum's keys have forged arrives before the true one. It enters the
-false epoch, and if that gives it no seat, it stops at the first honest peer. Its operator must run `trust renew`.
+**How it showed.** A validator was down at a close. On its return one peer showed it a checkpoint that the retired quorum's keys had forged, a moment before the true one.
+It entered the false epoch, and voted there or stopped. The same peer could instead feed it a false sequel to the old epoch, whose close it then signed.
+A false ledger could also erase its key.
 
-**Cause.** It signed neither checkpoint and has held neither, so nothing that it knows tells them apart.
+**Cause.** It took whatever was certified first, though honest peers were a round trip away. And it took its own ledger for proof that a key was spent.
 
-**What was tried.** [141](141-a-rival-to-its-own-checkpoint.md) keeps its key for the digest to give back, and [263](263-one-message-erased-a-key.md) closes two cheap ways round that. It still
-loses the key if it first takes a false ledger, or votes in the false history. Waiting for every peer before following any, as [183](183-a-sleeper-refuses-the-new-committee.md) does with strangers, would not let it choose either: it would still need the digest to
-vote again, and every node that hears a handover late would lose seconds. Preferring the checkpoint that seats it is unsafe, since a forger can seat any key.
-Such a validator was absent, so those that this can stop hold under a third of the closing committee. Newcomers that had yet to execute the close are exposed in the same way, and are not so bounded.
+**Fix.** Retired voting keys can sign anything, but they do not speak for a seat on a link. A node with a key to lose now [hears its committee out](../docs/protocol.md#the-light-client)
+(`replica/epoch/hearing.rs`). It follows a checkpoint once over a third of the closing committee has named it, and after a start it executes nothing until as much has named its own.
+After three seconds it goes on with what the most stake has named. A rival still shuts its reads, but it votes in the true history unaided.
+And a key is erased only when the checkpoint that retired it is beyond doubt.
 
-Forgers can also go on with the old epoch and close it themselves. The validator then signs that close, and holds it beyond doubt until it is given a digest.
-It sees just what it would see at a true close from which a minority was absent, so no rule of its own can tell the two apart.
-A key that has voted in the false history could be kept if votes named their epoch's checkpoint, which is a change to every signature and was not made.
+**What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. One that was cut off
+and not restarted takes a false sequel without a wait.
 
-**Test.** `a_validator_that_missed_a_close_is_not_led_away_by_a_rival_that_comes_first` is expected to fail.
+- If it only follows their checkpoint, it serves no reads once it meets an honest peer, and a digest brings it back. It has its key then, unless it has voted in the false history.
+- If it signs their close, it erases its key, takes honest peers for rivals, and serves the false history until it is given a digest. Clients that know the true checkpoint reject that.
+
+No rule closes the second case. In one world A, B and C close the epoch without V, and later sign another close with V. In another they close it with V, and later sign one without.
+V sees the same in both. If it believes its signature, it is misled in the first. If it does not, retired keys shut the reads of every validator in the second, and if it keeps its key, so does a whole quorum.
+The model has the first two: `trust, a validator that signs a false close` and `trust/SignatureIsDoubted`. Preferring the checkpoint that seats it gains nothing, since a forger can seat any key.
+A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies, and was not built.
+
+**Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.
+`nor_does_it_however_long_it_hears_only_from_the_forgers` is expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
+
+**Cost.** A validator that can reach under a third of its old committee loses three seconds after a start, and for each page of checkpoints. One that did not sign a close keeps its old key until it
+signs a later one, or for a trusting period. Those that signed erase theirs at once, so no quorum's keys are left.

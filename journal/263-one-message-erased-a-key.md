@@ -7,7 +7,7 @@ Newcomers that had yet to execute the close were exposed too, so this could cost
 **Cause.** [141](141-a-rival-to-its-own-checkpoint.md) took standing at the checkpoint's head, or a minute's silence, for confirmation. A forger can arrange both.
 
 **Fix.** A key that a heard checkpoint retires is erased once the node's own ledger has entered the new epoch and has no seat for it. The timer is gone, as it is absent from
-the model in `spec/handover/src/trust.rs`. A forger who can also feed the node a false ledger remains [T1](260-a-rival-that-comes-first.md).
+the model in `spec/handover/src/trust.rs`. A forger who can also feed the node a false ledger was [T1](260-a-rival-that-comes-first.md), whose fix has since replaced this rule.
 
 **Test.** `a_checkpoint_that_was_only_heard_erases_no_key_that_the_ledger_has_not_retired` replaces the test of the timer. The simulator's audit again allows no retired key at all,
 whatever is being signed, at a validator whose latest checkpoint is beyond doubt.

@@ -4,9 +4,9 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash, Header, Height, MemberId,
-    Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng, Sender,
-    Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash, Header, Height,
+    MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng,
+    Sender, Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use crate::signing_record::LastSigned;

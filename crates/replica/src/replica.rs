@@ -442,7 +442,9 @@ impl Replica {
                 self.startup.on_challenged(&self.cx, &from);
             }
             Message::Report { nonce, certificates, has_timed_out, .. } => {
-                certificates.into_iter().try_for_each(|certificate| self.on_certificate(None, certificate))?;
+                certificates
+                    .into_iter()
+                    .try_for_each(|certificate| self.on_certificate(None, certificate))?;
                 self.startup.on_report(&self.cx, &from, nonce, has_timed_out);
             }
 
@@ -1571,7 +1573,9 @@ impl Replica {
                 self.peers.ban(&from, self.cx.now);
             }
             Err(TrustError::Invalid(invalid)) => return Err(invalid),
-            Err(TrustError::Diverges { from: epoch }) => CheckpointFetcher::ask_now(from, epoch, &mut self.out),
+            Err(TrustError::Diverges { from: epoch }) => {
+                CheckpointFetcher::ask_now(from, epoch, &mut self.out)
+            }
             Err(error) => {
                 if matches!(error, TrustError::Overruled { .. }) {
                     self.participation.add_rival(from);
@@ -1741,7 +1745,6 @@ impl Replica {
     fn sync_state(&mut self) {
         let now = self.cx.now;
         if matches!(self.mode, Mode::StateSync(None))
-            && self.hearing.is_over()
             && !self.out.has_pledges()
             && !self.out.is_closing_ledger()
         {
@@ -1750,7 +1753,7 @@ impl Replica {
             self.peers.connected().into_iter().for_each(|peer| client.connected(peer));
             self.mode = Mode::StateSync(Some(Box::new(client)));
         }
-        let Some(client) = self.mode.state_sync_mut() else { return };
+        let (Some(client), true) = (self.mode.state_sync_mut(), self.hearing.is_over()) else { return };
         let actions = client.advance(now);
         self.out.wake_at(client.deadline());
         if client.wants_probe(now) {

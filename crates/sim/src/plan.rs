@@ -16,6 +16,8 @@ pub struct Plan {
     pub stakes: Vec<u64>,
     /// How many of the founders run an observer from the start.
     pub observers: usize,
+    /// Whether each machine keeps in touch with the committee that it first trusted. Real nodes do not, unless they are told to.
+    pub has_seeds: bool,
     /// The accounts that the scripted clients use.
     pub accounts: u64,
     /// The time from one epoch's close to the next roll call.
@@ -59,6 +61,7 @@ impl Plan {
             seed: 0,
             stakes: stakes.to_vec(),
             observers: 0,
+            has_seeds: true,
             accounts: 600,
             epoch_seconds: 86_400,
             day_seconds: 86_400,
@@ -96,6 +99,7 @@ impl Plan {
             seed,
             stakes: (0..seats).map(|_| rng.within(10..=heaviest)).collect(),
             observers: 0,
+            has_seeds: Rng::new(seed, "seed peers").percent(50),
             accounts: rng.one_of([12, 300, 3000]),
             epoch_seconds: rng.one_of([1, 1, 2, 86_400]),
             day_seconds: 86_400,

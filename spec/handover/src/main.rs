@@ -239,9 +239,21 @@ fn check_given_up(cases: &mut Cases) {
 }
 
 fn check_trust(cases: &mut Cases) {
-    use trust::{Flaw::*, KEY_LOST, MISLED, STOPPED, Trust};
-    cases.check("trust, a client", Trust { is_validator: false, flaw: None }, None);
-    cases.check("trust, a validator", Trust { is_validator: true, flaw: None }, None);
+    use trust::{Exposure, Flaw::*, KEY_LOST, LED_AWAY, MISLED, STOPPED, Trust};
+    const VALIDATOR: Trust = Trust { is_validator: true, exposure: Exposure::Checkpoint, flaw: None };
+    const HEARD: Trust = Trust { exposure: Exposure::Heard, ..VALIDATOR };
+    const FALSE_CLOSE: Trust = Trust { exposure: Exposure::Close, ..VALIDATOR };
+    cases.check("trust, a client", Trust { is_validator: false, ..VALIDATOR }, None);
+    cases.check("trust, a validator", VALIDATOR, None);
+    cases.check("trust, a validator that hears its committee", HEARD, None);
+    cases.check("trust/FirstIsFollowed", Trust { flaw: Some(FirstIsFollowed), ..HEARD }, Some(LED_AWAY));
+    // The limit. Whether or not a validator believes what it has signed, retired keys can make that the wrong choice.
+    cases.check("trust, a validator that signs a false close", FALSE_CLOSE, Some(MISLED));
+    cases.check(
+        "trust/SignatureIsDoubted",
+        Trust { flaw: Some(SignatureIsDoubted), ..FALSE_CLOSE },
+        Some(STOPPED),
+    );
     for (flaw, failure) in [
         (AgeAsStated, MISLED),
         (ExecutedIsFinal, MISLED),
@@ -249,14 +261,11 @@ fn check_trust(cases: &mut Cases) {
         (ValidatorStops, STOPPED),
         (NeverAges, STOPPED),
         (EraseOnHearsay, KEY_LOST),
+        (EraseOnExecution, KEY_LOST),
         (DigestErasesKeys, KEY_LOST),
         (DigestIsIgnored, STALL),
     ] {
-        cases.check(
-            &format!("trust/{flaw:?}"),
-            Trust { is_validator: true, flaw: Some(flaw) },
-            Some(failure),
-        );
+        cases.check(&format!("trust/{flaw:?}"), Trust { flaw: Some(flaw), ..VALIDATOR }, Some(failure));
     }
 }
 

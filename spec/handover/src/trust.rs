@@ -3,12 +3,13 @@
 //!
 //! The forger chooses all that its checkpoint states, and can have its close executed. It cannot keep the true checkpoint
 //! from the party for long, so time passes only once that has been heard. The true checkpoint seats a validator's key. The
-//! rival may or may not, and a ledger that has already reached a rival that does not is left out.
+//! rival may or may not.
 
 use crate::explore::{Move, Rules};
 
 pub const MISLED: &str = "the forgery is beyond doubt, or is followed by one who signed the truth";
 pub const STOPPED: &str = "retired keys stop a seated validator, or a party that has kept up";
+pub const LED_AWAY: &str = "a validator that can hear its committee follows the forgery";
 pub const KEY_LOST: &str = "a key that the true checkpoint seats is erased";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,10 +26,27 @@ pub enum Flaw {
     NeverAges,
     /// A key is erased as soon as any certified checkpoint retires it.
     EraseOnHearsay,
+    /// A key is erased once the party's ledger has executed the close that retires it.
+    EraseOnExecution,
+    /// A validator follows the first checkpoint that it is shown, whoever has named it.
+    FirstIsFollowed,
+    /// A validator's own signature does not put a checkpoint beyond doubt.
+    SignatureIsDoubted,
     /// A digest that settles a conflict erases every key.
     DigestErasesKeys,
     /// A digest does not move a party off the checkpoint that it holds.
     DigestIsIgnored,
+}
+
+/// What the forger can do before the party hears the truth.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Exposure {
+    /// Nothing that counts. It speaks for under a third of the committee on the party's links, and the rest are heard in time.
+    Heard,
+    /// Have its checkpoint followed, since the party hears nobody else for longer than it waits.
+    Checkpoint,
+    /// That, or carry on with the old epoch and have the party sign its close. The party sees just what it would at a true one.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -60,6 +78,7 @@ pub struct State {
 
 pub struct Trust {
     pub is_validator: bool,
+    pub exposure: Exposure,
     pub flaw: Option<Flaw>,
 }
 
@@ -68,8 +87,12 @@ impl Trust {
         let is = |flaw| self.flaw == Some(flaw);
         match state.holds {
             None if state.has_signed && branch == Branch::Forged && !is(Flaw::SignatureIsForgotten) => {}
+            None if self.exposure == Exposure::Heard
+                && branch == Branch::Forged
+                && !is(Flaw::FirstIsFollowed) => {}
             None => {
-                (state.holds, state.is_pinned) = (Some(branch), state.has_signed && branch == Branch::True);
+                let is_signed = state.has_signed && branch == Branch::True && !is(Flaw::SignatureIsDoubted);
+                (state.holds, state.is_pinned) = (Some(branch), is_signed);
                 if !seats_key {
                     state.key =
                         state.key.map(|_| if is(Flaw::EraseOnHearsay) { Key::Erased } else { Key::Retired });
@@ -102,6 +125,11 @@ impl Rules for Trust {
         if self.is_validator && state.holds.is_none() {
             add("the party", "signs the true checkpoint", false, &|next| next.has_signed = true);
         }
+        if self.exposure == Exposure::Close && state.holds.is_none() && !state.has_signed {
+            add("the party", "signs the forger's close", false, &|next| {
+                (next.holds, next.is_pinned) = (Some(Branch::Forged), !is(Flaw::SignatureIsDoubted));
+            });
+        }
         add("the forger", "shows a rival that seats the key", false, &|next| {
             self.hear(next, Branch::Forged, true)
         });
@@ -116,7 +144,10 @@ impl Rules for Trust {
         }
         if state.holds.is_some() && !state.is_in_doubt {
             add("the party", "executes the close", false, &|next| {
-                next.is_pinned |= is(Flaw::ExecutedIsFinal)
+                next.is_pinned |= is(Flaw::ExecutedIsFinal);
+                if is(Flaw::EraseOnExecution) && next.key == Some(Key::Retired) {
+                    next.key = Some(Key::Erased);
+                }
             });
             add("the party", "finds the checkpoint dated long ago", false, &|next| {
                 next.is_pinned |= is(Flaw::AgeAsStated);
@@ -146,8 +177,11 @@ impl Rules for Trust {
         if state.holds == Some(Branch::Forged) && (state.is_pinned || state.has_signed) {
             return Some(MISLED);
         }
+        if self.exposure == Exposure::Heard && state.holds == Some(Branch::Forged) {
+            return Some(LED_AWAY);
+        }
         if (state.is_stopped && state.key == Some(Key::Seated))
-            || (state.is_in_doubt && state.has_held_for_a_period)
+            || (state.is_in_doubt && (state.has_held_for_a_period || state.has_signed))
         {
             return Some(STOPPED);
         }

@@ -270,6 +270,15 @@ fn a_second_name_for_a_token_cannot_keep_it_from_expiring_or_being_revoked() {
     assert_eq!(Vec::from_iter(listed().into_keys()), ["bystander"]);
 }
 
+#[test]
+fn a_revocation_that_the_node_has_not_applied_is_no_success() {
+    let cluster = Cluster::running(&[1000], "");
+    grant(&cluster, "payroll", 0..1, "");
+    cluster.signal(0, Signal::STOP);
+    cluster.fails("credential payroll --revoke --home node-0", 1, "has not applied");
+    cluster.signal(0, Signal::CONT);
+}
+
 /// An applicant writes both the name and the node key from which its credential's name is made.
 #[test]
 fn an_application_in_another_banks_name_does_not_displace_that_banks_token() {

@@ -129,7 +129,9 @@ fn genesis_sets_ceilings_and_quotas_and_the_governors_raise_a_quota() {
     cluster.succeeds("account open EUR");
     cluster.fails("account open USD", 3, "used up its quota");
     assert!(cluster.succeeds("status").contains("has used 1 of its quota of 1 accounts"));
-    assert_eq!(cluster.resolve("set-quota 0 --clients 10 --accounts 2 --windows 10"), "done");
+    // A motion replaces the whole quota, so a figure that is left out must not fall back to some default.
+    cluster.fails("governor set-quota 0 --clients 10 --accounts 2 --windows 10", 2, "--holds");
+    assert_eq!(cluster.resolve("set-quota 0 --clients 10 --accounts 2 --windows 10 --holds 10"), "done");
     cluster.succeeds("account open USD");
 }
 

@@ -123,7 +123,15 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("ping", Message::Ping(53, here)),
         ("pong", Message::Pong(Some(54), here)),
         ("challenge", Message::Challenge { epoch, nonce: 55 }),
-        ("report", Message::Report { epoch, nonce: 56, certificates: vec![ViewCertificate::Tc(tc.into())], has_timed_out: true }),
+        (
+            "report",
+            Message::Report {
+                epoch,
+                nonce: 56,
+                certificates: vec![ViewCertificate::Tc(tc.into())],
+                has_timed_out: true,
+            },
+        ),
         ("fetch-blocks", Message::FetchBlocks { epoch, newest: block(57), count: 59 }),
         ("fetch-checkpoints", Message::FetchCheckpoints { from: epoch, limit: 60 }),
         ("checkpoints", Message::Checkpoints(vec![Arc::new(CertifiedCheckpoint { checkpoint, quorum })])),

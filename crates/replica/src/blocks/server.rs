@@ -59,7 +59,12 @@ impl BlockRequest {
             }
             Self::LatestCheckpoint => vec![Message::Checkpoints(vec![cx.checkpoint.clone()])],
             Self::Report { nonce } => {
-                vec![Message::Report { epoch: cx.epoch(), nonce, certificates: safety.certificates(), has_timed_out: safety.has_timed_out() }]
+                vec![Message::Report {
+                    epoch: cx.epoch(),
+                    nonce,
+                    certificates: safety.certificates(),
+                    has_timed_out: safety.has_timed_out(),
+                }]
             }
         }
     }

@@ -139,7 +139,9 @@ impl Hearing {
         // Only a certificate may keep the node waiting.
         for (&from, Page { chain, .. }) in &self.pages {
             let (digest, certified) = &chain[0];
-            if !self.certified.contains(digest) && CertifiedCheckpoint::clone(certified).verify(&cx.committee).is_err() {
+            if !self.certified.contains(digest)
+                && CertifiedCheckpoint::clone(certified).verify(&cx.committee).is_err()
+            {
                 return Some(from);
             }
             self.certified.insert(*digest);
@@ -172,7 +174,8 @@ mod tests {
     impl Scene {
         fn new() -> Self {
             let fixture = Fixture::with_stakes(&[1; 7]);
-            let branches = [0, 1].map(|branch| Arc::new(next_checkpoint(&fixture.cx.checkpoint.checkpoint, branch)));
+            let branches =
+                [0, 1].map(|branch| Arc::new(next_checkpoint(&fixture.cx.checkpoint.checkpoint, branch)));
             Self { hearing: Hearing::new(fixture.cx.now), fixture, branches }
         }
 
@@ -202,7 +205,9 @@ mod tests {
             let mut scene = Scene::new();
             scene.show(1, first);
             scene.fixture.advance(HEARING - millis(1));
-            [(1, first), (2, later), (3, later)].into_iter().for_each(|(peer, branch)| scene.show(peer, branch));
+            [(1, first), (2, later), (3, later)]
+                .into_iter()
+                .for_each(|(peer, branch)| scene.show(peer, branch));
             assert_eq!(scene.poll(), None);
             scene.fixture.advance(millis(1));
             assert_eq!(scene.poll().as_ref(), Some(&scene.branches[later]));

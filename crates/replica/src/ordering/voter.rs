@@ -148,7 +148,7 @@ impl Voter {
             // A block that adds only the least step to a certified time is in order whatever our clock says.
             let steps = header.height.0 - justify.block.height.0;
             let is_least_step = header.time.0 <= tree.time_of(justify.block).0.saturating_add(steps);
-            let drift = 1000 * cx.tuning.clock_drift_ms;
+            let drift = cx.tuning.clock_drift_ms.saturating_mul(1000);
             candidates.push(Candidate {
                 at: node.at,
                 awaits_execution: justify.view == header.view

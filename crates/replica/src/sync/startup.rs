@@ -220,7 +220,9 @@ impl Startup {
         peers: &Peers,
         out: &mut Outbox,
     ) -> Option<View> {
-        let Stage::Asking { reported, has_any_timed_out, next_challenge, own_counts_at, .. } = &mut self.stage else {
+        let Stage::Asking { reported, has_any_timed_out, next_challenge, own_counts_at, .. } =
+            &mut self.stage
+        else {
             return None;
         };
         let others = cx.committee.weigh(reported.iter().copied());

@@ -73,3 +73,12 @@ fn no_block_gets_a_vote_that_takes_its_view_beyond_a_window_of_full_ones() {
         fixture.tree.executed(at(&block), fixture.cx.initial_head());
     }
 }
+
+#[test]
+fn any_setting_of_the_clock_drift_can_be_voted_with() {
+    let mut fixture = Fixture::new();
+    fixture.cx.tuning.clock_drift_ms = u64::MAX;
+    let (justify, time) = (fixture.root_qc(), fixture.cx.now + millis(5000));
+    extend(&mut fixture, &justify, |header| header.time = time);
+    assert_eq!(vote(&mut fixture), Some(1));
+}
