@@ -4,7 +4,7 @@
 
 **Cause.** The wait ended in a remark.
 
-**Fix.** It ends in an error, for a new credential too. The config stays written, so the command can be run again.
+**Fix.** For a revocation it ends in an error. The config stays written, so the command can be run again.
 
 **Test.** `a_revocation_that_the_node_has_not_applied_is_no_success`.
 

@@ -102,7 +102,10 @@ fn set(home: &Home, name: &str, grant: Option<Grant>, output: Output) -> Result<
     let began = Instant::now();
     while home.has_applied_config() == Some(false) {
         if began.elapsed() > PATIENCE {
-            output.remark("The config is written, but the node has not applied it yet; see its log.");
+            let why = "The config is written, but the node has not applied it yet; see its log.";
+            // Whoever revokes a credential must not take it for shut out.
+            ensure!(grant.is_some(), "{why}");
+            output.remark(why);
             break;
         }
         std::thread::sleep(PATIENCE / 200);

@@ -68,7 +68,7 @@ pub enum Command {
         #[arg(long, value_name = "COUNT")]
         windows: u64,
         /// How many holds its clients may have open at once
-        #[arg(long, value_name = "COUNT", default_value_t = Quota::default().holds)]
+        #[arg(long, value_name = "COUNT")]
         holds: u64,
         #[command(flatten)]
         signing: SigningArgs,
