@@ -71,6 +71,11 @@ impl History {
         self.entries.get((position.0 as usize).checked_sub(1)?)
     }
 
+    /// Whether the log has an entry for this request.
+    pub fn has(&self, request: RequestId) -> bool {
+        self.used.contains(&request)
+    }
+
     /// The first epoch whose close has not committed.
     pub fn epoch(&self) -> Epoch {
         Epoch(self.closes.len() as u64)
