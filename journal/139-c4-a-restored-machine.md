@@ -30,7 +30,7 @@ above the record, sign nothing until the others have certified a later view. The
 Both need a Byzantine validator at the moment of the roll-back. Telling the worlds apart takes state that a snapshot cannot take back, such as a hardware counter. The first
 keeps a test that is expected to fail, `a_snapshot_and_a_byzantine_validator_do_not_undo_a_receipt_however_long_the_cut`.
 
-[343](343-a-founder-in-the-second-view.md) covers the network's first two views, and [341](341-a-third-is-rolled-back-at-once.md) says what happens if a third of the stake is rolled back at once.
+[349](349-a-wait-that-began-anew.md) carries the wait across a restart. [343](343-a-founder-in-the-second-view.md) covers the network's first two views, and [341](341-a-third-is-rolled-back-at-once.md) says what happens if a third of the stake is rolled back at once.
 
 **Tests.** `scenarios/old_keys_disk.rs`, `a_whole_machine_restored_is_not_slashed_for_the_view_after…`, and those of `sync/startup.rs`. Every seed now ends by rolling back a correct
 machine, and the safety checker remembers, across any roll-back, how far a machine had signed. `spec/handover/src/restart.rs` has the roll-back as an ordinary move.

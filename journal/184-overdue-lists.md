@@ -16,6 +16,7 @@ a request had to reach a leader, be checked and find room within one term, and n
 | A list for each node, and checks in turn by member | A member's observers cannot keep its validator's `close` out, and gain it no more of the workers |
 
 **Removed.** A long term no longer waits for the requests of its opening. Two constants, a unit test and three planted bugs went with that. Its four scenarios pass with the same limits, and fail without the lists.
+([348](348-a-siege-that-passed-by-luck.md) has since put the rule back.)
 The sieges also pass without the second test for a backlog, and without building a block on the ordering thread. But without the first, one scenario of slow validators had a transfer take 1.9 s against its limit of 1.5.
 The second keeps views from failing, which the lists do not. So both stay.
 

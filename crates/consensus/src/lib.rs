@@ -23,7 +23,7 @@
 //!    proposal stands for the rest, since a leader that restarts proposes no more in that view.
 //! 6. **Distrust the record after a start,** since the whole machine may have been rolled back. Sign only timeouts up to
 //!    one view beyond where a quorum reports to be. On meeting your own signature above the record, sign no timeouts
-//!    either, until you hold a QC of a view beyond those.
+//!    either, until you hold a QC of a view beyond those. Sign none of these during a [`Silence`] that the record holds.
 //!
 //! [`Safety`] is these rules, and the only owner of the voting key. The rest is about progress, and can
 //! cost time but never agreement.
@@ -67,5 +67,5 @@ pub use keyring::{Keyring, Standby};
 pub use pacemaker::{Pacemaker, Timeouts};
 pub use pledge::{Pledge, Signed};
 pub use safety::{Safety, SafetyError};
-pub use signing_record::{SigningRecord, ViewCertificate};
+pub use signing_record::{SigningRecord, Silence, ViewCertificate};
 pub use votes::{Counted, Votes};

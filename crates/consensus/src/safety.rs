@@ -10,7 +10,9 @@ use epochal_protocol::{
 };
 
 use crate::signing_record::LastSigned;
-use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, Standby, ViewCertificate};
+use crate::{
+    BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, Silence, Standby, ViewCertificate,
+};
 
 /// Why the safety rules refused to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +74,8 @@ pub struct Safety {
     signed_through: View,
     /// Up to this view, it signs nothing but timeouts (rule 6).
     sits_out_through: View,
+    /// While there is one, it signs no timeouts either, in any epoch (rule 6).
+    silence: Option<Silence>,
 }
 
 impl Safety {
@@ -96,6 +100,7 @@ impl Safety {
         let (mut keyring, record) = saved.filter(usable).unwrap_or_else(blank);
         keyring.move_to(checkpoint);
         let mut safety = Self::begin(committee, node_key, keyring);
+        safety.silence = record.silence.map(|(silence, _)| silence);
         if record.epoch == safety.committee.epoch() {
             safety.last_signed = record.last_signed;
             // Only a view's first proposal is sure to be on disk, so assume that every height was signed.
@@ -104,7 +109,7 @@ impl Safety {
                 safety.observe_recorded(certificate);
             }
             safety.confirmed = safety.high_qc.rank();
-            safety.signed_through = safety.view();
+            safety.signed_through = record.silence.map_or(safety.view(), |(_, view)| view);
         }
         safety
     }
@@ -114,7 +119,7 @@ impl Safety {
     pub fn begin_epoch(&mut self, checkpoint: CertifiedCheckpoint, committee: Arc<Committee>) {
         assert!(committee.epoch() > self.committee.epoch(), "the record never moves back");
         self.keyring.move_to(checkpoint);
-        *self = Self::begin(committee, self.node_key, self.keyring.clone());
+        *self = Self { silence: self.silence, ..Self::begin(committee, self.node_key, self.keyring.clone()) };
     }
 
     /// Takes this for the node key by which the committee knows this node. The record is of the voting key, and stays.
@@ -146,6 +151,7 @@ impl Safety {
         let is_unused = is_at_root && vote.is_none() && proposal.is_none() && signed.is_none();
         keyring.overrule(checkpoint, record.epoch > committee.epoch() || (is_same_epoch && !is_unused));
         let mut safety = Self::begin(committee, node_key, keyring);
+        safety.silence = record.silence.map(|(silence, _)| silence);
         safety.last_signed.timeout = timeout.filter(|_| is_same_epoch && is_unused);
         safety.save()
     }
@@ -167,6 +173,7 @@ impl Safety {
             confirmed: Rank::default(),
             signed_through: View(0),
             sits_out_through: View(0),
+            silence: None,
         }
     }
 
@@ -214,6 +221,17 @@ impl Safety {
     /// of the stake had restarted.
     pub fn sit_out_through(&mut self, view: View) {
         self.sits_out_through = self.sits_out_through.max(view);
+    }
+
+    /// Signs no vote, proposal or timeout until [`Self::end_silence`], and records that.
+    pub fn keep_silent(&mut self, silence: Silence) -> Pledge {
+        self.silence = Some(silence);
+        self.save()
+    }
+
+    /// The caller must have seen the silence's time pass.
+    pub fn end_silence(&mut self) {
+        self.silence = None;
     }
 
     /// Takes note of verified signatures of `view`. If one is this validator's, and the record knows of none so late,
@@ -282,7 +300,7 @@ impl Safety {
         let VoteData { view, block, .. } = self.high_qc.vote_data;
         unless(self.high_qc.rank() > self.confirmed, SafetyError::AlreadySigned)?;
         unless(self.last_signed.timeout.is_none_or(|timeout| timeout.view < view), SafetyError::TimedOut)?;
-        unless(view > self.sits_out_through && !self.is_rolled_back(), SafetyError::SittingOut)?;
+        unless(view > self.sits_out_through && !self.is_silent(), SafetyError::SittingOut)?;
         let ledger_head = block_tree.ledger_head(block).ok_or(SafetyError::NotExecuted)?;
 
         let vote_data = VoteData { commits: Some(Commit { block, ledger_head }), ..self.high_qc.vote_data };
@@ -335,7 +353,7 @@ impl Safety {
 
     /// Times out in the current view (rule 4). A second call in the same view returns the same timeout.
     pub fn time_out(&mut self) -> Result<Pledge, SafetyError> {
-        unless(!self.is_rolled_back(), SafetyError::SittingOut)?;
+        unless(!self.is_silent(), SafetyError::SittingOut)?;
         let (seat, key) = self.key()?;
         let sign = || Timeout::sign(&self.committee, seat, key, self.view(), self.high_qc.rank());
         let timeout = self.timeout().unwrap_or_else(sign);
@@ -408,6 +426,7 @@ impl Safety {
             epoch: self.committee.epoch(),
             certificates: self.certificates(),
             last_signed: self.last_signed.clone(),
+            silence: self.silence.map(|silence| (silence, self.signed_through)),
         };
         Pledge { keyring, record: Box::new(record), signed }
     }
@@ -415,7 +434,11 @@ impl Safety {
     fn is_open(&self, header: &Header) -> Result<(), SafetyError> {
         unless((header.epoch, header.view) == (self.committee.epoch(), self.view()), SafetyError::OtherView)?;
         unless(self.timeout().is_none(), SafetyError::TimedOut)?;
-        unless(!self.is_sitting_out() && !self.is_rolled_back(), SafetyError::SittingOut)
+        unless(!self.is_sitting_out() && !self.is_silent(), SafetyError::SittingOut)
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_rolled_back() || self.silence.is_some()
     }
 
     fn key(&self) -> Result<(SeatIndex, &VotingSecret), SafetyError> {
@@ -507,6 +530,11 @@ impl Safety {
     /// Whether the record is known to have been rolled back. See [`Self::detect_roll_back`].
     pub fn is_rolled_back(&self) -> bool {
         self.last_signed.is_rolled_back
+    }
+
+    /// The silence that has not been ended. See [`Self::keep_silent`].
+    pub fn silence(&self) -> Option<Silence> {
+        self.silence
     }
 
     /// Whether only a timeout may be signed in the current view. See [`Self::sit_out_through`].

@@ -126,7 +126,8 @@ impl Replica {
         };
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
-        let (startup, mempool) = (Startup::new(&mut rng), Mempool::new(rng.next_u64()));
+        let (startup, mempool) =
+            (Startup::new(safety.silence(), now, &mut rng), Mempool::new(rng.next_u64()));
         let mut out = Outbox::new(cx.committee.network(), rng, logged, now);
         let (mut mode, mut blocks) = (Mode::StateSync(None), Vec::new());
         if let Some(state) = state {
@@ -1663,7 +1664,7 @@ impl Replica {
         if is_warm && !self.epoch.handover.is_closing() && !self.safety.is_rolled_back() {
             self.startup.on_caught_up_to(committed);
         }
-        if let Some(view) = self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out) {
+        if let Some(view) = self.startup.poll_quorum(&self.cx, &mut self.safety, &self.peers, &mut self.out) {
             self.safety.sit_out_through(view);
             self.time_out();
         } else if self.safety.is_sitting_out() && !self.safety.has_timed_out() {
@@ -2190,7 +2191,7 @@ impl Replica {
             has_ready: is_building || queue.has_ready() || self.overdue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
-            has_unplaced: queue.backlog() > 0,
+            unplaced_since: queue.unplaced_since(),
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),
         }

@@ -16,6 +16,7 @@ mod seating;
 mod summons;
 mod trust;
 mod unseen;
+mod wait;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -31,6 +32,7 @@ fn main() -> ExitCode {
     check_keys(&mut cases);
     check_closing(&mut cases);
     check_restart(&mut cases);
+    check_wait(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_given_up(&mut cases);
@@ -186,6 +188,14 @@ fn check_restart(cases: &mut Cases) {
         (NoProofOfEntry, PLAIN, STALL),
     ] {
         cases.check(&format!("restart/{flaw:?}"), Restart { flaw: Some(flaw), ..rules }, Some(failure));
+    }
+}
+
+fn check_wait(cases: &mut Cases) {
+    use wait::{CUT_SHORT, Flaw::*, Wait};
+    cases.check("wait", Wait(None), None);
+    for flaw in [OldWaitIsBelieved, ReportEndsSilence] {
+        cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
     }
 }
 

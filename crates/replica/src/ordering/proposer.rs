@@ -13,7 +13,7 @@ use super::view_budget::ViewBudget;
 use crate::blocks::{BlockBody, Shards, is_long_stall};
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
-use crate::peers::Peers;
+use crate::peers::{MAX_ROUND_TRIP, Peers};
 use crate::{Confirm, Message};
 
 /// Beside checking a block of this many bytes, one more pairing is little, however scarce processors are.
@@ -22,6 +22,10 @@ const LARGE_BLOCK_BYTES: usize = 192 << 10;
 const LARGE_BLOCK_PERIOD: Duration = Duration::from_millis(50);
 /// A leader has a backlog if what is waiting would take it longer than this to place.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
+/// What other nodes held for a leader has reached it by this time into its term. The most distant need a round trip.
+const OPENING: Duration = MAX_ROUND_TRIP.saturating_add(Duration::from_millis(50));
+/// Its checks are waited for only if they have had this much of the term, so a short term waits for no check but its first.
+const SLOW_CHECK: Duration = Duration::from_millis(750);
 
 /// Proposes blocks while this node leads.
 #[derive(Debug, Default)]
@@ -75,8 +79,8 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
-    /// Some requests are in no block, whether they have been checked or not.
-    pub has_unplaced: bool,
+    /// When the oldest check that is unfinished, or whose requests are not all in blocks, was first waited for.
+    pub unplaced_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
     pub has_carried: bool,
     /// Our branch has closed the epoch, so what we propose now is only spread for the next.
@@ -114,14 +118,18 @@ impl Supply {
     /// good order, so would every other, and nothing would ever commit. It stays until they are checked, or until it is
     /// timed out, which makes the timeouts back off.
     ///
-    /// Any peer can make the first batch a trivial one. A short term then ends with a backlog, and so leads to long ones.
+    /// Any peer can make the first batch a trivial one. A short term then ends with a backlog, and so leads to long ones. A long
+    /// term has nothing to lead to, so it also stays until the requests of its opening are checked and in blocks. A leader that is
+    /// merely overloaded has long placed those.
     ///
     /// A leader that overstays leaves the next no time, and a third of the stake could so keep two thirds of the terms from
     /// reporting a backlog. A term with unplaced requests therefore stays until it can be judged.
     ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self, term: &Term) -> bool {
-        let is_held = self.has_unplaced && term.is_unjudged;
+        let is_stuck =
+            |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
+        let is_held = self.unplaced_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
         term.is_full() || (!self.awaits_first_check && !is_held && !self.is_closed)
     }
 }

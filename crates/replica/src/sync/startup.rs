@@ -6,6 +6,9 @@
 //! one view behind that life. It sits out their view and the next. It times out there only after they have, since its
 //! timeout must report any QC that its earlier life voted on.
 //!
+//! In a bare quorum it must wait for the others in vain. An old disk could claim to have waited too, so the disk is believed only
+//! during a [`Silence`]: no life that ran from it can have signed anything by then, and the restart is then no more than a pause.
+//!
 //! ```text
 //!              a quorum has reported;              all that they proved              their high QC
 //!              sit out their view and the next     is committed                      is committed too
@@ -18,7 +21,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_consensus::Safety;
+use epochal_consensus::{Safety, Silence};
 use epochal_protocol::{Epoch, Height, PublicKey, SeatIndex, SeededRng, Time, View, VotingKey};
 use rand::Rng;
 
@@ -31,6 +34,10 @@ const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
 /// How long a node whose own report would complete a quorum waits for others instead. It cannot wait for ever, since
 /// they may be dead, and a bare quorum must commit.
 const WAIT_FOR_OTHERS: Duration = Duration::from_secs(6);
+/// Once it has waited this long, it records what is left. A restart that takes that up listens for at least as long again.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// How long each such record binds it to sign nothing, and so how long a restart may take. None outlasts the wait.
+const SILENCE: Duration = Duration::from_secs(3);
 /// How long it waits for the others' timeouts, in the views that it sits out, before it signs its own all the same.
 const WAIT_FOR_TIMEOUTS: Duration = Duration::from_secs(2);
 
@@ -61,6 +68,8 @@ pub(crate) struct Startup {
     absent: BTreeSet<PublicKey>,
     /// What is left of [`WAIT_FOR_OTHERS`]. A new epoch does not renew it, or short epochs would keep it from ever ending.
     wait_left: Duration,
+    /// When the last [`Silence`] ends. Not even a quorum of the others cuts it short.
+    silent_until: Time,
     /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
     starting: BTreeSet<SeatIndex>,
     /// When [`WAIT_FOR_TIMEOUTS`] ends.
@@ -97,14 +106,23 @@ impl Stage {
 }
 
 impl Startup {
-    pub fn new(rng: &mut SeededRng) -> Self {
+    pub fn new(recorded: Option<Silence>, now: Time, rng: &mut SeededRng) -> Self {
+        // One that ends later than any could shows that the clock was set back.
+        let silence = recorded.filter(|silence| now < silence.until && silence.until <= now + SILENCE);
+        let left = |silence: Silence| Duration::from_millis(silence.wait_left_ms).max(LEAST_WAIT);
+        let mut stage = Stage::asking(rng);
+        // The record has the certificates of earlier reports, and no more.
+        if let Stage::Asking { has_any_timed_out, .. } = &mut stage {
+            *has_any_timed_out = silence.is_some();
+        }
         Self {
-            stage: Stage::asking(rng),
+            stage,
             in_doubt: None,
             fresh_key: None,
             earlier_life: View(0),
             absent: BTreeSet::new(),
-            wait_left: WAIT_FOR_OTHERS,
+            wait_left: silence.map_or(WAIT_FOR_OTHERS, left),
+            silent_until: silence.map_or(Time(0), |silence| silence.until),
             starting: BTreeSet::new(),
             times_out_at: Time(0),
         }
@@ -216,7 +234,7 @@ impl Startup {
     pub fn poll_quorum(
         &mut self,
         cx: &Context,
-        safety: &Safety,
+        safety: &mut Safety,
         peers: &Peers,
         out: &mut Outbox,
     ) -> Option<View> {
@@ -237,7 +255,8 @@ impl Startup {
                 && !safety.is_rolled_back()
                 && (missing().all(|peer| self.absent.contains(&peer))
                     || out.poll(*own_counts_at.get_or_insert(cx.now + self.wait_left))));
-        if has_quorum {
+        if has_quorum && out.poll(self.silent_until) {
+            safety.end_silence();
             // Every founder sits out the first view, so only timeouts can open the second.
             let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1)) && !*has_any_timed_out;
             let sits_out_through = if is_founding { safety.view() } else { safety.view().next() };
@@ -255,9 +274,22 @@ impl Startup {
             return Some(sits_out_through);
         }
         if out.poll_every(CHALLENGE_PERIOD, next_challenge) {
+            if let Some(ends) = own_counts_at.filter(|_| !has_quorum) {
+                self.record_wait(ends, cx.now, safety, out);
+            }
             self.challenge(cx, peers.connected_seats(cx), out);
         }
         None
+    }
+
+    /// Nearly every start has a bare quorum for a moment, and that must not cost a silence.
+    fn record_wait(&mut self, ends: Time, now: Time, safety: &mut Safety, out: &mut Outbox) {
+        let left = ends - now;
+        if left + LEAST_WAIT <= WAIT_FOR_OTHERS && safety.seat().is_some() && !safety.is_rolled_back() {
+            self.silent_until = self.silent_until.max(ends.min(now + SILENCE));
+            let wait_left_ms = left.as_millis() as u64;
+            out.pledge(safety.keep_silent(Silence { until: self.silent_until, wait_left_ms }));
+        }
     }
 
     /// The ledger is live and warm, and has committed this far.
@@ -289,7 +321,8 @@ mod tests {
         fn new(stakes: &[u64]) -> Self {
             let mut fixture = Fixture::with_stakes(stakes);
             fixture.connect_all();
-            let mut scene = Self { startup: Startup::new(&mut fixture.out.rng), fixture, nonce: 0 };
+            let mut scene =
+                Self { startup: Startup::new(None, Time(0), &mut fixture.out.rng), fixture, nonce: 0 };
             assert!(!scene.poll());
             (_, scene.nonce) = scene.challenged();
             scene
@@ -395,7 +428,7 @@ mod tests {
     #[test]
     fn a_report_that_was_made_for_an_earlier_start_does_not_count() {
         let mut scene = Scene::new(&[1; 4]);
-        scene.startup = Startup::new(&mut scene.fixture.out.rng);
+        scene.startup = Startup::new(None, Time(0), &mut scene.fixture.out.rng);
         assert!(!scene.has_quorum_with(&[1, 2, 3]));
     }
 

@@ -16,7 +16,7 @@ const IDLE: Supply = Supply {
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
-    has_unplaced: false,
+    unplaced_since: None,
     has_carried: false,
     is_closed: false,
 };
@@ -127,6 +127,23 @@ fn a_term_does_not_end_while_its_first_requests_are_being_checked_or_its_close_i
     assert_eq!(scene.wait(IDLE), Some(Duration::ZERO));
     assert!(scene.wait(Supply { awaits_first_check: true, ..IDLE }) > Some(Duration::ZERO));
     assert!(scene.wait(Supply { is_closed: true, ..IDLE }) > Some(Duration::ZERO));
+}
+
+/// If later checks counted too, or those of a short term, an overloaded leader would stay until it was timed out.
+#[test]
+fn only_a_long_term_waits_for_checks_and_only_for_those_of_its_opening() {
+    let waits = [(1400, 449), (1400, 450), (750, 0)].map(|(term_ms, since_ms)| {
+        let mut scene = Scene::with_term(millis(term_ms));
+        let (began, first) = (scene.fixture.cx.now, scene.propose_with(BlockBody::empty(), None));
+        scene.certify(&first);
+        scene.fixture.advance(millis(term_ms - 1));
+        scene.propose_with(BlockBody::empty(), None);
+        scene.fixture.advance(millis(1));
+        let Fixture { cx, safety, peers, out, .. } = &mut scene.fixture;
+        scene.proposer.poll_backlog(cx, safety.view(), 0, None, peers, out);
+        scene.wait(Supply { unplaced_since: Some(began + millis(since_ms)), ..IDLE }) > Some(Duration::ZERO)
+    });
+    assert_eq!(waits, [true, false, false]);
 }
 
 /// Whether a leader that has placed 100 requests in its term, with so many `waiting` at its end, reports a backlog.
