@@ -20,6 +20,8 @@ and not restarted takes a false sequel without a wait.
 No rule closes the second case. In one world A, B and C close the epoch without V, and later sign another close with V. In another they close it with V, and later sign one without.
 V sees the same in both. If it believes its signature, it is misled in the first. If it does not, retired keys shut the reads of every validator in the second, and if it keeps its key, so does a whole quorum.
 The model has the first two: `trust, a validator that signs a false close` and `trust/SignatureIsDoubted`. Preferring the checkpoint that seats it gains nothing, since a forger can seat any key.
+Waiting for a blocking stake without limit would keep it from a false sequel, but then one honest server is no longer enough to catch up. That is the planted bug
+`a_start_waits_for_a_blocking_stake_for_ever`, and `a_validator_that_can_reach_only_one_peer_catches_up_from_it` is its other world. The forgers would also just show a checkpoint instead, as strangers do when all of its committee has truly left.
 A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies, and was not built.
 
 **Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.

@@ -9,7 +9,7 @@ nothing commits until a [disaster recovery](../docs/disaster.md).
 
 **Why no rule is safe.** A and B are rolled back. In one world C is honest, and nothing was committed that D lacks. In another, A, B and C gave a receipt while D was cut off, and C denies it.
 A, B and D have the same disks and get the same messages in both, however long they wait and although every seat answers. So a rule that goes on in the first world loses a receipt in the second, to one Byzantine validator of four.
-In general the reports must come from so much intact stake that every quorum has an honest member among them, and that is a quorum. A halt can be ended, and a lost receipt cannot be
+In general the reports must come from so much intact stake that every quorum has an honest member among them, and that is a quorum. (Rounding leaves a sliver in a few committees, such as two of six equal seats, where the rest would do. No rule was built for it.) A halt can be ended, and a lost receipt cannot be
 restored, so the choice is left to the members, who approve a recovery. Keep the snapshots of a third of the stake out of one failure domain.
 
 **Tests.** The two worlds are `a_third_of_the_stake_that_is_rolled_back_at_once_commits_again`, which is expected to fail, and
