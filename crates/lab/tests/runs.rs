@@ -120,7 +120,10 @@ fn a_leave_and_a_cut_that_wait_for_an_absent_newcomer_are_reported() {
     // Validator 5 is dead at the roll call, and the last two rows come after the only close.
     let rows = "0,kill,4,\n0,start,4,\n0,lie,4,forge-reads\n0,join,4,700\n0,join,5,1\n0,kill,5,\n0,leave,3,\n\
                 0,stake,2,900\n10000,close-epoch,,\n16000,leave,3,\n16000,stake,1,5\n";
-    assert_changes(rows, &[("join", 5), ("leave", 3), ("stake", 2), ("leave", 3), ("stake", 1)], (1, 0));
+    let unmet = [("join", 4), ("join", 5), ("leave", 3), ("stake", 2), ("leave", 3), ("stake", 1)];
+    assert_changes(rows, &unmet, (0, 0));
+    // A join that could give no minority a third does not wait.
+    assert_changes(&rows.replace("join,4,700", "join,4,100"), &unmet[1..], (1, 0));
 }
 
 #[test]
