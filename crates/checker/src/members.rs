@@ -90,11 +90,14 @@ impl Members {
         }
     }
 
-    /// A gain that is made is no longer awaited, and the return of a member that a recovery unseats never is.
+    /// A gain that is made is no longer awaited, and the return of a member that a recovery unseats never is. Stake that a
+    /// gain did not wait for, though its ceiling may count on it, is awaited by every ceiling.
     fn settle_gains(&mut self, next: &[Seat]) {
         for seat in next {
             if seat.stake > self.stake(seat.member) {
                 self.awaited_since.remove(&seat.member);
+                let date = if self.is_recovering { 0 } else { self.ceiling_date(seat.member) };
+                self.awaited_since.values_mut().filter(|since| **since <= date).for_each(|since| *since = 0);
             }
         }
         if std::mem::take(&mut self.is_recovering) {
@@ -228,12 +231,16 @@ impl Members {
             return missing;
         }
         while let Some(since) = missing.iter().filter_map(|member| self.awaited_since.get(member)).min()
-            && let Some(member) = gains()
-                .find(|member| !missing.contains(member) && self.ceiling_dates.get(member) >= Some(since))
+            && let Some(member) =
+                gains().find(|member| !missing.contains(member) && self.ceiling_date(*member) >= *since)
         {
             missing.insert(member);
         }
         missing
+    }
+
+    fn ceiling_date(&self, member: MemberId) -> u64 {
+        self.ceiling_dates.get(&member).copied().unwrap_or(0)
     }
 
     /// The stake of the largest seats, taking as many as could hold under a third.

@@ -20,6 +20,7 @@ pub struct Member {
     /// The epoch of the first ordinary roll call after the governors last set its ceiling, once that has opened.
     pub ceiling_dates_from: Option<Epoch>,
     /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
+    /// It is 0 once a gain has been made whose ceiling may count on it.
     pub awaited_since: Option<Epoch>,
     /// What the governors have done to its ceiling since they last set it.
     pub sanction: Option<Sanction>,

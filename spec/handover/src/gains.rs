@@ -4,6 +4,9 @@
 //! Byzantine ones, which may also take their requests back. Any of them may miss any roll call. The governors raise
 //! ceilings at any time, and count on all the honest stake that has been asked for, whether or not it sits.
 //!
+//! A close may also make all the gains that were answered if the Byzantine members then stay under a third. That covers any
+//! test of harmless gains that is sound for one close.
+//!
 //! The flaws `NeverWait` and `WaitForAll` are the two rules that need no record of the past. One breaks the bound, and
 //! the other lets each Byzantine member in turn keep a bank out.
 
@@ -17,7 +20,7 @@ const MEMBERS: usize = 4;
 const HONEST: [usize; 2] = [0, 1];
 const BYZANTINE: [usize; 2] = [2, 3];
 /// The stakes that each can be allowed, one after the other.
-const STEPS: [&[u32]; MEMBERS] = [&[25, 30], &[25], &[15], &[2]];
+const STEPS: [&[u32]; MEMBERS] = [&[25, 30], &[25], &[4], &[2]];
 /// The honest and the Byzantine stake that sits throughout.
 const FOUNDERS: (u32, u32) = (70, 30);
 
@@ -31,6 +34,8 @@ pub enum Flaw {
     WaitOnce,
     /// A gain waits for stake that is unanswered, but not for stake that itself waits.
     OnlyUnansweredIsMissing,
+    /// After a harmless gain, an older ceiling can still be used without the stake that the gain did not wait for.
+    HarmlessGainsAreForgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -97,7 +102,7 @@ impl Gains {
         }
     }
 
-    fn close(&self, state: &mut State, answered: [bool; MEMBERS]) {
+    fn close(&self, state: &mut State, answered: [bool; MEMBERS], are_harmless: bool) {
         let members = state.members;
         let is_absent = |m: usize| members[m].awaited_since.is_some() && !answered[m];
         let counts_on = |m: usize, other: usize| match self.0 {
@@ -106,7 +111,8 @@ impl Gains {
             _ => members[other].awaited_since <= members[m].ceiling_dates_from,
         };
         let mut waits: [bool; MEMBERS] = std::array::from_fn(is_absent);
-        for _ in 0..if self.has(Flaw::OnlyUnansweredIsMissing) { 1 } else { MEMBERS } {
+        let rounds = if self.has(Flaw::OnlyUnansweredIsMissing) { 1 } else { MEMBERS };
+        for _ in 0..if are_harmless { 0 } else { rounds } {
             waits = std::array::from_fn(|m| {
                 let is_held = (0..MEMBERS).any(|other| waits[other] && counts_on(m, other));
                 waits[m] || members[m].awaited_since.is_some() && is_held
@@ -118,6 +124,12 @@ impl Gains {
                 (member.stake, member.awaited_since, member.is_early) = (member.wants, None, false);
             } else if answered[m] && !is_early_absent {
                 state.broken = Some(BARRED);
+            } else if are_harmless
+                && !self.has(Flaw::HarmlessGainsAreForgotten)
+                && (0..MEMBERS)
+                    .any(|made| !waits[made] && members[made].awaited_since.is_some() && counts_on(made, m))
+            {
+                member.awaited_since = Some(0);
             }
         }
     }
@@ -160,7 +172,12 @@ impl Rules for Gains {
         for absent in 0..1 << MEMBERS {
             let mut next = *state;
             self.open(&mut next);
-            self.close(&mut next, std::array::from_fn(|m| absent >> m & 1 == 0));
+            let (answered, mut hasty) = (std::array::from_fn(|m| absent >> m & 1 == 0), next);
+            self.close(&mut hasty, answered, true);
+            if hasty.is_sound(|member| member.stake, |member| member.stake) {
+                step("a roll call", "ends with gains that are harmless", hasty);
+            }
+            self.close(&mut next, answered, false);
             step(
                 "a roll call",
                 if absent == 0 { "ends with every answer" } else { "ends with absences" },

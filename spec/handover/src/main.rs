@@ -97,9 +97,13 @@ fn check_summons(cases: &mut Cases) {
 fn check_gains(cases: &mut Cases) {
     use gains::{BARRED, Flaw::*, Gains, THIRD};
     cases.check("gains", Gains(None), None);
-    for (flaw, failure) in
-        [(NeverWait, THIRD), (WaitForAll, BARRED), (WaitOnce, THIRD), (OnlyUnansweredIsMissing, THIRD)]
-    {
+    for (flaw, failure) in [
+        (NeverWait, THIRD),
+        (WaitForAll, BARRED),
+        (WaitOnce, THIRD),
+        (OnlyUnansweredIsMissing, THIRD),
+        (HarmlessGainsAreForgotten, THIRD),
+    ] {
         cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw)), Some(failure));
     }
 }

@@ -113,3 +113,26 @@ fn a_leave_outlasts_the_cancellation_of_a_rise_that_was_asked_for_in_its_roll_ca
     let put_off = [operator(3, Leave), Content::RollCall, rise, cancel, close(Some(seat(3)))];
     assert_eq!(complaints(&[&put_off[..], &[Content::RollCall, close(None)]].concat()), [""; 0]);
 }
+
+/// Member 2 rises by a harmless 1 while member 0 is absent. Member 3's ceiling is of genesis.
+#[test]
+fn an_old_ceiling_may_not_be_used_while_stake_is_missing_that_a_harmless_rise_did_not_wait_for() {
+    let rise = |member, stake| operator(member, SetStake { stake: Stake(stake), account: AccountId(0) });
+    let offer = Answer {
+        epoch: Epoch(1),
+        key: seat(2).voting_key,
+        possession: BlsSignature::ZERO,
+        newest_version: 1,
+    };
+    let close = |last| {
+        let next = vec![seat(0), seat(1), Seat { stake: Stake(11), ..seat(2) }, last];
+        Content::Close { next, next_version: 1 }
+    };
+    let risen =
+        Seat { stake: Stake(20), voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let first = [rise(0, 50), rise(2, 11), Content::RollCall, done(Sender::Node(MemberId(2)), 2, offer)];
+    let second = [close(seat(3)), rise(3, 20), Content::RollCall, answer(3), close(risen)];
+    let raise = governors(Motion::SetCeiling { member: MemberId(2), ceiling: Stake(11) });
+    assert_eq!(complaints(&[&first[..], &second].concat()), [""; 0]);
+    assert_eq!(complaints(&[&[raise], &first[..], &second].concat()).len(), 1);
+}

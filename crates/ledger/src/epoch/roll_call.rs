@@ -157,8 +157,13 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let called = registry.select(|member| member.call.is_some());
     let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id], departure.epoch)).collect();
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
+    let newest_used = seating::newest_ceiling_used(&candidates, &decisions);
     for (&id, decision) in called.iter().zip(decisions) {
-        take_seat(&mut registry[id], decision, departure);
+        let member = &mut registry[id];
+        take_seat(member, decision, departure);
+        if let Some(since) = member.awaited_since.as_mut().filter(|since| Some(**since) <= newest_used) {
+            *since = Epoch(0);
+        }
     }
     let next_version = next_version(registry);
     for id in called {

@@ -149,6 +149,15 @@ fn hold_back_gains(candidates: &[Candidate], decisions: &mut [Decision]) {
     }
 }
 
+/// The date of the newest ceiling under which a join or a rise is made.
+///
+/// Stake on which that ceiling may count can still be missing, if the gains were harmless. They were so only while no other
+/// ceiling was used, so from then on every ceiling counts on that stake.
+pub fn newest_ceiling_used(candidates: &[Candidate], decisions: &[Decision]) -> Option<Epoch> {
+    let gains = candidates.iter().zip(decisions).filter(|(c, decision)| decision.stake > c.stake);
+    gains.map(|(candidate, _)| candidate.ceiling_dates_from).max()
+}
+
 /// Whether any join or rise went unanswered. It may have been meant to replace a leaver, whose leave would then raise
 /// the Byzantine share.
 ///

@@ -106,6 +106,13 @@ impl Seating {
                     return Ok(());
                 }
                 self.awaited_since.retain(|&member, _| stake_of(next, member) <= stake_of(sitting, member));
+                // Every ceiling counts on the stake that a harmless gain did not wait for.
+                let gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
+                let newest = gains.filter_map(|seat| self.allowed_at.get(&seat.member)).max();
+                self.awaited_since
+                    .values_mut()
+                    .filter(|since| Some(&**since) <= newest)
+                    .for_each(|it| *it = 0);
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
                 self.put_off =
                     unmet.map(|(&member, &stake)| (member, (stake, call.waited(member) + 1))).collect();
@@ -133,7 +140,8 @@ impl Seating {
         let missing = self.awaited_since.iter().filter(|(member, _)| is_missing(member));
         let (absentee, since) = missing.min_by_key(|&(_, since)| since)?;
         let mut gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
-        let Seat { member, .. } = gains.find(|seat| self.allowed_at.get(&seat.member) >= Some(since))?;
+        let Seat { member, .. } =
+            gains.find(|seat| self.allowed_at.get(&seat.member).unwrap_or(&0) >= since)?;
 
         let mut stakes: Vec<_> = sitting.iter().map(|seat| seat.stake.0).collect();
         stakes.sort();

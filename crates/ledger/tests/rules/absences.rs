@@ -1,0 +1,159 @@
+//! Byzantine members decide who is absent from each roll call, and try to reach a third of the stake.
+
+use epochal_protocol::*;
+use rand::{RngExt, SeedableRng};
+
+use crate::fixture::*;
+
+/// Founders whose ceilings are their stakes.
+fn founded(stakes: &[u64]) -> Net {
+    let mut genesis = genesis(stakes);
+    genesis.founders.iter_mut().for_each(|founder| founder.ceiling = None);
+    Net::founded(&genesis)
+}
+
+fn set_ceiling(net: &mut Net, member: u32, ceiling: u64) {
+    net.enact(Motion::SetCeiling { member: MemberId(member), ceiling: Stake(ceiling) });
+}
+
+/// Member 0 may rise to 33 of 108, and a newcomer's 10 are allowed it because an honest 50 are coming. Each is under a third
+/// without the 50, and the two together are not.
+#[test]
+fn an_old_ceiling_waits_for_the_stake_without_which_a_harmless_join_was_made() {
+    let mut net = founded(&[25; 4]);
+    set_ceiling(&mut net, 0, 33);
+    net.hand_over_without(&[]);
+    let [byzantine, honest] = [10, 50].map(|stake| net.newcomer(stake));
+    net.hand_over_without(&[honest]);
+    net.does(operator(0), set_stake(33, 0));
+    for _ in 0..2 {
+        net.hand_over_without(&[honest]);
+        assert_eq!(net.seats(), [(0, 25), (1, 25), (2, 25), (3, 25), (byzantine, 10)]);
+    }
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats(), [(0, 33), (1, 25), (2, 25), (3, 25), (byzantine, 10), (honest, 50)]);
+}
+
+/// A harmless join gives no weight to a request that came too late for its ceiling.
+#[test]
+fn a_harmless_join_makes_nobody_wait_for_stake_on_which_it_did_not_count() {
+    let mut net = founded(&[25; 4]);
+    let [small, large] = [10, 50].map(|stake| net.newcomer(stake));
+    net.hand_over_without(&[small, large]);
+    let late = net.newcomer(10);
+    net.hand_over_without(&[large, late]);
+    net.hand_over_without(&[late]);
+    assert_eq!(net.seats()[4..], [(small, 10), (large, 50)]);
+}
+
+/// One history. Members that have no seat at first are admitted, with a ceiling of 0.
+struct Game {
+    net: Net,
+    rng: SeededRng,
+    byzantine: Vec<u32>,
+    honest: Vec<u32>,
+    /// What each last asked for.
+    wants: Vec<u64>,
+}
+
+impl Game {
+    fn new(seed: u64) -> Self {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let (founders, spread) = ([4, 5, 7][rng.random_range(0..3)], rng.random_range(1..6));
+        let mut wants = Vec::from_iter((0..founders).map(|_| 25 + rng.random_range(0..spread)));
+        let mut net = founded(&wants);
+        for _ in 0..4 {
+            let id = net.newcomer(1_000);
+            net.does(operator(id), Operation::Leave);
+            set_ceiling(&mut net, id, 0);
+            net.does(client(1), pay(u64::from(founders + 1), Self::account(founders, id), 1_000));
+            wants.push(0);
+        }
+        let byzantine = vec![0, founders, founders + 1];
+        let honest = (0..founders + 4).filter(|id| !byzantine.contains(id)).collect();
+        Self { net, rng, byzantine, honest, wants }
+    }
+
+    fn account(founders: u32, member: u32) -> u64 {
+        member.checked_sub(founders).map_or(member.into(), |nth| FULL + 1 + u64::from(nth))
+    }
+
+    fn stake(&self, member: u32) -> u64 {
+        self.net.member(member).stake.map_or(0, |stake| stake.0)
+    }
+
+    fn ceiling(&self, member: u32) -> u64 {
+        self.net.member(member).ceiling.0
+    }
+
+    /// How much the Byzantine ceilings could still grow, if all the honest stake that was asked for came.
+    fn room(&self) -> u64 {
+        let honest: u64 = self.honest.iter().map(|&id| self.wants[id as usize]).sum();
+        (honest - 1) / 2 - self.byzantine.iter().map(|&id| self.ceiling(id)).sum::<u64>()
+    }
+
+    fn ask(&mut self, member: u32, stake: u64) {
+        let account = Self::account(self.wants.len() as u32 - 4, member);
+        let operation = if stake == 0 { Operation::Leave } else { set_stake(stake, account) };
+        if !matches!(self.net.send(operator(member), operation), Outcome::Refused(_)) {
+            self.wants[member as usize] = stake;
+        }
+    }
+
+    /// The governors and the honest members keep the bound, counting on all honest stake that has been asked for.
+    fn step(&mut self) {
+        let byzantine = self.byzantine[self.rng.random_range(0..self.byzantine.len())];
+        let honest = self.honest[self.rng.random_range(0..self.honest.len())];
+        let wants = self.wants[honest as usize];
+        match self.rng.random_range(0..10) {
+            0..3 if self.room() > 0 => {
+                let ceiling = self.ceiling(byzantine) + self.rng.random_range(1..=self.room().min(12));
+                set_ceiling(&mut self.net, byzantine, ceiling);
+            }
+            3 => {
+                let stake = wants + self.rng.random_range(2..50);
+                if stake > self.ceiling(honest) {
+                    set_ceiling(&mut self.net, honest, stake);
+                }
+                self.ask(honest, stake);
+            }
+            4 if wants == self.stake(honest) => {
+                self.ask(honest, wants.saturating_sub(2 * self.room()));
+            }
+            5..8 => self.ask(byzantine, self.ceiling(byzantine)),
+            8 => self.ask(byzantine, self.stake(byzantine) / 2),
+            9 if self.rng.random_bool(0.2)
+                && self.net.member(byzantine).ceiling > Stake(self.stake(byzantine)) =>
+            {
+                self.net.enact(Motion::CancelJoin { member: MemberId(byzantine) });
+            }
+            _ => {}
+        }
+    }
+
+    fn epoch(&mut self) {
+        (0..self.rng.random_range(0..6)).for_each(|_| self.step());
+        self.net.open_roll_call();
+        (0..self.rng.random_range(0..3)).for_each(|_| self.step());
+        let mut absent = Vec::new();
+        for id in 0..self.wants.len() as u32 {
+            let is_victim = self.honest.contains(&id) && self.wants[id as usize] > self.stake(id);
+            if self.rng.random_bool(if is_victim { 0.85 } else { 0.05 }) {
+                absent.push(id);
+            }
+        }
+        self.net.close_without(&absent);
+    }
+}
+
+#[test]
+fn whoever_is_absent_a_minority_stays_one_if_it_would_with_nobody_absent() {
+    for seed in 0..100 {
+        let mut game = Game::new(seed);
+        for _ in 0..12 {
+            game.epoch();
+            let weigh = |side: &[u32]| side.iter().map(|&id| game.stake(id)).sum::<u64>();
+            assert!(2 * weigh(&game.byzantine) < weigh(&game.honest), "seed {seed}: {:?}", game.net.seats());
+        }
+    }
+}
