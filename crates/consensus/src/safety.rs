@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochal_protocol::{
     Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash, Header, Height,
     MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng,
-    Sender, Sequence, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
 };
 
 use crate::signing_record::LastSigned;
@@ -458,6 +458,11 @@ impl Safety {
     pub fn holds_key_of(&self, member: MemberId) -> bool {
         let seat = self.committee.seats().iter().find(|seat| seat.member == member);
         seat.is_some_and(|seat| self.keyring.secret(&seat.voting_key).is_some())
+    }
+
+    /// Proves that the node with this key holds the voting key of this seat. That can contradict nothing, so it needs no record.
+    pub fn prove_stand_in(&self, node_key: PublicKey) -> Option<StandIn> {
+        self.key().ok().map(|(seat, key)| StandIn::sign(&self.committee, seat, key, node_key))
     }
 
     /// The checkpoint that began this epoch.

@@ -27,6 +27,8 @@ pub enum SigningDomain {
     Report,
     /// The approval of a recovery checkpoint, by an operator key.
     Recovery,
+    /// The node key that stands in for a seat, by that seat's voting key.
+    StandIn,
 }
 
 impl SigningDomain {
@@ -42,6 +44,7 @@ impl SigningDomain {
             Self::Possession => b"epochal/possession/",
             Self::Report => b"epochal/report/",
             Self::Recovery => b"epochal/recovery/",
+            Self::StandIn => b"epochal/stand-in/",
         };
         [label, &network.0].concat()
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::ViewCertificate;
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Epoch, Evidence, Hash, Invalid, Payload, Position, Proposal,
-    ProvedEntries, Qc, Request, SignatureShare, Time, Timeout, View, Vote,
+    ProvedEntries, Qc, Request, SignatureShare, StandIn, Time, Timeout, View, Vote,
 };
 
 use crate::limits;
@@ -137,7 +137,7 @@ pub enum Message {
         position: Position,
     },
     /// The sender has the node key that waits for a seat, and also that seat's voting key. So its link is the seat's.
-    StandIn,
+    StandIn(StandIn),
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

@@ -346,7 +346,7 @@ impl Replica {
     fn on_message(&mut self, peer: PublicKey, message: Message) {
         match (&message, self.stand_ins.name_of(peer)) {
             // These two speak of the sender's own key.
-            (Message::StandIn | Message::Answer(_), Some(_)) => self.receive(peer, message),
+            (Message::StandIn(_) | Message::Answer(_), Some(_)) => self.receive(peer, message),
             (_, Some(name)) => self.receive(name, message),
             (_, None) => {}
         }
@@ -412,7 +412,7 @@ impl Replica {
                     self.timing.on_backlog();
                 }
             }
-            Message::StandIn => self.change_links(|stand_ins| stand_ins.on_claim(from)),
+            Message::StandIn(_) => self.change_links(|stand_ins| stand_ins.on_claim(from)),
             Message::Collect => self.election.on_request(&self.cx, from),
             Message::Timeout { timeout, high_qc } => self.on_timeout(from, timeout, &high_qc)?,
 
@@ -1379,8 +1379,10 @@ impl Replica {
     }
 
     fn claim_seat(&mut self, peers: Vec<PublicKey>) {
-        if self.cx.stands_in() {
-            self.out.send_all(peers, Message::StandIn);
+        if self.cx.stands_in()
+            && let Some(proof) = self.safety.prove_stand_in(self.cx.node_key.public())
+        {
+            self.out.send_all(peers, Message::StandIn(proof));
         }
     }
 
@@ -1621,6 +1623,7 @@ impl Replica {
         let early = self.epoch.begin_next(&self.cx, &self.safety, &last).into_messages();
         let early = Vec::from_iter(early.map(|(name, message)| (self.stand_ins.peer_named(name), message)));
         self.go_by(self.cx.node_key.public());
+        self.strangers.forget_stand_ins();
         self.find_stand_ins();
         self.out.store(Task::Keep(self.cx.checkpoint.clone()));
         if let Some(executor) = self.mode.executor_mut()
@@ -1940,6 +1943,7 @@ impl Replica {
                 contact.address = Some(self.cx.committee[seat].address.clone());
             }
         }
+        contacts.extend(self.strangers.stand_ins(&self.cx));
         self.peers.choose(&self.cx, contacts, &mut self.out);
     }
 
@@ -2027,6 +2031,11 @@ impl Replica {
     }
 
     fn on_stranger(&mut self, from: PublicKey, message: Message) {
+        if let Message::StandIn(proof) = &message
+            && self.strangers.on_stand_in(&self.cx, from, proof)
+        {
+            return self.choose_peers();
+        }
         let own = self.own_checkpoint();
         if self.trust.conflict().is_none()
             && let Err(conflict) =

@@ -114,7 +114,7 @@ fn samples() -> Vec<(&'static str, Message)> {
             Message::Timeout { timeout: Timeout { epoch, view, high, seat, signature }, high_qc: qc.clone() },
         ),
         ("collect", Message::Collect),
-        ("stand_in", Message::StandIn),
+        ("stand_in", Message::StandIn(StandIn { seat, signature })),
         ("backlog", Message::Backlog { epoch, view }),
         ("roll_call", Message::RollCall { epoch, position: Position(9) }),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),

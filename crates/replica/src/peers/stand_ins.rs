@@ -5,7 +5,7 @@
 //! and a peer whose ledger names its key then takes its link for the seat's. The rest of the replica knows only the
 //! committee's keys: this part renames peers on the way in and on the way out.
 //!
-//! The claim needs no proof. Only the member's operator can name the key, and the next close gives that key the seat anyway.
+//! Such a peer needs no proof of the claim. Only the member's operator can name the key, and the next close gives that key the seat anyway.
 //! A second node, which lacks the voting key, makes no claim, and so counts towards no quorum.
 
 use std::collections::{BTreeMap, BTreeSet};

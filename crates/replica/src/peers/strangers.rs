@@ -3,12 +3,19 @@
 //! A node that was down while its peers were replaced knows nobody in the present committee, and would refuse them all. So
 //! one that cannot reach a quorum lets a few strangers connect. It takes nothing from them but checkpoints, which prove
 //! themselves. Retired keys could sign those too, so it hears every stranger out before it follows any.
+//!
+//! Its peers may also have replaced their node keys within the epoch, where no checkpoint shows it. So a stranger that proves
+//! that it holds a seat's voting key is let in as an observer would be. The node catches up from it, and its ledger then says
+//! whether that key [stands in](super::stand_ins) for the seat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{CertifiedCheckpoint, Conflict, Hash, PublicKey, Time, TrustError};
+use epochal_ledger::Contact;
+use epochal_protocol::{
+    CertifiedCheckpoint, Conflict, Hash, PublicKey, SeatIndex, StandIn, Time, TrustError,
+};
 
 use crate::context::Context;
 use crate::epoch::HEARING;
@@ -20,15 +27,27 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A stranger is asked once in this period, and at most [`MAX_ASKED`] are. That bounds the signatures to be verified.
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 64;
+/// The latest keys that are let in for one seat. With only one, the thief of an earlier key could displace the true one.
+const STAND_INS_PER_SEAT: usize = 4;
 
 /// Whether strangers are heard, and what they have shown.
 #[derive(Debug, Default)]
 pub(crate) struct Strangers {
     alone_since: Option<Time>,
     is_listening: bool,
-    /// When each was asked, and whether its page has yet to come.
-    asked: BTreeMap<PublicKey, (Time, bool)>,
+    asked: BTreeMap<PublicKey, Asked>,
     hearing: Option<Hearing>,
+    /// The keys for which each seat has signed in this epoch.
+    stand_ins: BTreeMap<SeatIndex, VecDeque<PublicKey>>,
+}
+
+#[derive(Debug)]
+struct Asked {
+    at: Time,
+    /// Whether its page has yet to come.
+    is_awaited: bool,
+    /// Whether a claim to stand in would be verified.
+    may_claim: bool,
 }
 
 #[derive(Debug)]
@@ -45,7 +64,7 @@ impl Strangers {
         self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(now));
         let is_listening = self.alone_since.is_some_and(|since| now - since >= PATIENCE);
         if is_listening != self.is_listening {
-            *self = Self { alone_since: self.alone_since, is_listening, ..Self::default() };
+            (self.is_listening, self.asked, self.hearing) = (is_listening, BTreeMap::new(), None);
             out.push(Action::HearStrangers(is_listening));
         }
         self.hearing.take_if(|hearing| hearing.until <= now).map_or_else(Vec::new, |hearing| hearing.chain)
@@ -65,19 +84,51 @@ impl Strangers {
             return Ok(());
         }
         if let Message::Checkpoints(page) = message
-            && self.asked.get_mut(&from).is_some_and(|(_, is_awaited)| std::mem::take(is_awaited))
+            && self.asked.get_mut(&from).is_some_and(|asked| std::mem::take(&mut asked.is_awaited))
         {
             return self.on_page(cx, (trust, own), page);
         }
-        let is_due = |&(at, _): &(Time, bool)| cx.now - at >= ASK_PERIOD;
+        let is_due = |asked: &Asked| cx.now - asked.at >= ASK_PERIOD;
         if self.asked.len() == MAX_ASKED {
             self.asked.retain(|_, asked| !is_due(asked));
         }
         if self.asked.get(&from).map_or(self.asked.len() < MAX_ASKED, is_due) {
-            self.asked.insert(from, (cx.now, true));
+            self.asked.insert(from, Asked { at: cx.now, is_awaited: true, may_claim: true });
             out.send(from, Message::FetchCheckpoints { from: cx.epoch(), limit: u8::MAX });
         }
         Ok(())
+    }
+
+    /// Returns whether the stranger has shown that it holds a seat's voting key. It has one try each time that it is asked.
+    pub fn on_stand_in(&mut self, cx: &Context, from: PublicKey, proof: &StandIn) -> bool {
+        let holds = self.asked.get_mut(&from).is_some_and(|asked| std::mem::take(&mut asked.may_claim))
+            && proof.holds(&cx.committee, from);
+        if holds {
+            let keys = self.stand_ins.entry(proof.seat).or_default();
+            keys.retain(|key| *key != from);
+            keys.truncate(STAND_INS_PER_SEAT - 1);
+            keys.push_front(from);
+        }
+        holds
+    }
+
+    /// Those that have shown it in this epoch.
+    pub fn stand_ins(&self, cx: &Context) -> impl Iterator<Item = Contact> {
+        self.stand_ins.iter().flat_map(|(&seat, keys)| {
+            let (member, stake) = (cx.committee[seat].member, cx.committee[seat].stake);
+            keys.iter().map(move |&node_key| Contact {
+                node_key,
+                member,
+                address: None,
+                observer: true,
+                stake,
+            })
+        })
+    }
+
+    /// The epoch has ended.
+    pub fn forget_stand_ins(&mut self) {
+        self.stand_ins.clear();
     }
 
     fn on_page(
@@ -119,7 +170,7 @@ impl Strangers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{Fixture, next_checkpoint, node};
+    use crate::testing::{Fixture, next_checkpoint, node, voting_key};
 
     struct Scene {
         fixture: Fixture,
@@ -158,6 +209,22 @@ mod tests {
             scene.show(8, 0).unwrap();
             assert_eq!(scene.followed_after(HEARING), followed);
         }
+    }
+
+    #[test]
+    fn a_stranger_is_let_in_only_with_a_seats_signature_on_its_own_key() {
+        let Scene { fixture: Fixture { cx, out, .. }, strangers } = &mut Scene::alone_for(PATIENCE);
+        let trust = Trust::new(CertifiedCheckpoint::clone(&cx.checkpoint)).unwrap();
+        let mut claim = |stranger, seat, signer, named| {
+            let proof = StandIn::sign(&cx.committee, SeatIndex(seat), &voting_key(signer), node(named));
+            strangers.on_message(cx, (&trust, None), (node(stranger), Message::StandIn(proof)), out).unwrap();
+            strangers.on_stand_in(cx, node(stranger), &proof)
+        };
+        assert!(!claim(7, 1, 2, 7) && !claim(8, 1, 1, 7) && !claim(9, 99, 1, 9));
+        assert!(!claim(7, 1, 1, 7), "it has had its try");
+        assert!((10..20).all(|stranger| claim(stranger, 1, 1, stranger)));
+        let keys = Vec::from_iter(strangers.stand_ins(cx).map(|contact| contact.node_key));
+        assert_eq!(keys, [19, 18, 17, 16].map(node));
     }
 
     #[test]
