@@ -9,4 +9,4 @@ A ceiling of 0 would not do as the test, since a member can be admitted only to 
 
 **Test.** `a_removed_member_and_its_observers_are_shut_out_…` in `ledger/tests/rules/governors.rs`.
 
-**Cost.** A removed bank's clients need another bank's API. A member that left of its own accord keeps its access: no motion ends a membership.
+**Cost.** A removed bank's clients need another bank's API. A member that left of its own accord keeps its access, [until it is removed](334-a-member-that-has-left.md).

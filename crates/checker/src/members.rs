@@ -164,6 +164,9 @@ impl Members {
                 self.answers.retain(|&of, answer| of != member || answer.node_key == key);
             }
             (_, Operation::RequestRekey { .. }) => self.rekey_requested = true,
+            (_, Operation::Approve(Motion::Remove { member })) if !self.seats.contains_key(&member) => {
+                self.cap(member)
+            }
             (_, Operation::Approve(Motion::Remove { member })) => _ = self.being_removed.insert(member),
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
                 self.capped.remove(&member);

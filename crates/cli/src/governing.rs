@@ -98,7 +98,7 @@ pub enum Command {
         #[command(flatten)]
         signing: SigningArgs,
     },
-    /// Take the seat of a member that has missed several roll calls in a row, and bar it from another
+    /// Take the seat of a member that has missed several roll calls in a row, and bar it from another. One without a seat is barred at once
     Remove {
         member: MemberId,
         #[command(flatten)]

@@ -28,9 +28,10 @@ pub enum Motion {
         /// The most stake that it may ask for. By default, the smallest stake in genesis.
         ceiling: Option<Stake>,
     },
-    /// Takes the seat of a member that has missed several roll calls in a row, and sets its ceiling to zero.
+    /// Takes the seat of a member that has missed several roll calls in a row, and sets its ceiling to zero. A member
+    /// without a seat is removed at once.
     Remove {
-        /// The absent member.
+        /// The member.
         member: MemberId,
     },
     /// Opens a roll call now or, if one is open, as soon as the next epoch begins.

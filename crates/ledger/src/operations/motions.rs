@@ -100,6 +100,9 @@ fn digest(registry: &Registry, motion: &Motion) -> Hash {
         | Motion::WaiveCheckpoints { .. } => None,
         Motion::AddArchive { .. } | Motion::DropArchive { .. } => Some(registry.header.history.dropped),
         Motion::Remove { member } => {
+            if let Some(member) = registry.member(*member).filter(|member| member.seat.is_none()) {
+                return Domain::MOTION.digest(&(motion, None::<u64>, member.ceiling_revision));
+            }
             // Rekeying closes count no absences. If they moved the occasion, a validator could void the approvals.
             let roll_calls = registry.header.epoch.0 - registry.header.rekeyings;
             registry.member(*member).map(|member| roll_calls - u64::from(member.absences))
@@ -141,7 +144,9 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
         }
         Motion::Remove { member } => {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
-            require(member.seat.is_some(), Refusal::NotSeated)?;
+            if member.seat.is_none() {
+                return require(!member.is_expelled(), Refusal::NotSeated);
+            }
             let is_absent = member.absences >= registry.header.rules.absences_to_remove
                 && !roll_call::has_attended(registry, member);
             require(is_absent, Refusal::NotAbsent)
@@ -235,7 +240,14 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
             let id = registry.add_member(Member::new(name, operator_key, node_key, address, ceiling));
             return Outcome::Created(id.0.into());
         }
-        Motion::Remove { member } => registry[member].removal = Some(Removal::Decided),
+        Motion::Remove { member } => match &mut registry[member] {
+            member if member.seat.is_some() => member.removal = Some(Removal::Decided),
+            member => {
+                member.remove();
+                member.cap();
+                member.settle_bond(unbonded_at);
+            }
+        },
         Motion::EarlyClose { .. } => match &mut registry.header.roll_call {
             Phase::Pending { called } | Phase::Open { next_called: called, .. } => *called = true,
             Phase::Requested => unreachable!("a requested roll call opens before the next request"),

@@ -67,8 +67,8 @@ impl Game {
             net.does(operator(id), Operation::Leave);
             set_ceiling(&mut net, id, 0);
             net.does(client(1), pay(u64::from(founders + 1), Self::account(founders, id), 1_000));
-            wants.push(0);
         }
+        wants.extend([0; 4]);
         let byzantine = vec![0, founders, founders + 1];
         let honest = (0..founders + 4).filter(|id| !byzantine.contains(id)).collect();
         Self { net, rng, byzantine, honest, wants }
