@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use epochal_node::{Config, History, Home};
-use epochal_protocol::Position;
+use epochal_protocol::{Epoch, Position};
 use epochal_replica::Role;
 use serde_json::json;
 
@@ -404,4 +404,42 @@ fn an_archive_of_another_network_is_not_written_to() {
     until("genesis is archived", || folder.path().join("checkpoint-0000000000").exists());
     let second = start();
     until("it refuses", || second.warnings(0).iter().any(|warning| warning.contains("another network")));
+}
+
+/// Follows "A gap that nobody can fill" in `docs/history.md`, and then replaces every disk. New clients and nodes can still start.
+#[test]
+fn a_checkpoint_that_all_have_lost_is_waived_and_no_entry_is_lost() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    for _ in 0..4 {
+        traffic.flows();
+        cluster.close_epoch();
+    }
+    let saved = traffic.finish(&cluster);
+    let next = cluster.runtime.block_on(cluster.client([0]).checkpoints(Epoch(3), command::DEADLINE));
+    let before = next.unwrap()[0].checkpoint.ledger_head.position;
+    cluster.genesis = serde_json::from_value(cluster.json("trust show")["digest"].take()).unwrap();
+    for node in 0..4 {
+        let file = |epoch| cluster.path().join(format!("node-{node}/data/checkpoint-{epoch:010}"));
+        let (lost, latest) = (file(2), file(4));
+        until("the checkpoints are filed", || latest.exists());
+        cluster.kill(node);
+        fs::remove_file(lost).unwrap();
+    }
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.await_role(node, Role::Rebuilding));
+    assert_eq!(cluster.resolve(&format!("waive-checkpoints {before}")), "done");
+    for node in 0..4 {
+        wait_until(&cluster, node, "spare");
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.path().join(format!("node-{node}/data"))).unwrap();
+        cluster.start(node);
+        wait_until(&cluster, node, "whole");
+    }
+    (0..4).for_each(|node| cluster.assert_serves(node, &saved));
+    cluster.succeeds(&format!("trust renew {}", cluster.genesis));
+    crate::membership::admit(&cluster, 4, 1000);
+    cluster.join(4, 0);
+    wait_until(&cluster, 4, "whole");
+    cluster.assert_serves(4, &saved);
 }

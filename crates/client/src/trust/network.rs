@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use epochal_api::problem::Code;
 use epochal_protocol::limits::MAX_SEATS;
 use epochal_protocol::{
     CertifiedCheckpoint, CommitProof, Epoch, Hash, LedgerHead, LightClient, NetworkId, Time, TrustError,
@@ -314,9 +315,9 @@ impl TrustState {
 async fn find(digest: Hash, connection: &Connection) -> Result<Option<LightClient>, AttemptError> {
     let fetch =
         |from| async move { connection.checkpoints(Epoch(from)).await.map(|(page, epoch)| (page, epoch.0)) };
-    let found =
-        discovery::search(fetch, |certified: &CertifiedCheckpoint| certified.checkpoint.digest() == digest)
-            .await?;
+    let is_missing = |error: &AttemptError| error.code() == Some(Code::HistoryMissing);
+    let is_sought = |certified: &CertifiedCheckpoint| certified.checkpoint.digest() == digest;
+    let found = discovery::search(fetch, is_missing, is_sought).await?;
     Ok(found.map(|found| LightClient::new(found.checkpoint)).transpose()?)
 }
 
