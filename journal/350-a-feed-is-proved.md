@@ -27,5 +27,5 @@ proof. The random histories hold the lists against the entries, and the vectors 
 **Cost.** Every state root changes. A client takes 512 more bytes of state. An entry costs two hashes for each client whose accounts it names, at the end of
 its block and in parallel by client, and a block's effects grow by about 45 bytes for each such client. An account costs two hashes, at genesis too. The index keeps a
 64-byte link for each item. It now answers only once it has reached its node's ledger, so one that is over 400 ms behind says to retry. An idle poll still takes three seconds
-while an endpoint is down. A liar that is asked first can still slow a feed, by serving short pages slowly.
+while an endpoint is down. A liar that is asked first could still slow a feed: see [352](352-a-feed-that-is-kept-behind.md).
 Like every read, a feed also needs enough endpoints to answer the client's poll of checkpoints, though they need keep no statements.

@@ -378,7 +378,7 @@ impl Client {
     }
 
     /// Starts a poll for checkpoints if one is due. It fails once trust has, since no answer could then be verified.
-    fn keep_trust_fresh(&self) -> Result<(), Error> {
+    pub(crate) fn keep_trust_fresh(&self) -> Result<(), Error> {
         self.network().check_trust()?;
         self.0.verifier.poll_if_due();
         Ok(())

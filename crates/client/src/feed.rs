@@ -12,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 
 use crate::transport::attempt::AttemptError;
 use crate::transport::endpoint::Endpoint;
+use crate::transport::unary;
 use crate::{Client, Error, limits};
 
 /// How long [`Feed::next`] waits before it asks again.
@@ -46,6 +47,8 @@ pub struct Feed {
     owner: ClientId,
     next: Position,
     as_of: Option<(Epoch, Position)>,
+    /// Who gave the latest entries. The next poll begins with another, or one that gave few could keep the feed behind.
+    source: Option<Arc<Endpoint>>,
     /// Keeps a connection to each endpoint open from one poll to the next.
     witnesses: Vec<(Arc<Endpoint>, Client)>,
 }
@@ -60,7 +63,7 @@ struct Page {
 impl Client {
     /// The feed of a client's accounts from a position on. Some endpoint must keep statements.
     pub fn feed(&self, owner: ClientId, from: Position) -> Feed {
-        Feed { client: self.clone(), owner, next: from, as_of: None, witnesses: Vec::new() }
+        Feed { client: self.clone(), owner, next: from, as_of: None, source: None, witnesses: Vec::new() }
     }
 }
 
@@ -92,7 +95,9 @@ impl Feed {
         if page.notices.is_empty() {
             page = self.second_opinion(&page.source, deadline).await?.unwrap_or(page);
         }
-        self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
+        if let Some(last) = page.notices.last() {
+            (self.next, self.source) = (last.receipt.entry.position.next(), Some(page.source));
+        }
         self.as_of = Some((page.head.epoch, page.head.position));
         Ok(page.notices.iter().flat_map(items).collect())
     }
@@ -121,7 +126,10 @@ impl Feed {
     async fn fetch(&self, client: &Client, limit: u32, deadline: Duration) -> Result<Page, Error> {
         let (owner, from, seen) = (self.owner, self.next, client.seen());
         let call = GetFeedRequest { client: owner.0, from: from.0, limit, min_position: seen.0 };
-        let fetched = client.ask(deadline, |connection| async move {
+        client.keep_trust_fresh()?;
+        let pool = client.pool();
+        let order = self.source.as_ref().map_or_else(|| pool.endpoints(), |source| pool.after(source));
+        let fetched = unary::call_in_order(pool, order, deadline, |connection| async move {
             let answer = connection.api()?.get_feed(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let (notices, proof): (Vec<Notice>, ListProof) =

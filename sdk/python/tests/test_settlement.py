@@ -228,6 +228,25 @@ def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
         wait_until(lambda: both.feed(owner).items, "the payment")
 
 
+def test_an_endpoint_that_serves_one_entry_at_a_time_does_not_keep_a_feed_behind(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
+    paid = [client.submit(payer.transfer(Transfer(0, account, 1))).entry.position for _ in range(20)]
+
+    def drip(method: str, fields: Json) -> Json:
+        return localnet.forward(method, {**fields, "limit": 1} if method == "get_feed" else fields)
+
+    endpoints = [serve(drip), localnet.profile.endpoints[0]]
+    with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
+        both.seen, start = client.seen, 1
+        # Verifying the checkpoints would make the liar seem slow.
+        both.balance(0)
+        for _ in range(10):
+            start = both.feed(payee.sender.number, start).next
+        assert start == paid[-1] + 1
+
+
 def test_no_endpoint_hides_an_account(localnet: Localnet, client: Client, serve: Serve) -> None:
     def lie(method: str, fields: Json) -> Json:
         answer = localnet.forward(method, fields)

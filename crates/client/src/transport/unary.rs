@@ -27,7 +27,20 @@ pub async fn call<T, F>(
 where
     F: Future<Output = Result<T, AttemptError>>,
 {
-    let (expiry, endpoints) = (clock::expiry(clock::now(), deadline), pool.endpoints());
+    call_in_order(pool, pool.endpoints(), deadline, attempt).await
+}
+
+/// The same, with the pool's endpoints in another order of preference.
+pub async fn call_in_order<T, F>(
+    pool: &Pool,
+    endpoints: Vec<Arc<Endpoint>>,
+    deadline: Duration,
+    attempt: impl Fn(Arc<Connection>) -> F,
+) -> Result<(T, u32), Error>
+where
+    F: Future<Output = Result<T, AttemptError>>,
+{
+    let expiry = clock::expiry(clock::now(), deadline);
     if endpoints.is_empty() {
         return Err(Error::Usage("no endpoints were given".into()));
     }

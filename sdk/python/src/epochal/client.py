@@ -86,6 +86,8 @@ class AsyncClient:
         self.light_client = cross_check.light_client
         self._given = 0
         self._verified_epoch = self._verified = 0
+        self._feed_turns: dict[int, int] = {}
+        """For each feed, the endpoint after the one that gave its latest entries."""
         self._flow = Flow(len(endpoints))
 
     @property
@@ -356,9 +358,14 @@ class AsyncClient:
         All the items of one entry come together. It is proved that none is left out, so one honest endpoint
         that keeps statements is enough.
         """
-        page = await self._notices(owner, start, 0, deadline, self._endpoints)
+        # Endpoints take turns, or one that gave few entries at a time could keep the feed behind.
+        turn = self._feed_turns.get(owner, 0)
+        order = [*self._endpoints[turn:], *self._endpoints[:turn]]
+        page = await self._notices(owner, start, 0, deadline, order)
         if not page.notices:
             page = await self._second_opinion(owner, start, deadline, page.source) or page
+        if page.notices:
+            self._feed_turns[owner] = self._endpoints.index(page.source) + 1
         items = [item for each in page.notices for item in feed_items(each.receipt.entry, set(each.accounts))]
         following = page.notices[-1].receipt.entry.position + 1 if page.notices else start
         return FeedPage(items, following, page.head.epoch, page.head.position)

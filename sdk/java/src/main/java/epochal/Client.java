@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -77,6 +78,8 @@ public final class Client implements AutoCloseable {
     private final Verifier verifier;
     private final Reads reads;
     private final Submissions submissions;
+    /** Whom each feed asks first. Endpoints take turns, or one that gave few entries could keep it behind. */
+    private final Map<Integer, Reads> feedTurns = new ConcurrentHashMap<>();
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
         this.endpoints = endpoints;
@@ -314,12 +317,15 @@ public final class Client implements AutoCloseable {
      * proved that none is left out, so one honest endpoint that keeps statements is enough.
      */
     public Feed feed(int client, long from) {
-        FeedPage page = notices(reads, client, from, 0);
+        FeedPage page = notices(feedTurns.getOrDefault(client, reads), client, from, 0);
         if (page.notices.isEmpty()) {
             // Otherwise a node could hold the feed up by repeating an old proof that there is nothing new.
             Function<Reads, Optional<FeedPage>> news =
                     alone -> Optional.of(notices(alone, client, from, 1)).filter(other -> !other.notices.isEmpty());
             page = reads.fromAnyOther(page.source, news).orElse(page);
+        }
+        if (!page.notices.isEmpty()) {
+            feedTurns.put(client, reads.after(page.source));
         }
         var items = new ArrayList<Feed.Item>();
         long next = from;

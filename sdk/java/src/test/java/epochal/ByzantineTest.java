@@ -214,6 +214,31 @@ class ByzantineTest {
     }
 
     @Test
+    void anEndpointThatServesOneEntryAtATimeDoesNotKeepAFeedBehind(@TempDir Path home) throws Exception {
+        long from = honest.submit(signer.transfer(Transfer.of(0, 1, 1))).position();
+        long last = from;
+        for (int paid = 1; paid < 20; paid++) {
+            last = honest.submit(signer.transfer(Transfer.of(0, 1, 1))).position();
+        }
+        // Verifying the checkpoints would make the liar seem slow.
+        Path trust = home.resolve("trust");
+        try (Client patient = net.through(net.endpoints).trustFile(trust).connect()) {
+            patient.balance(0);
+        }
+        try (var byzantine = new Proxy(net.endpoints[0], response -> response).withFeedsOfOne();
+                Client both = net.through(byzantine.url, net.endpoints[0])
+                        .trustFile(trust)
+                        .connect()) {
+            both.hasSeen(honest.seen());
+            both.balance(0);
+            for (int polls = 0; polls < 10; polls++) {
+                from = both.feed(0, from).next();
+            }
+            assertEquals(last + 1, from);
+        }
+    }
+
+    @Test
     void noEndpointHidesAnAccount() throws Exception {
         UnaryOperator<AccountsResponse> hide = response -> response.toBuilder()
                 .clearAccounts()

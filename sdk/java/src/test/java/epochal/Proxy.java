@@ -1,5 +1,6 @@
 package epochal;
 
+import epochal.v1.Epochal.GetFeedRequest;
 import epochal.v1.LedgerGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -24,6 +25,7 @@ final class Proxy implements AutoCloseable {
     private final UnaryOperator<Object> lie;
     private final Server server;
     private volatile boolean dropsSubmissions;
+    private volatile boolean shortensFeeds;
 
     Proxy(String validator, UnaryOperator<Object> lie) throws IOException {
         this.upstream = Grpc.newChannelBuilder(
@@ -39,6 +41,12 @@ final class Proxy implements AutoCloseable {
     /** Makes it drop every submission unread. */
     Proxy withoutSubmissions() {
         dropsSubmissions = true;
+        return this;
+    }
+
+    /** Makes it ask for one entry of a feed at a time. */
+    Proxy withFeedsOfOne() {
+        shortensFeeds = true;
         return this;
     }
 
@@ -67,8 +75,12 @@ final class Proxy implements AutoCloseable {
             outgoing.request(Integer.MAX_VALUE);
             return new ServerCall.Listener<Q>() {
                 @Override
+                @SuppressWarnings("unchecked")
                 public void onMessage(Q call) {
-                    outgoing.sendMessage(call);
+                    outgoing.sendMessage(
+                            shortensFeeds && call instanceof GetFeedRequest feed
+                                    ? (Q) feed.toBuilder().setLimit(1).build()
+                                    : call);
                 }
 
                 @Override

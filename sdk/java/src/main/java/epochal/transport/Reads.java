@@ -4,6 +4,8 @@ import epochal.DeclinedException;
 import epochal.OutcomeUnknownException;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +34,15 @@ public final class Reads {
     private final Duration timeout;
     private final Runnable guard;
     // Callers beyond the credit wait here, oldest first, before any validator is chosen.
-    private final Semaphore credit = new Semaphore(Limits.INITIAL_CREDIT, true);
+    private final Semaphore credit;
 
     /** Creates one that prefers the endpoints in that order. The guard throws if no answer could verify any more. */
     public Reads(List<Endpoint> endpoints, Duration timeout, Runnable guard) {
+        this(endpoints, timeout, guard, new Semaphore(Limits.INITIAL_CREDIT, true));
+    }
+
+    private Reads(List<Endpoint> endpoints, Duration timeout, Runnable guard, Semaphore credit) {
+        this.credit = credit;
         this.guard = guard;
         this.endpoints = endpoints;
         this.timeout = timeout;
@@ -44,6 +51,13 @@ public final class Reads {
     /** Returns the same reads, put to that validator alone. */
     public Reads only(Endpoint endpoint) {
         return new Reads(List.of(endpoint), timeout, guard);
+    }
+
+    /** Returns the same reads, in an order of preference that begins after that validator. */
+    public Reads after(Endpoint endpoint) {
+        var order = new ArrayList<>(endpoints);
+        Collections.rotate(order, -order.indexOf(endpoint) - 1);
+        return new Reads(order, timeout, guard, credit);
     }
 
     /** Puts a call briefly to every validator but one, all at once, and returns the first result that is present. */
