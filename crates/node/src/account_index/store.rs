@@ -180,7 +180,7 @@ impl IndexStore {
         let (mut batch, tip) = (self.stage(changes), codec::encode(tip));
         self.marked().into_iter().for_each(|keyspace| batch.insert(keyspace, MARK, &tip[..]));
         batch.insert(&self.head, TIP, tip);
-        Ok(batch.commit()?)
+        batch.commit().map_err(|error| self.cause_of(error).into())
     }
 
     fn stage(&self, Batch { words, rows, items, links }: Batch) -> fjall::OwnedWriteBatch {
@@ -199,6 +199,15 @@ impl IndexStore {
             batch.insert(&self.links, list_key(id, level, index), codec::encode(&link));
         }
         batch
+    }
+
+    /// A compaction that fails, as on a rotten block, only poisons the store. Reading all of it finds such a block.
+    fn cause_of(&self, error: fjall::Error) -> fjall::Error {
+        if !matches!(error, fjall::Error::Poisoned) {
+            return error;
+        }
+        let mut items = self.marked().into_iter().chain([&self.head]).flat_map(Keyspace::iter);
+        items.find_map(|item| item.value().err()).unwrap_or(error)
     }
 
     /// The account's first `limit` rows in an inclusive range of positions.
@@ -333,6 +342,36 @@ mod tests {
         assert_eq!([List::default(), stages[0], stages[1]].map(listed), [0, 1, 2]);
         let beyond = store.list(OWNED, &stages[0], 6, 10).unwrap();
         assert_eq!((beyond.previous.unwrap().item.key, beyond.items.len()), (3, 0));
+    }
+
+    #[test]
+    fn a_rotten_block_that_only_a_compaction_reads_is_taken_for_damage() {
+        let folder = TempDir::new().unwrap();
+        let store = IndexStore::open(folder.path()).unwrap();
+        open_account(&store, &mut List::default(), 1);
+        let tip = store.tip().unwrap().unwrap();
+        let write_rows = || {
+            let mut batch = Batch::default();
+            for number in 0..2_000 {
+                let row = Row { position: Position(1), before: 0, after: number };
+                batch.rows.insert((AccountId(number), None, row.position), row);
+            }
+            store.write(batch, &tip)
+        };
+        write_rows().unwrap();
+        store.by_account.rotate_memtable_and_wait().unwrap();
+        let table = std::fs::read_dir(store.by_account.path().join("tables")).unwrap().next().unwrap();
+        let table = std::fs::File::options().write(true).open(table.unwrap().path()).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&table, &[0x55; 16], 100).unwrap();
+
+        let error = (0..3_000).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            if store.by_account.sealed_memtable_count() == 0 {
+                store.by_account.rotate_memtable().unwrap();
+            }
+            write_rows().err()
+        });
+        assert!(error.as_ref().is_some_and(IndexError::may_be_damage), "{error:?}");
     }
 
     #[test]
