@@ -10,6 +10,6 @@ then pass an earlier payment's receipt off as the new one's.
 **Fix.** A request may have a nonce of eight bytes after its deadline. The Rust `Signer` writes one for an external key, and no longer moves the deadline. Python and Java have no external
 keys, and only read it.
 
-**Tests.** `like_requests_with_one_deadline_differ_though_a_module_signs_them`, `test_a_nonce_may_follow_the_deadline` and its like in Java.
+**Tests.** `like_requests_with_one_deadline_differ_though_a_module_signs_them`, `test_a_nonce_may_follow_the_deadline` and its like in Java. The vectors have an entry with one.
 
 **Cost.** The format of a request has a new optional field. Requests without it have the same bytes as before.

@@ -144,6 +144,8 @@ pub fn malformed_requests() -> Value {
         "a byte left over": raw(client(0), 0, &[0, 0]),
         "no such operation": raw(client(0), 0, &[200]),
         "a byte after the deadline": raw(client(0), 0, &[0; 10]),
+        "a nonce cut short": raw(client(0), 0, &[0; 16]),
+        "a byte after the nonce": raw(client(0), 0, &[0; 18]),
         "a node with a deadline": raw(node(0), 0, &codec::encode(&(Close { epoch: Epoch(1) }, DEADLINE))),
         "a hold of nothing": of(client(0), hold(0, None, 1)),
         "a hold for no time": of(client(0), hold(1, None, 0)),
@@ -213,7 +215,15 @@ pub fn entries() -> Vec<Value> {
             Entry { position: Position(3), epoch: Epoch(2), time: Time(1_800_000_000_000_000), content };
         json!({ "bytes": hex_of(&entry), "hash": entry.hash(), "reads": entry, "movements": entry.movements() })
     };
-    requests.into_iter().chain([Content::RollCall, close]).chain(others).chain(own).map(vector).collect()
+    let contents = requests.into_iter().chain([Content::RollCall, close]).chain(others).chain(own);
+    contents.chain([Content::Request { request: with_nonce(), outcome: Outcome::Done }]).map(vector).collect()
+}
+
+/// Only a key in a hardware module signs one, but every reader of the log meets it.
+fn with_nonce() -> Request {
+    let (id, key) = (RequestId { sender: client(1), sequence: Sequence(SEQUENCE) }, key(client(1)));
+    let body = Request::body_with_nonce(id, &pay(1, 2, 3), DEADLINE, [0xa5; 8]);
+    Request::assemble(key.public(), &body, key.sign(NETWORK, SigningDomain::Request, &body)).unwrap()
 }
 
 /// A genesis with enough founders that its tables take a second segment, and the root of its state.
