@@ -4,7 +4,7 @@ use std::io::Read;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -81,7 +81,11 @@ impl Drop for Child {
 
 /// A loopback address that no other test uses, so its ports stay free even while a node is down.
 pub fn own_address() -> Ipv4Addr {
-    static TAKEN: AtomicU8 = AtomicU8::new(1);
-    let [.., high, low] = std::process::id().to_be_bytes();
-    Ipv4Addr::new(127, 64 + TAKEN.fetch_add(1, Relaxed), high, low)
+    const FIRST: u32 = 65;
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    let nth = TAKEN.fetch_add(1, Relaxed);
+    // Once the second byte is used up, it borrows the addresses of a process id that is far from its own.
+    let (round, second) = (nth / (256 - FIRST), FIRST + nth % (256 - FIRST));
+    let [.., high, low] = (std::process::id() + 10_007 * round).to_be_bytes();
+    Ipv4Addr::new(127, second as u8, high, low)
 }
