@@ -103,6 +103,7 @@ MOTION = Choice([
     struct("SetRules", epoch=Option("u64"), trusting=Option("u64"), unbonding=Option("u64")),
     struct("UpholdKeyChange", member="u32", replaces="u8", key=32),
     *(struct(name) for name in "AddArchive DropArchive WaiveHistory CancelJoin Evict Acquit".split()),
+    struct("WaiveCheckpoints"),
 ])  # fmt: skip
 # The fields of what moves no money are left undecoded.
 OPERATION = Choice([
