@@ -17,6 +17,9 @@ that it owes, which spreads a replay over the servers, and away from those that 
 |---|---|
 | Four times the ranges and the memory | No quicker: more pages queue at one server |
 | Spreading alone | About a tenth quicker |
+| Not counting finished ranges against the eight, so that a silent server holds up no others | It is 500,000 entries behind after 9 s of the largest turns, and not 8. Sixteen ranges, or forgiving a crowded server its delays, add next to nothing |
+| Serving history at 64 MiB/s, and not 32 | The same after 10 s |
+| Both, and that forgiveness | A newcomer that asks for a mean stake keeps up, at most 211,000 behind. One that asks for a hundredth of the stake is lost after 7 s. So it is no cure, and it would double what a crowd can make each validator read. It was not kept |
 | Answering from any distance | The leaves would go, and the committee would stall until the newcomers had caught up |
 | A longer grace | The attackers begin earlier |
 
