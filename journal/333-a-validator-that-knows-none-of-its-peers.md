@@ -11,6 +11,6 @@ same if the first had lost its data. A rekeying close would have prevented it, b
 that peer, and its ledger then decides, as before, whether the link is the seat's. A stranger can have one claim verified each second.
 
 **Tests.** `a_validator_that_has_missed_every_new_node_key_finds_its_peers` and `a_validator_without_a_ledger_finds_peers_that_all_stand_in`, in `sim/tests/scenarios/new_node_keys.rs`.
-`a_stranger_is_let_in_only_with_a_seats_signature_on_its_own_key` is in `replica/src/peers/strangers.rs`.
+`a_stranger_is_let_in_only_with_a_seats_signature_on_its_own_key` is in `replica/src/peers/strangers.rs`, and `cli/tests/processes/membership.rs` has the first case on real processes.
 
 **Cost.** `StandIn` has 66 more bytes, and a signing domain. A Byzantine seat can bring four keys of its choice to a node that has lost its quorum. They share that seat's weight.

@@ -159,6 +159,27 @@ fn a_validator_moves_to_a_new_address_and_node_key_at_the_close() {
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
 }
 
+#[test]
+fn a_validator_that_was_down_finds_peers_that_have_all_replaced_their_node_keys() {
+    let mut cluster = Cluster::running(&[1000; 4], "");
+    cluster.kill(3);
+    let key = cluster.keygen_for("next-0", "node:0");
+    cluster.as_operator(0, &format!("validator rotate-node-key {key}"));
+    let key = cluster.keygen_for("next-1", "node:1");
+    cluster.as_operator(1, &format!("validator rotate-node-key {key}"));
+    until("both have the keys on their ledgers", || {
+        (0..2).all(|node| cluster.status(node).members[1].next_node_key.is_some())
+    });
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..2 {
+        let (new, old) = (format!("next-{node}.key"), format!("node-{node}/node.key"));
+        fs::rename(cluster.path().join(new), cluster.path().join(old)).unwrap();
+    }
+    [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
+    [0, 1, 3].into_iter().for_each(|node| cluster.await_role(node, Role::Voting));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+}
+
 /// The newcomer is given the digest of genesis, and learns of a later seat only from its sponsor.
 #[test]
 fn a_node_that_has_joined_lets_in_no_key_that_has_since_been_replaced() {
