@@ -78,7 +78,8 @@ fn deliver(replica: &mut Replica, executor: &mut Executor, now: Time, event: Eve
                     events.push(Event::TaskDone(TaskResult::Signed(signed)));
                 }
                 Action::Send { to, message: Message::Challenge { epoch, nonce } } => {
-                    let message = Message::Report { epoch, nonce, certificates: Vec::new() };
+                    let message =
+                        Message::Report { epoch, nonce, certificates: Vec::new(), has_timed_out: true };
                     events
                         .extend(to.into_iter().map(|from| Event::Message { from, message: message.clone() }));
                 }
@@ -206,6 +207,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 epoch,
                 nonce: 1,
                 certificates: vec![ViewCertificate::Qc(Arc::new(commit_proof.clone()))],
+                has_timed_out: true,
             },
         ],
         vec![
