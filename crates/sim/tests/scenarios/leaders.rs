@@ -141,6 +141,7 @@ fn four_censors_in_a_row_that_never_hand_over_keep_nobody_waiting_two_seconds() 
     let honest = world.machines().find(|id| !row.contains(id)).expect("most are");
     wait(&mut world, "the first leads", |world| leader(world, honest) == row[0])?;
     world.run_for(ms(200))?;
+    assert_eq!(leader(&world, honest), row[0], "it has not used its turn");
     let view = |world: &World| world.status(honest).expect("running").view.0;
     let (first, payment) = (view(&world), world.pay(Some(honest)));
     world.run_until("the transfer is saved", seconds(2), |world| world.saved(payment).is_some())?;
@@ -157,11 +158,11 @@ fn while_views_fail_each_leader_is_sent_only_what_its_small_blocks_could_use() -
     world.lose_messages({
         let forwarded = forwarded.clone();
         Box::new(move |_, _, message| match message {
-            Message::Forward { requests, .. } | Message::Overdue(requests) => {
+            Message::Forward { requests, .. } => {
                 forwarded.set(forwarded.get() + requests.requests().len());
                 true
             }
-            other => matches!(other, Message::Vote(_)),
+            other => matches!(other, Message::Vote(_) | Message::Overdue(_)),
         })
     });
     (0..HELD).for_each(|_| _ = world.pay(Some(0)));
@@ -197,11 +198,14 @@ fn a_censor_that_leads_just_after_everyone_has_stalled_keeps_nobody_waiting_five
     let censor = world.next_leaders(0).nth(1).expect("views go on");
     world.retune(censor, Tuning { term_ms: 60_000, timeout_ms: 60_000, ..Tuning::default() })?;
     world.attack(censor, &[Attack::Censor]);
+    // That restarted it, so it sits out its first views.
+    world.run_for(seconds(3))?;
     let honest = world.machines().find(|&id| id != censor).expect("most are");
     wait(&mut world, "it is next", |world| world.next_leaders(honest).next() == Some(censor))?;
     world.machines().for_each(|id| world.pause(id, ms(1500)));
     wait(&mut world, "it leads", |world| leader(world, honest) == censor)?;
     world.run_for(ms(50))?;
+    assert_eq!(leader(&world, honest), censor, "it has not used its turn");
     let payment = world.pay(Some(honest));
     world.run_until("the transfer is saved", seconds(5), |world| world.saved(payment).is_some())
 }
