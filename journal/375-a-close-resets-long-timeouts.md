@@ -12,5 +12,4 @@ It was listed under K30 as a mere delay.
 
 **Cost.** A ceiling that has risen falls by quick turns alone, and no longer by a close. No format changed.
 
-**Limits.** An ordinary close that changes a stake still begins afresh, and attackers can have one in each `epoch_seconds`. And with epochs of 20 s and a round trip of 60 s nothing was saved in an hour even so: that validator never
-enters an epoch before it has ended. So `epoch_seconds` must be far above the delay of the slowest honest validator, as a day is.
+That left two ways to the same end, [W6](379-a-change-of-stake-resets-long-timeouts.md) and [W7](380-a-validator-that-is-always-an-epoch-behind.md).

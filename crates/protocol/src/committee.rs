@@ -150,6 +150,12 @@ impl Committee {
         seats.into_iter().filter_map(|index| self.get(index)).map(|seat| u128::from(seat.stake.0)).sum()
     }
 
+    /// The stake of these members, which must be distinct. One without a seat has none.
+    pub fn weigh_members(&self, members: impl IntoIterator<Item = MemberId>) -> u128 {
+        let index = |member| self.seats.binary_search_by_key(&member, |seat| seat.member).ok();
+        members.into_iter().filter_map(index).map(|index| u128::from(self.seats[index].stake.0)).sum()
+    }
+
     /// The leader of a view. Seats lead in proportion to their stake, in an order that is fixed for the
     /// epoch.
     pub fn leader(&self, view: View) -> SeatIndex {

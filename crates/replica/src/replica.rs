@@ -1617,10 +1617,10 @@ impl Replica {
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
         self.save_trust();
-        let last = std::mem::replace(&mut self.cx.committee, self.trust.light_client().committee().clone());
+        self.cx.committee = self.trust.light_client().committee().clone();
         self.cx.checkpoint = Arc::new(certified.clone());
         self.safety.begin_epoch(certified, self.cx.committee.clone());
-        let early = self.epoch.begin_next(&self.cx, &self.safety, &last).into_messages();
+        let early = self.epoch.begin_next(&self.cx, &self.safety).into_messages();
         let early = Vec::from_iter(early.map(|(name, message)| (self.stand_ins.peer_named(name), message)));
         self.go_by(self.cx.node_key.public());
         self.strangers.forget_stand_ins();

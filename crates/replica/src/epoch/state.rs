@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use epochal_consensus::{BlockSizeLimit, BlockTree, Safety};
 use epochal_ledger::Execution;
 use epochal_protocol::{
-    BlockId, CommitProof, Committee, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
+    BlockId, CommitProof, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
 };
 
 use super::carryover::Carryover;
@@ -118,14 +118,10 @@ impl EpochState {
 
     /// Becomes the state of the epoch that `cx` now names, and returns the messages that came early for it. Two things
     /// are carried over: the payloads that missed the close, and accusations, since one of signing two checkpoints is
-    /// always made after it. So are long timeouts, if the seats are those of the `last` committee.
-    pub fn begin_next(&mut self, cx: &Context, safety: &Safety, last: &Committee) -> EarlyMessages {
+    /// always made after it. So is what failed views have shown about timeouts.
+    pub fn begin_next(&mut self, cx: &Context, safety: &Safety) -> EarlyMessages {
         let old = std::mem::replace(self, Self::new(cx, safety, None));
-        let [before, after] = [last, &cx.committee]
-            .map(|committee| committee.seats().iter().map(|seat| (seat.member, seat.stake)));
-        if before.eq(after) {
-            self.view_timer.inherit(old.view_timer);
-        }
+        self.view_timer.inherit(cx, old.view_timer);
         self.governance.own_requests = old.governance.own_requests.into_accusations();
         self.carryover = old.carryover;
         old.early

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{Committee, SeatIndex};
+use epochal_protocol::{Committee, MemberId};
 
 /// A seat is in doubt after so many rounds. One that has just started may sit out views in three of them.
 const IN_DOUBT: u32 = 4;
@@ -20,22 +20,22 @@ const MOST_ROUNDS: u32 = 2 * IN_DOUBT;
 #[derive(Debug, Default)]
 pub(crate) struct Doubts {
     /// The leaders that have failed in this round, and the seats that have been present at any time in it.
-    failed: BTreeSet<SeatIndex>,
-    witnesses: BTreeSet<SeatIndex>,
-    rounds: BTreeMap<SeatIndex, u32>,
+    failed: BTreeSet<MemberId>,
+    witnesses: BTreeSet<MemberId>,
+    rounds: BTreeMap<MemberId, u32>,
 }
 
 impl Doubts {
     /// Notes the seats that are present now, and returns whether all of them are in doubt.
-    pub fn on_present(&mut self, seats: &[SeatIndex]) -> bool {
+    pub fn on_present(&mut self, seats: &[MemberId]) -> bool {
         self.witnesses.extend(seats);
         seats.iter().all(|seat| self.rounds.get(seat) >= Some(&IN_DOUBT))
     }
 
     /// The view of this leader has ended in a TC.
-    pub fn on_failed(&mut self, committee: &Committee, leader: SeatIndex) {
+    pub fn on_failed(&mut self, committee: &Committee, leader: MemberId) {
         self.failed.insert(leader);
-        if committee.weigh(self.failed.iter().copied()) >= committee.blocking() {
+        if committee.weigh_members(self.failed.iter().copied()) >= committee.blocking() {
             self.failed.clear();
             for seat in std::mem::take(&mut self.witnesses) {
                 let rounds = self.rounds.entry(seat).or_default();
@@ -58,12 +58,12 @@ mod tests {
     use crate::testing::Fixture;
 
     /// These leaders, of four equal seats, fail while these seats are present. Returns whether those are then in doubt.
-    fn fail(doubts: &mut Doubts, leaders: &[u16], present: &[u16]) -> bool {
+    fn fail(doubts: &mut Doubts, leaders: &[u32], present: &[u32]) -> bool {
         let committee = Fixture::new().cx.committee;
-        let present = Vec::from_iter(present.iter().copied().map(SeatIndex));
+        let present = Vec::from_iter(present.iter().copied().map(MemberId));
         for &leader in leaders {
             doubts.on_present(&present);
-            doubts.on_failed(&committee, SeatIndex(leader));
+            doubts.on_failed(&committee, MemberId(leader));
         }
         doubts.on_present(&present)
     }

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_protocol::{Committee, SeatIndex};
+use epochal_protocol::{Committee, MemberId};
 
 /// After an hour the allowance is 3.5 s, which is about where the pacemaker's back-off ends.
 const SLOWNESS: u32 = 1024;
@@ -29,8 +29,8 @@ const CLOCK_VIEWS: u32 = 16;
 #[derive(Debug, Default)]
 pub(crate) struct FailureClock {
     elapsed: Duration,
-    have_reset: BTreeSet<SeatIndex>,
-    have_started: BTreeSet<SeatIndex>,
+    have_reset: BTreeSet<MemberId>,
+    have_started: BTreeSet<MemberId>,
     /// The allowance for a slow clock, and the views for which it still holds.
     for_clocks: (Duration, u32),
 }
@@ -48,7 +48,7 @@ impl FailureClock {
     }
 
     /// The `last` block of this leader has been certified. Returns whether that counts.
-    pub fn on_handed_over(&mut self, committee: &Committee, leader: SeatIndex) -> bool {
+    pub fn on_handed_over(&mut self, committee: &Committee, leader: MemberId) -> bool {
         let counts = take_turn(&mut self.have_reset, committee, leader);
         if counts {
             self.elapsed = Duration::ZERO;
@@ -57,9 +57,9 @@ impl FailureClock {
     }
 
     /// This validator has just started. The views that it sits out must fail if it is needed, so they should be short.
-    pub fn on_started(&mut self, committee: &Committee, seat: SeatIndex) {
+    pub fn on_started(&mut self, committee: &Committee, member: MemberId) {
         // While all is well there is nothing to reset, and a turn would be wasted.
-        if self.allowance() >= WORTH_A_TURN && take_turn(&mut self.have_started, committee, seat) {
+        if self.allowance() >= WORTH_A_TURN && take_turn(&mut self.have_started, committee, member) {
             self.elapsed = Duration::ZERO;
         }
     }
@@ -76,10 +76,10 @@ impl FailureClock {
     }
 }
 
-/// True once for each seat, and again only after a blocking set has had its turn.
-fn take_turn(taken: &mut BTreeSet<SeatIndex>, committee: &Committee, seat: SeatIndex) -> bool {
-    let is_first = taken.insert(seat);
-    if committee.weigh(taken.iter().copied()) >= committee.blocking() {
+/// True once for each member, and again only after a blocking set has had its turn.
+fn take_turn(taken: &mut BTreeSet<MemberId>, committee: &Committee, member: MemberId) -> bool {
+    let is_first = taken.insert(member);
+    if committee.weigh_members(taken.iter().copied()) >= committee.blocking() {
         taken.clear();
     }
     is_first
@@ -95,7 +95,7 @@ mod tests {
         let (committee, mut clock) = (Fixture::new().cx.committee, FailureClock::default());
         let after_each = [3, 3, 3, 0, 3].map(|leader| {
             clock.on_view_ended(SLOWNESS * Duration::from_secs(1));
-            clock.on_handed_over(&committee, SeatIndex(leader));
+            clock.on_handed_over(&committee, MemberId(leader));
             clock.allowance().as_secs()
         });
         assert_eq!(after_each, [0, 1, 2, 0, 0]);
@@ -109,7 +109,7 @@ mod tests {
             clock.clock_allowance().as_secs()
         });
         assert_eq!(after_each, [0, 30, 60, 240]);
-        clock.on_handed_over(&committee, SeatIndex(0));
+        clock.on_handed_over(&committee, MemberId(0));
         (1..CLOCK_VIEWS).for_each(|_| clock.on_view_ended(Duration::from_secs(1)));
         assert_eq!(clock.clock_allowance().as_secs(), 240);
         clock.on_view_ended(Duration::from_secs(1));

@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochal_protocol::{Committee, SeatIndex};
+use epochal_protocol::{Committee, MemberId};
 
-/// What each leader of this epoch needed in its latest turn.
+/// What each leader needed in its latest turn.
 #[derive(Debug, Default)]
 pub(crate) struct TurnCeiling {
-    needed: BTreeMap<SeatIndex, Duration>,
+    needed: BTreeMap<MemberId, Duration>,
     /// How long the present view ran until we timed out in it, or else until it first committed.
     present: Option<Duration>,
     needed_by_a_blocking_set: Duration,
@@ -32,15 +32,25 @@ impl TurnCeiling {
 
     /// The view of `leader` has ended. If we saw no outcome we may have been away ourselves, so the time that it
     /// `lasted` can then only lower the leader's figure.
-    pub fn end_view(&mut self, committee: &Committee, leader: SeatIndex, lasted: Duration) {
+    pub fn end_view(&mut self, committee: &Committee, leader: MemberId, lasted: Duration) {
         let needed = self.needed.entry(leader).or_default();
         *needed = self.present.take().unwrap_or(lasted.min(*needed));
+        self.weigh(committee);
+    }
 
-        let mut longest_first: Vec<_> = self.needed.iter().map(|(&seat, &needed)| (needed, seat)).collect();
+    /// The epoch has ended in the middle of a view, and this committee has taken over.
+    pub fn on_new_committee(&mut self, committee: &Committee) {
+        self.present = None;
+        self.weigh(committee);
+    }
+
+    fn weigh(&mut self, committee: &Committee) {
+        let mut longest_first: Vec<_> =
+            self.needed.iter().map(|(&member, &needed)| (needed, member)).collect();
         longest_first.sort_by(|a, b| b.cmp(a));
         let mut stake = 0;
-        let completes_a_blocking_set = longest_first.into_iter().find(|&(_, seat)| {
-            stake += committee.weigh([seat]);
+        let completes_a_blocking_set = longest_first.into_iter().find(|&(_, member)| {
+            stake += committee.weigh_members([member]);
             stake >= committee.blocking()
         });
         self.needed_by_a_blocking_set = completes_a_blocking_set.map_or(Duration::ZERO, |(needed, _)| needed);
@@ -60,11 +70,11 @@ mod tests {
     const LOWEST: Duration = Duration::from_secs(4);
 
     /// Each of these leaders, of four equal seats, uses all the time that it is given and commits nothing.
-    fn run_out(ceiling: &mut TurnCeiling, committee: &Committee, leaders: &[u16]) -> Duration {
+    fn run_out(ceiling: &mut TurnCeiling, committee: &Committee, leaders: &[u32]) -> Duration {
         for &leader in leaders {
             let turn = ceiling.at_least(LOWEST);
             ceiling.on_outcome(turn);
-            ceiling.end_view(committee, SeatIndex(leader), turn);
+            ceiling.end_view(committee, MemberId(leader), turn);
         }
         ceiling.at_least(LOWEST)
     }
@@ -80,7 +90,7 @@ mod tests {
         let (committee, mut ceiling) = (Fixture::new().cx.committee, TurnCeiling::default());
         let after_each_lap = [(); 3].map(|()| {
             ceiling.on_outcome(Duration::ZERO);
-            ceiling.end_view(&committee, SeatIndex(3), Duration::ZERO);
+            ceiling.end_view(&committee, MemberId(3), Duration::ZERO);
             run_out(&mut ceiling, &committee, &[0, 1]).as_millis()
         });
         assert_eq!(after_each_lap, [6000, 9000, 13_500]);
@@ -97,7 +107,7 @@ mod tests {
     #[test]
     fn views_that_we_slept_through_do_not_raise_it() {
         let (committee, mut ceiling) = (Fixture::new().cx.committee, TurnCeiling::default());
-        (0..4).for_each(|leader| ceiling.end_view(&committee, SeatIndex(leader), 100 * LOWEST));
+        (0..4).for_each(|leader| ceiling.end_view(&committee, MemberId(leader), 100 * LOWEST));
         assert_eq!(ceiling.at_least(LOWEST), LOWEST);
     }
 }

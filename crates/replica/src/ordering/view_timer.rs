@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use epochal_consensus::{Pacemaker, Timeouts};
-use epochal_protocol::{Header, Invalid, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View};
+use epochal_protocol::{
+    Header, Invalid, MemberId, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
+};
 
 use super::doubts::Doubts;
 use super::failure_clock::FailureClock;
@@ -77,6 +79,10 @@ fn leeway(cx: &Context, timing: &Timing) -> Duration {
     doubt + 2 * (2 * timing.check_delay(cx.now)).min(MAX_ALLOWANCE)
 }
 
+fn leading_member(cx: &Context, view: View) -> MemberId {
+    cx.committee[cx.committee.leader(view)].member
+}
+
 impl ViewTimer {
     pub fn new(view: View, now: Time) -> Self {
         Self {
@@ -92,10 +98,11 @@ impl ViewTimer {
         }
     }
 
-    /// Takes over what failed views have shown in the last epoch, which must have had the same seats. Attackers could
-    /// otherwise keep timeouts from growing, by committing one close after another in their own views.
-    pub fn inherit(&mut self, last: Self) {
+    /// Takes over what failed views have shown in the last epoch. Attackers could otherwise keep timeouts from growing, by
+    /// committing one close after another in their own views. It is kept by member, so giving up a seat clears no record.
+    pub fn inherit(&mut self, cx: &Context, last: Self) {
         (self.ceiling, self.failures, self.doubts) = (last.ceiling, last.failures, last.doubts);
+        self.ceiling.on_new_committee(&cx.committee);
     }
 
     pub fn view(&self) -> View {
@@ -190,31 +197,31 @@ impl ViewTimer {
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
         self.failures.on_view_ended((cx.now - self.entered()).min(self.timeouts(cx, timing).ceiling));
-        self.ceiling.end_view(&cx.committee, cx.committee.leader(self.view()), cx.now - self.entered());
+        self.ceiling.end_view(&cx.committee, leading_member(cx, self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);
     }
 
     /// The `last` block of this view was certified before we had timed out.
     pub fn on_handed_over(&mut self, cx: &Context, view: View) {
-        if self.failures.on_handed_over(&cx.committee, cx.committee.leader(view)) {
+        if self.failures.on_handed_over(&cx.committee, leading_member(cx, view)) {
             self.doubts.on_handed_over();
         }
     }
 
     /// This view has ended in a TC.
     pub fn on_failed(&mut self, cx: &Context, view: View) {
-        self.doubts.on_failed(&cx.committee, cx.committee.leader(view));
+        self.doubts.on_failed(&cx.committee, leading_member(cx, view));
     }
 
     /// Notes the seats that are present, and returns whether timeouts should follow the slowest of them.
-    pub fn on_present(&mut self, seats: &[SeatIndex]) -> bool {
+    pub fn on_present(&mut self, seats: &[MemberId]) -> bool {
         self.doubts.on_present(seats)
     }
 
     /// A peer has challenged us, as it does when it starts.
     pub fn on_challenged(&mut self, cx: &Context, peer: &PublicKey) {
         if let Some(seat) = cx.committee.seat_of(peer) {
-            self.failures.on_started(&cx.committee, seat);
+            self.failures.on_started(&cx.committee, cx.committee[seat].member);
         }
     }
 

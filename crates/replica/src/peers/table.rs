@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeatIndex, SeededRng, Stake, Time, View};
+use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -90,9 +90,10 @@ struct PeerState {
 }
 
 impl PeerState {
-    /// The longer of its round trip and what it says that one step of its own takes.
+    /// The longer of its round trip and what it says that one step of its own takes, which it says only if it can vote.
     fn longest_step(&self) -> Duration {
-        self.delay.max(self.latest_round_trips[0])
+        let own = if self.cannot_vote { Duration::ZERO } else { self.delay };
+        own.max(self.latest_round_trips[0])
     }
 }
 
@@ -429,16 +430,17 @@ impl Peers {
         self.within_a_quorum(cx, own, PeerState::longest_step)
     }
 
-    /// The longest step of any peer that has a seat and is present.
+    /// The longest step of any peer that has a seat and is not away. One that cannot vote counts, since it may be unable
+    /// to catch up until views are longer.
     pub fn slowest_delay(&self, cx: &Context) -> Duration {
-        let seats = cx.committee.seats().iter().filter_map(|seat| self.present(cx, &seat.node_key));
+        let seats = cx.committee.seats().iter().filter_map(|seat| self.answering(cx, &seat.node_key));
         seats.map(PeerState::longest_step).max().unwrap_or_default()
     }
 
-    /// The seats of the peers that are present.
-    pub fn present_seats(&self, cx: &Context) -> Vec<SeatIndex> {
-        let seats = (0..).map(SeatIndex).zip(cx.committee.seats());
-        seats.filter(|(_, seat)| self.present(cx, &seat.node_key).is_some()).map(|(index, _)| index).collect()
+    /// The members whose seats are present.
+    pub fn present_seats(&self, cx: &Context) -> Vec<MemberId> {
+        let seats = cx.committee.seats().iter();
+        seats.filter(|seat| self.present(cx, &seat.node_key).is_some()).map(|seat| seat.member).collect()
     }
 
     /// How far our clock is ahead of the slowest in the best quorum that is present.
@@ -454,9 +456,14 @@ impl Peers {
 
     /// What is known of a peer, unless it is away or cannot vote.
     fn present(&self, cx: &Context, peer: &PublicKey) -> Option<&PeerState> {
+        self.answering(cx, peer).filter(|known| !known.cannot_vote)
+    }
+
+    /// What is known of a peer, unless it is away.
+    fn answering(&self, cx: &Context, peer: &PublicKey) -> Option<&PeerState> {
         self.known.get(peer).filter(|known| {
             let is_away = |since| cx.now - since > AWAY + 2 * known.latest_round_trips[0];
-            known.link == Link::Up && !known.cannot_vote && !known.silent_since.is_some_and(is_away)
+            known.link == Link::Up && !known.silent_since.is_some_and(is_away)
         })
     }
 
