@@ -10,3 +10,6 @@ None of the four rules had become redundant. Later changes had blunted the tests
 | `a_shared_hiccup_excuses_any_turn` | Making the censor restarts it, and it now sits out two views, of which one was the turn in question | The same test, which lets those pass first and asserts that the censor uses its turn |
 
 The test of four censors in a row now asserts that too, of the first.
+
+A fifth, `leaders_propose_payloads_for_which_voters_have_no_room`, was then missed too. Under [the limit of two blocks](205-the-blocks-of-failed-views.md#their-headers), ten turns no longer fill the victim.
+`puppet::a_quorum_commits_although_it_needs_a_validator_that_has_no_room_for_a_payload` takes 26.
