@@ -14,4 +14,4 @@ Having such a node serve its entries to peers was considered, and is not enough.
 
 **Cost.** A report has one more field, and such a report is as large as its entries.
 
-**Left.** The survivor with the state must be within one close of the end, since a report holds one checkpoint. Beyond that the plan is refused, and nothing is dropped unasked.
+**Left.** The survivor with the state must be within one close of the end, since a report holds one checkpoint. Beyond that the plan is refused, and nothing is dropped unasked. [500](500-a-laggard-several-closes-behind.md) has since fixed that.

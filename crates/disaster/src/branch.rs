@@ -150,6 +150,7 @@ pub(crate) mod tests {
             certificates: vec![justify],
             blocks,
             entries: Vec::new(),
+            earlier: Vec::new(),
             erased: Vec::new(),
             offer: secret().public(),
             possession: BlsSignature::ZERO,

@@ -39,6 +39,19 @@ pub enum Error {
          if its operator cannot show that log, leave the report out"
     )]
     Behind(PublicKey),
+    /// The reports show two checkpoints for one epoch.
+    #[error(
+        "the reports lead to the checkpoint {taken} for epoch {epoch}, and node {node} holds a rival; either may have been \
+         forged with retired keys, so ask members that you trust which is true, and leave out the reports of the other"
+    )]
+    Rival {
+        /// The node whose report holds the other one.
+        node: PublicKey,
+        /// The epoch that both end.
+        epoch: Epoch,
+        /// The digest of the checkpoint that the plan would have kept.
+        taken: Hash,
+    },
     /// A signed checkpoint is in the reports, and the entries that lead to it are not.
     #[error(
         "epoch {0} was closed, but no survivor here has its last entries; gather the reports of that epoch's validators, \

@@ -14,9 +14,9 @@ use epochal_protocol::{
     BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, Entry, Epoch,
     Invalid, LedgerHead, MemberId, PublicKey, QuorumSignature, Time,
 };
-use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task, TaskResult};
+use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task};
 
-use crate::report::holds_key;
+use crate::report::{holds_key, read_checkpoint};
 use crate::{Approval, Error, Loss, Report, SignedReport, Tally, branch};
 
 /// How far a plan may be dated ahead of a survivor's clock, or before its report.
@@ -261,14 +261,7 @@ impl Rebuilt {
             }
             CommitProof::Checkpoint(ledger_head) => (ledger_head.epoch, None),
         };
-        let mut seating = None;
-        let read = Task::<u64>::ReadCheckpoints { requester: 0, from: seated_by, limit: 1 };
-        store.run(Lane::Read, vec![read], |result| {
-            if let TaskResult::Checkpoints { checkpoints, .. } = result {
-                seating = checkpoints.first().map(|certified| CertifiedCheckpoint::clone(certified));
-            }
-        })?;
-        let opening = seating.ok_or(Error::NoState)?;
+        let opening = read_checkpoint(store, seated_by)?.ok_or(Error::NoState)?;
         let seating = opening.checkpoint.clone();
         let committed = block.unwrap_or(seating.root());
         Ok(Self {
@@ -312,8 +305,9 @@ impl Rebuilt {
                 unsigned.push(committee);
                 break;
             };
-            let mut copies = reports.iter().filter(|report| report.checkpoint.checkpoint == checkpoint);
-            match copies.find_map(|report| report.checkpoint.clone().verify(&committee).ok()) {
+            let held = reports.iter().flat_map(|report| report.checkpoints());
+            let mut copies = held.filter(|copy| copy.checkpoint == checkpoint);
+            match copies.find_map(|copy| copy.clone().verify(&committee).ok()) {
                 Some(signed) => self.checkpoints.push(signed.into_inner()),
                 None => {
                     self.checkpoints.push(checkpoint.certified_by(QuorumSignature::NONE));
@@ -323,6 +317,7 @@ impl Rebuilt {
             (self.committed, self.seating) = (checkpoint.root(), checkpoint);
         }
 
+        self.check_no_rival(reports)?;
         let reached = self.ledger.tip().ledger_head.position;
         if let Some(report) = reports.iter().find(|report| report.position > reached) {
             return Err(Error::Behind(report.node_key));
@@ -345,6 +340,28 @@ impl Rebuilt {
         Ok(unsigned)
     }
 
+    /// Fails if a report holds another checkpoint for an epoch that has been rebuilt, or two hold different ones for the next.
+    /// The keys that signed for those epochs may have retired, so a signature does not tell which is true.
+    fn check_no_rival(&self, reports: &[&Report]) -> Result<(), Error> {
+        let committee = self.seating.next_committee()?;
+        let held = || reports.iter().flat_map(|&report| report.checkpoints().map(move |held| (report, held)));
+        let is_next = |held: &&CertifiedCheckpoint| {
+            held.checkpoint.epoch() == committee.epoch() && (*held).clone().verify(&committee).is_ok()
+        };
+        let next = held().map(|(_, held)| held).find(is_next);
+        for CertifiedCheckpoint { checkpoint: taken, .. } in self.checkpoints.iter().chain(next) {
+            let is_rival = |other: &Checkpoint| other.epoch() == taken.epoch() && other != taken;
+            if let Some((report, _)) = held().find(|(_, held)| is_rival(&held.checkpoint)) {
+                return Err(Error::Rival {
+                    node: report.node_key,
+                    epoch: taken.epoch(),
+                    taken: taken.digest(),
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Executes the entries of this epoch that survivors without a state have reported. They count only as far as they
     /// lead from this ledger to a head that the committee has certified, so a false report adds nothing.
     fn catch_up(
@@ -353,12 +370,16 @@ impl Rebuilt {
         committee: &Committee,
         close: Option<LedgerHead>,
     ) -> Result<(), Error> {
-        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
+        let reports = reports.iter().filter(|report| !report.entries.is_empty());
+        // The close comes first, since its signers' keys have retired and may have certified anything since.
+        for report in reports.clone() {
             if let Some(head) = close
                 && self.replay(&report.entries, head)?
             {
                 return Ok(());
             }
+        }
+        for report in reports {
             for qc in report.certificates.iter().filter(|qc| qc.vote_data.epoch == committee.epoch()) {
                 if let Some(commit) = qc.vote_data.commits
                     && commit.block.height > self.committed.height
@@ -457,7 +478,7 @@ impl Rebuilt {
 
 /// Where the checkpoint that this committee signed stands, if a report has it.
 fn signed_close(reports: &[&Report], committee: &Committee) -> Option<LedgerHead> {
-    (reports.iter().map(|report| &report.checkpoint))
+    (reports.iter().flat_map(|report| report.checkpoints()))
         .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
         .find(|&certified| certified.clone().verify(committee).is_ok())
         .map(|certified| certified.checkpoint.ledger_head)

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
-    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Entry, Invalid, NetworkId, Position,
-    PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain, Time,
-    VotingKey,
+    Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Entry, Epoch, Invalid, NetworkId,
+    Position, PublicKey, Qc, QuorumSignature, SecretKey, SeededRng, Signature, SignedMessage, SigningDomain,
+    Time, VotingKey,
 };
 use epochal_storage::{Lane, Recovered, Store, Task, TaskResult};
 
@@ -42,6 +42,8 @@ pub struct Report {
     pub blocks: Vec<Block>,
     /// The end of its committed log, if it has no whole state. A survivor that has a state and lags can execute these.
     pub entries: Vec<Entry>,
+    /// The checkpoints before its latest whose closes are among those entries. They prove the entries to a survivor that is epochs behind.
+    pub earlier: Vec<CertifiedCheckpoint>,
     /// The voting keys that it has erased. The report covers all that they signed, and says nothing of any other key.
     pub erased: Vec<VotingKey>,
     /// The voting key that it offers for the recovery checkpoint.
@@ -60,6 +62,11 @@ pub struct SignedReport {
 }
 
 impl Report {
+    /// Every checkpoint that it holds.
+    pub(crate) fn checkpoints(&self) -> impl Iterator<Item = &CertifiedCheckpoint> {
+        self.earlier.iter().chain([&self.checkpoint])
+    }
+
     /// Signs the report.
     pub fn sign(self, node_key: &SecretKey) -> SignedReport {
         let network = self.checkpoint.checkpoint.network;
@@ -129,6 +136,7 @@ pub fn stand_down(
         certificates: vec![Qc::clone(safety.high_qc())],
         blocks,
         entries: Vec::new(),
+        earlier: Vec::new(),
         erased: standby.erased().to_vec(),
         offer: standby.key(),
         possession: standby.prove_offer(network, node_key.public()),
@@ -142,6 +150,7 @@ pub fn stand_down(
         None => {
             let from = options.entries_from.unwrap_or(Position(length.0.saturating_sub(USUAL_TAIL)).next());
             report.entries = read_tail(store, from.max(Position(1)), length)?;
+            report.earlier = read_closes(store, &report.entries, report.checkpoint.checkpoint.epoch())?;
         }
     }
     Ok(report.sign(node_key))
@@ -150,6 +159,24 @@ pub fn stand_down(
 /// Whether the keyring has this key, to sign with or as its standby.
 pub(crate) fn holds_key(keyring: &Keyring, key: VotingKey) -> bool {
     keyring.public_keys().chain(keyring.standby().map(|standby| standby.key())).any(|held| held == key)
+}
+
+/// The checkpoint of this epoch, if the store has it.
+pub(crate) fn read_checkpoint(store: &Store, epoch: Epoch) -> Result<Option<CertifiedCheckpoint>, Error> {
+    let mut found = None;
+    let read = Task::<u64>::ReadCheckpoints { requester: 0, from: epoch, limit: 1 };
+    store.run(Lane::Read, vec![read], |result| {
+        if let TaskResult::Checkpoints { checkpoints, .. } = result {
+            found = checkpoints.first().map(|certified| CertifiedCheckpoint::clone(certified));
+        }
+    })?;
+    Ok(found)
+}
+
+/// The checkpoints that the store has from the epoch of the first of these entries up to, but excluding, `latest`.
+fn read_closes(store: &Store, entries: &[Entry], latest: Epoch) -> Result<Vec<CertifiedCheckpoint>, Error> {
+    let first = entries.first().map_or(latest, |entry| entry.epoch);
+    (first.0..latest.0).filter_map(|epoch| read_checkpoint(store, Epoch(epoch)).transpose()).collect()
 }
 
 /// The entries from `from` to the end of the log, or from after the last one that the store lacks.
