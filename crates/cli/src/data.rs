@@ -84,11 +84,14 @@ pub struct BackupArgs {
     /// A new or empty folder
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
+    /// Succeed although the node lacks some of its history, which the backup then lacks too
+    #[arg(long)]
+    allow_gaps: bool,
 }
 
 impl BackupArgs {
     pub fn run(self, output: Output) -> Result<()> {
-        copied("Backed up", Home::at(self.home).backup(&self.to, progress(output))?, output)
+        copied("Backed up", Home::at(self.home).backup(&self.to, self.allow_gaps, progress(output))?, output)
     }
 }
 

@@ -7,9 +7,11 @@
 //! A copy ends with a list of its files, since nothing else would show that a segment or a checkpoint has gone since. A
 //! node deletes the list when it opens the folder.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_protocol::{LedgerHead, NetworkId};
+use epochal_ledger::Ledger;
+use epochal_protocol::{Epoch, LedgerHead, NetworkId, Position};
 
 use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::frame;
@@ -73,12 +75,31 @@ fn write_list(folder: &dyn Disk) -> Result<()> {
     Ok(folder.sync_dir()?)
 }
 
-/// Backs up or restores a data folder into an empty one, and returns the ledger head at which the copy stands.
+/// Backs up a data folder, as [`copy_data`] does. It refuses one that lacks entries or checkpoints which its node must hold,
+/// and the copy then cannot be restored.
+pub fn copy_whole_data(
+    from: &dyn Disk,
+    to: Arc<dyn Disk>,
+    progress: impl FnMut(u64),
+) -> Result<LedgerHead, StoreError> {
+    copy_if(from, to, progress, check_history)
+}
+
+/// Copies a data folder into an empty one, gaps and all, and returns the ledger head at which the copy stands.
 /// `progress` is called with each count of bytes copied. A copy that was cut short cannot be restored.
 pub fn copy_data(
     from: &dyn Disk,
     to: Arc<dyn Disk>,
+    progress: impl FnMut(u64),
+) -> Result<LedgerHead, StoreError> {
+    copy_if(from, to, progress, |_, _| Ok(()))
+}
+
+fn copy_if(
+    from: &dyn Disk,
+    to: Arc<dyn Disk>,
     mut progress: impl FnMut(u64),
+    check: impl FnOnce(&DataDir, &Ledger) -> Result<()>,
 ) -> Result<LedgerHead, StoreError> {
     if !to.list()?.is_empty() {
         return Err(StoreError::NotEmpty);
@@ -119,9 +140,31 @@ pub fn copy_data(
     }
     let ledger = recovery::read_state(&dir, &mut state, &log, Watermarks::all_at(redo_from))?
         .ok_or(StoreError::NoState)?;
+    check(&dir, &ledger)?;
     to.sync_dir()?;
     write_list(&*to)?;
     Ok(ledger.tip().ledger_head)
+}
+
+/// Fails if the folder lacks a checkpoint that is not waived, or entries that are neither waived, pruned nor in the public archives.
+fn check_history(dir: &DataDir, ledger: &Ledger) -> Result<()> {
+    let (head, policy) = (ledger.tip().ledger_head, ledger.committed().history_policy());
+    let mut catalog = dir.catalog();
+    catalog.set_written(head.position);
+    let unarchived = |gap: Range<Position>| gap.start.max(policy.archived().next())..gap.end;
+    let gaps =
+        catalog.gaps().into_iter().map(unarchived).filter(|gap| !gap.is_empty() && !policy.waives(gap));
+    let mut missing = Vec::from_iter(gaps.map(|gap| format!("positions {} to {}", gap.start, gap.end.0 - 1)));
+    drop(catalog);
+    let mut later = head.position;
+    for epoch in (0..head.epoch.0).rev() {
+        let Some(held) = dir.checkpoints().read(Epoch(epoch))? else {
+            missing.extend((!policy.waives_checkpoints_before(later)).then(|| format!("checkpoint {epoch}")));
+            break;
+        };
+        later = held.checkpoint.ledger_head.position;
+    }
+    if missing.is_empty() { Ok(()) } else { Err(StoreError::Gaps(missing.join(", "))) }
 }
 
 /// Fails unless each segment that has an index holds all the entries that it should, or has been pruned. Recovery reads

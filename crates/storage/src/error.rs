@@ -28,6 +28,11 @@ pub enum StoreError {
     /// A backup lacks these files, or holds them at the wrong size.
     #[error("the backup is incomplete; missing or cut short: {0}")]
     Incomplete(String),
+    /// The folder that is being backed up lacks this part of the history.
+    #[error(
+        "the node lacks {0}, so this copy is no backup; empty its folder, and try again once the node is whole, or with --allow-gaps"
+    )]
+    Gaps(String),
     /// A frame has this format number, which is unknown.
     #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
     Format(u32),

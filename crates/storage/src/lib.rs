@@ -36,7 +36,7 @@ mod verify;
 
 pub use archive::archived_log::ArchivedLog;
 pub use archive::has_archived;
-pub use backup::{copy_data, network_of, restore_data};
+pub use backup::{copy_data, copy_whole_data, network_of, restore_data};
 pub use data_dir::{Options, PublicArchive};
 #[cfg(feature = "faulty")]
 pub use disk::faulty::FaultyDisk;

@@ -290,7 +290,7 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     cluster.as_operator(0, "validator leave");
     cluster.join(1, 0);
     cluster.await_role(1, Role::Observing);
-    cluster.succeeds("backup --home node-1 --to early");
+    cluster.succeeds("backup --home node-1 --to early --allow-gaps");
     cluster.succeeds("transfer --from 0 --to 1 --amount 7");
     cluster.close_epoch();
     cluster.await_role(1, Role::Voting);

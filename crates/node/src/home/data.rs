@@ -13,7 +13,7 @@ use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
     Archive, DiskFile, FsDisk, Options, PublicArchive, Recovered, Store, StoreError, Trusted, Verdict,
-    copy_data, restore_data, verify_data,
+    copy_data, copy_whole_data, restore_data, verify_data,
 };
 use rand::Rng;
 
@@ -182,11 +182,13 @@ impl Home {
     }
 
     /// Copies `data/` to an empty directory, and returns the ledger head that the copy holds. The node may be
-    /// running. No key is copied.
-    pub fn backup(&self, to: &Path, progress: impl FnMut(u64)) -> Result<LedgerHead> {
+    /// running. No key is copied. It fails if the history has gaps, unless they are allowed.
+    pub fn backup(&self, to: &Path, allows_gaps: bool, progress: impl FnMut(u64)) -> Result<LedgerHead> {
         self.config()?;
         let from = existing(&self.data())?;
-        Ok(copy_data(&from, Arc::new(FsDisk::open(to).map_err(Error::file("create", to))?), progress)?)
+        let to = Arc::new(FsDisk::open(to).map_err(Error::file("create", to))?);
+        let copy = if allows_gaps { copy_data } else { copy_whole_data };
+        Ok(copy(&from, to, progress)?)
     }
 
     /// Fills an empty `data/` from a backup. The signing record in `keys/` is untouched, so old data cannot make a

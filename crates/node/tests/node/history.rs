@@ -63,7 +63,7 @@ fn a_backup_of_a_running_node_holds_no_key_and_restores_only_into_its_own_empty_
     // Its receipt comes after a vote, whose sync took all the earlier commits with it.
     settle(&solo, TRANSFERS);
     let backup = solo.home.path().join("backup");
-    let ledger_head = solo.home.backup(&backup, |_| ()).unwrap();
+    let ledger_head = solo.home.backup(&backup, false, |_| ()).unwrap();
     assert!(ledger_head.position >= Position(TRANSFERS));
     let secret = *crate::solo::voting_key().seed();
     for file in backup.read_dir().unwrap() {
