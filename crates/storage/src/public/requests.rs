@@ -269,3 +269,61 @@ impl Search<'_> {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use epochal_protocol::ClientId;
+
+    use super::*;
+    use crate::FaultyDisk;
+
+    const SENDER: Sender = Sender::Client(ClientId(0));
+    const LAYOUT: Layout = Layout { level: 1 };
+
+    /// Indexes volumes that each hold two sequences of one sender, and searches for the second of the first volume.
+    fn finds_an_old_request(volumes: u64, sequences: impl Fn(u64) -> [u64; 2]) -> bool {
+        let disk = FaultyDisk::new(0);
+        let id = |sequence| RequestId { sender: SENDER, sequence: Sequence(sequence) };
+        let runs = (0..volumes)
+            .flat_map(|volume| Run::around(volume).filter(move |run| run.volumes().end == volume + 1));
+        for run in runs {
+            let held =
+                run.volumes().flat_map(|volume| sequences(volume).map(id).into_iter().zip(2 * volume..));
+            let held = BTreeMap::from_iter(held);
+            let span = (held.keys().next().unwrap().sequence, held.keys().next_back().unwrap().sequence);
+            let mut writer = TableWriter::new();
+            let leaves = held.into_iter().filter(|_| run.tier == 0);
+            let head: Head = (writer.table([(SENDER, span)].into_iter()), writer.table(leaves));
+            writer.finish(&head, &disk, &run.name(LAYOUT)).unwrap();
+        }
+        let archive: Arc<dyn Archive> = Arc::new(disk);
+        let mut search = Search {
+            archive: &archive,
+            layout: LAYOUT,
+            volumes,
+            id: id(sequences(0)[1]),
+            unopened: vec![Run { tier: TOP_TIER, nth: 0 }],
+            opened: 0,
+            meter: Meter::default(),
+        };
+        let mut turns = std::iter::from_fn(|| (!search.is_over()).then(|| search.take_turn().ok().flatten()));
+        turns.find_map(|leaf| leaf) == Some(1)
+    }
+
+    /// One sequence of each volume was reserved at the start, as for a payment that is signed for later.
+    fn reserved(volume: u64) -> [u64; 2] {
+        [volume, 1000 + volume]
+    }
+
+    #[test]
+    fn a_request_is_found_behind_many_volumes_in_order_or_a_few_that_are_not() {
+        assert!(finds_an_old_request(512, |volume| [2 * volume, 2 * volume + 1]));
+        assert!(finds_an_old_request(256, reserved));
+    }
+
+    #[test]
+    #[epochal_known_bug::known_bug("Z4")]
+    fn so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence() {
+        assert!(finds_an_old_request(512, reserved));
+    }
+}
