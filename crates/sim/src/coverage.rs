@@ -14,6 +14,7 @@ pub const MILESTONES: [&str; 20] = [
 #[rustfmt::skip]
 const EXPECTED: &[&str] = &[
     "message lost", "message duplicated", "message reordered", "cut off one way", "partition",
+    "link delayed", "blocks withheld",
     "killed", "lost power", "everyone crashed", "stopped in mid-write", "stopped while recovering", "resigned",
     "disk filled", "paused", "slowed", "clock skewed",
     "data wiped", "keys lost", "old data restored", "old data and keys restored", "stopped on corruption",

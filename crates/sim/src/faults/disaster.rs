@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochal_disaster::{
     Approval, Error, Loss, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor, stand_down,
 };
-use epochal_protocol::{Certifiable, QuorumSignature};
+use epochal_protocol::{Certifiable, CertifiedCheckpoint, QuorumSignature};
 use epochal_replica::{Lane, Recovered, Task};
 use epochal_storage::{FaultyDisk, Store};
 
@@ -92,6 +92,13 @@ impl World {
         self.machines[id].trust =
             epochal_replica::Trust::new(plan.checkpoint.certified_by(QuorumSignature::NONE))
                 .expect("it seats a committee");
+    }
+
+    /// Gives a stopped machine the digest of the latest checkpoint, as `epochal trust renew` does, however old that is.
+    pub fn renew_trust(&mut self, id: MachineId) {
+        let latest = CertifiedCheckpoint::clone(self.history.latest_checkpoint());
+        let renewed = epochal_replica::Trust::renewed(latest, self.clock(id)).expect("it seats a committee");
+        self.machines[id].trust = renewed.continuing(self.machines[id].trust.clone());
     }
 
     fn open_store(&self, id: MachineId) -> Result<(Store, Recovered), Error> {
