@@ -1,11 +1,15 @@
-# 503. Z4: the search of a public archive gives up on a sender whose sequences are scattered
+# 503. Z4: the search of a public archive gave up on a sender whose sequences were scattered
 
-It is open, and is what remains of [B12](132-receipts-in-public-archives.md). `so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence` is expected to fail.
+What [132](132-receipts-in-public-archives.md) and [189](189-l1-one-lookup.md) left of B12.
 
-**How it shows.** A sender reserves sequences, and uses one of them beside its current ones in each of over 400 later volumes. Once only the public archives hold an earlier entry of that sender's, no node finds it by its
-sequence. The caller is told to retry, and never that there is no entry. The receipt is still served by its position. Nobody can do this to another sender.
+**How it showed.** A sender reserved sequences, and used one of them beside its current ones in each of 512 volumes. The search for one of its first requests then ended without it, every time. Once only the public
+archives hold that entry, its sender would be told to retry for ever.
 
-**Cause.** Above a single volume, an index has only each sender's lowest and highest sequence. So the search opens each of those volumes, and ends after 448 indexes.
+**Cause.** Above a single volume, an index had only each sender's lowest and highest sequence. So the search opened each of those volumes, and it ends after 448 indexes.
 
-**What would cure it.** Exact runs of sequences, as a node's own summaries have had since [189](189-l1-one-lookup.md). That changes the indexes in the archives, and was not built. Lifting the limit would let
-[an archive that lies](314-indexes-that-rot-or-lie.md) make every search read the whole index. Searching from the oldest only moves the fault to the reserved sequences themselves.
+**Fix.** The indexes hold exact runs of sequences, by the same code as a node's own summaries. Lifting the limit would have let [an archive that lies](314-indexes-that-rot-or-lie.md) make every search read the whole index.
+
+**Test.** `so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence`, which searches indexes that it has written itself, with no log behind them.
+
+**Cost.** The indexes have a new layout. As in a summary, the most scattered senders fall back to one span each in an index with over 2^20 runs. A search can still give up on such a sender, if that is so of some thirty indexes
+of sixteen volumes each.

@@ -23,10 +23,10 @@ use crate::{DiskFile, StoreError, archive};
 
 const FAN_OUT: usize = 16;
 /// The most runs in a summary, which bounds the memory to write one. Each run takes an entry of the log to make.
-const MAX_RUNS: usize = 1 << 20;
+pub const MAX_RUNS: usize = 1 << 20;
 
 /// A request, and the last of the consecutive sequences that its sender used from there on.
-type Run = (RequestId, Sequence);
+pub type Run = (RequestId, Sequence);
 
 enum Part {
     Segment(Segment),
@@ -41,8 +41,7 @@ impl SenderRanges {
             let (table, mut cursor) =
                 (sorted_table::read_head::<SortedTable<RequestId>>(&*file)?, Cursor::default());
             for &id in ids {
-                let run: Option<Run> = table.floor(&*file, id, &mut cursor)?;
-                if run.is_some_and(|(first, last)| first.sender == id.sender && id.sequence <= last) {
+                if covers(table.floor(&*file, id, &mut cursor)?, id) {
                     return Ok(true);
                 }
             }
@@ -83,6 +82,11 @@ impl Part {
     }
 }
 
+/// Whether a request is in the last run that begins at or before it.
+pub fn covers(run: Option<Run>, id: RequestId) -> bool {
+    run.is_some_and(|(first, last)| first.sender == id.sender && id.sequence <= last)
+}
+
 /// Writes one summary, if any is due.
 pub fn summarise(dir: &DataDir) -> Result<()> {
     let due = (0..SenderRanges::TIERS).find_map(|tier| Some((tier, unsummarised(&dir.catalog(), tier)?)));
@@ -110,7 +114,7 @@ pub fn summarise(dir: &DataDir) -> Result<()> {
 
 /// Sorts the runs, and joins those that touch. While there are more than `most`, the sender with the most is left
 /// with a single one that spans them all, which slows the search for its requests alone.
-fn merge(runs: &mut Vec<Run>, most: usize) {
+pub fn merge(runs: &mut Vec<Run>, most: usize) {
     let join = |runs: &mut Vec<Run>, are_joined: &dyn Fn(&Run, &Run) -> bool| {
         runs.dedup_by(|later, earlier| {
             let is_joined = later.0.sender == earlier.0.sender && are_joined(earlier, later);

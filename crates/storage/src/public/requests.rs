@@ -1,8 +1,8 @@
 //! An index by request, kept in each public archive beside its volumes, so that a receipt can be found by its sender and
 //! sequence when no node holds the entry.
 //!
-//! The index of a volume gives each request's leaf. That of a run of 16 volumes, or of 16 such runs, gives only each sender's
-//! lowest and highest sequence. Sequences rise with the log, so a search enters about one run of each tier.
+//! The index of a volume gives each request's leaf. That of a run of 16 volumes, or of 16 such runs, gives only the sequences
+//! that each sender used, as a node's own summaries do. So a search enters one run of each tier.
 //!
 //! An index is only a hint. What it leads to is proved like any other entry, and the archives take turns in a search, so
 //! one that lies costs about as many lookups as a true one needs.
@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::HistoryPolicy;
-use epochal_protocol::{CommitProof, Position, ProvedEntries, Receipt, RequestId, Sender, Sequence};
+use epochal_protocol::{CommitProof, Position, ProvedEntries, Receipt, RequestId, Sender};
 
 use super::reading::{self, Fault, PART_BYTES};
 use super::volume::Layout;
@@ -20,10 +20,11 @@ use crate::archive::Remote;
 use crate::data_dir::{DataDir, PublicArchive};
 use crate::disk::frame;
 use crate::disk::meter::Meter;
-use crate::disk::sorted_table::{self, SortedTable, TableWriter};
+use crate::disk::sorted_table::{self, Cursor, SortedTable, TableWriter};
 use crate::error::Result;
 use crate::file_names::UNFINISHED;
 use crate::log::reader::Reader;
+use crate::log::sender_ranges;
 use crate::{Archive, StoreError};
 
 const FAN_OUT: u64 = 16;
@@ -40,9 +41,9 @@ const MAX_SEARCH_BYTES: u64 = 512 << 20;
 /// How many indexes a search opens in one archive before the next has its turn.
 const OPENED_IN_A_TURN: u32 = FAN_OUT as u32;
 
-/// Each sender's lowest and highest sequence and, for a single volume, each request's leaf.
-type Head = (SortedTable<Sender>, SortedTable<RequestId>);
-type Senders = BTreeMap<Sender, (Sequence, Sequence)>;
+/// Each sender's sequences and, for a single volume, each request's leaf.
+type Head = (SortedTable<RequestId>, SortedTable<RequestId>);
+type Senders = Vec<sender_ranges::Run>;
 
 /// The `nth` run of `FAN_OUT` to the power of `tier` volumes.
 #[derive(Clone, Copy)]
@@ -129,28 +130,24 @@ impl Indexer<'_> {
     /// Builds and uploads an index, and gives its senders. `None` if some of its entries cannot be read.
     fn publish(&self, run: Run) -> Result<Option<Senders>, Fault> {
         let (mut senders, mut leaves) = (Senders::new(), BTreeMap::new());
-        let mut note = |sender, (low, high): (Sequence, Sequence)| {
-            let range = senders.entry(sender).or_insert((low, high));
-            *range = (low.min(range.0), high.max(range.1));
-        };
         if run.tier == 0 {
             let Some(found) = self.requests_in(run.nth).map_err(Fault::Disk)? else { return Ok(None) };
             leaves = found;
-            leaves.keys().for_each(|id| note(id.sender, (id.sequence, id.sequence)));
+            add_sequences(&mut senders, leaves.keys().map(|&id| (id, id.sequence)));
         } else {
             for part in run.parts() {
                 let rows = match self.read(part, |(senders, _), file| senders.rows(file))? {
                     Some(rows) => rows,
                     None => match self.publish(part)? {
-                        Some(rebuilt) => Vec::from_iter(rebuilt),
+                        Some(rebuilt) => rebuilt,
                         None => return Ok(None),
                     },
                 };
-                rows.into_iter().for_each(|(sender, range)| note(sender, range));
+                add_sequences(&mut senders, rows);
             }
         }
         let mut writer = TableWriter::new();
-        let head: Head = (writer.table(senders.clone().into_iter()), writer.table(leaves.into_iter()));
+        let head: Head = (writer.table(senders.iter().copied()), writer.table(leaves.into_iter()));
         let scratch = format!("requests-{}{UNFINISHED}", self.nth);
         let file = writer.finish(&head, self.dir.disk(), &scratch).and_then(|()| self.dir.open(&scratch));
         let file = file.map_err(Fault::Disk)?;
@@ -176,6 +173,11 @@ impl Indexer<'_> {
         }
         Ok(Some(found))
     }
+}
+
+fn add_sequences(senders: &mut Senders, more: impl IntoIterator<Item = sender_ranges::Run>) {
+    senders.extend(more);
+    sender_ranges::merge(senders, sender_ranges::MAX_RUNS);
 }
 
 /// Looks for a request's receipt in the public archives, if this node lacks any entry up to the `archived` position.
@@ -254,8 +256,8 @@ impl Search<'_> {
                 self.opened += 1;
                 let budget = (&self.meter, MAX_LOOKUP_BYTES);
                 said = run.read(self.archive, self.layout, budget, |(senders, leaves), file| {
-                    let ranges = senders.get_each::<(Sequence, Sequence)>(file, &[id.sender])?;
-                    let may_hold = ranges.iter().any(|&(_, (low, high))| (low..=high).contains(&id.sequence));
+                    let may_hold =
+                        sender_ranges::covers(senders.floor(file, id, &mut Cursor::default())?, id);
                     let leaf = if may_hold { leaves.get_each::<u64>(file, &[id])?.pop() } else { None };
                     Ok((may_hold, leaf.map(|(_, leaf)| leaf)))
                 })?;
@@ -272,7 +274,7 @@ impl Search<'_> {
 
 #[cfg(test)]
 mod tests {
-    use epochal_protocol::ClientId;
+    use epochal_protocol::{ClientId, Sequence};
 
     use super::*;
     use crate::FaultyDisk;
@@ -290,10 +292,11 @@ mod tests {
             let held =
                 run.volumes().flat_map(|volume| sequences(volume).map(id).into_iter().zip(2 * volume..));
             let held = BTreeMap::from_iter(held);
-            let span = (held.keys().next().unwrap().sequence, held.keys().next_back().unwrap().sequence);
+            let mut senders = Senders::new();
+            add_sequences(&mut senders, held.keys().map(|&id| (id, id.sequence)));
             let mut writer = TableWriter::new();
             let leaves = held.into_iter().filter(|_| run.tier == 0);
-            let head: Head = (writer.table([(SENDER, span)].into_iter()), writer.table(leaves));
+            let head: Head = (writer.table(senders.into_iter()), writer.table(leaves));
             writer.finish(&head, &disk, &run.name(LAYOUT)).unwrap();
         }
         let archive: Arc<dyn Archive> = Arc::new(disk);
@@ -322,7 +325,6 @@ mod tests {
     }
 
     #[test]
-    #[epochal_known_bug::known_bug("Z4")]
     fn so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence() {
         assert!(finds_an_old_request(512, reserved));
     }
