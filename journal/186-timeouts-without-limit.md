@@ -34,3 +34,5 @@ that hangs up changes nothing, while one that keeps coming back soon has four ro
 
 **Cost.** An outage in which the missing validator seemed present, as in a loop of crashes or with votes lost and pings not, looks like this attack. Attackers that then claim to be slow have turns up to the ceiling that the
 failures have raised, until five leaders have handed over. No format changed.
+
+Attacks on this fix found [W20](490-only-empty-terms-are-helped.md) and [W21](491-a-validator-returns-in-doubt.md).

@@ -156,11 +156,21 @@ impl Keyring {
             );
             self.standby.take_if(|_| self.keys.iter().any(is_named));
         }
-        let epoch = certified.checkpoint.epoch();
+        self.retire_by(&certified.checkpoint);
+        self.checkpoint = certified;
+    }
+
+    /// Retires every key that this checkpoint could have named and did not, unless the keyring is past it.
+    pub fn retire_by(&mut self, checkpoint: &Checkpoint) {
+        let epoch = checkpoint.epoch();
+        if epoch < self.checkpoint.checkpoint.epoch() {
+            return;
+        }
+        let is_named =
+            |key: &HeldKey| checkpoint.next.iter().any(|seat| seat.voting_key == key.secret.public());
         for key in self.keys.iter_mut().filter(|key| !is_named(key) && key.offered_for <= epoch.next()) {
             key.retired_by.get_or_insert(epoch);
         }
-        self.checkpoint = certified;
     }
 
     /// Encodes the keyring, secrets included, into a buffer that is wiped when dropped.

@@ -111,7 +111,10 @@ impl Replica {
         let Setup { node_key, trust, seeds, tuning, mut rng, entropy } = setup;
         let trust = epoch::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
-        let Recovered { signing, state, checkpoints, gaps } = recovered;
+        let Recovered { mut signing, state, checkpoints, gaps } = recovered;
+        if let Some((keyring, _)) = &mut signing {
+            trust.vouched_for().for_each(|checkpoint| keyring.retire_by(checkpoint));
+        }
         let (me, committee) = (node_key.public(), trust.light_client().committee().clone());
         let safety = Safety::resume(CertifiedCheckpoint::clone(&latest), committee.clone(), me, signing);
         let cx = Context {
@@ -2003,7 +2006,7 @@ impl Replica {
         }
         self.ping(watched);
         let view_timer = &mut self.epoch.view_timer;
-        let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx));
+        let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx), self.cx.now);
         self.timing.measure_quorum(&self.cx, &self.peers, heeds_slowest, view_timer.clock_allowance());
         let shortest = self.peers.quorum_round_trip(&self.cx);
         self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
@@ -2200,6 +2203,7 @@ impl Replica {
             has_ready: is_building || queue.has_ready() || self.overdue.has_ready(),
             is_checking: queue.is_checking(),
             awaits_first_check: queue.awaits_first_check(),
+            awaits_first_overdue: self.overdue.awaits_first_offer(),
             unplaced_since: queue.unplaced_since(),
             has_carried: queue.has_carried(),
             is_closed: self.is_closed(),

@@ -134,6 +134,13 @@ impl Trust {
         if self.conflict.is_some() { pinned..=pinned } else { Epoch(0)..=pinned }
     }
 
+    /// The checkpoints that a keyring from a backup may have missed, oldest first. Each key is retired by the first that left
+    /// it out, and so is erased no later than if the keyring had followed them. A node in doubt vouches for none.
+    pub(crate) fn vouched_for(&self) -> impl Iterator<Item = &Checkpoint> {
+        let heard = self.light_client.heard().iter().map(|certified| &certified.checkpoint);
+        std::iter::once(self.light_client.pinned()).chain(heard).filter(|_| self.conflict.is_none())
+    }
+
     /// The committee of the epoch before, or nobody if the node does not know it.
     pub(crate) fn retired(&self) -> &[Seat] {
         &self.retired

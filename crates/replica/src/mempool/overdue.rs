@@ -209,11 +209,17 @@ impl OverdueRequests {
         self.verified.last_key_value().is_some_and(|(&number, _)| number >= self.next_offer)
     }
 
+    /// Whether there are requests, and no block of this term has been offered even the oldest.
+    pub fn awaits_first_offer(&self) -> bool {
+        self.next_offer == 0 && self.has_ready()
+    }
+
     /// The oldest requests for the next block, until they weigh `room`, without those that would be `skipped` there.
+    /// A term waits for its first, so that one needs no room.
     pub fn take(&mut self, room: usize, mut skipped: impl FnMut(&Request) -> bool) -> Vec<Request> {
         let (mut taken, mut bytes, mut costly) = (Vec::new(), 0, 0);
         for (&number, request) in self.verified.range(self.next_offer..) {
-            if bytes >= room || costly == limits::COSTLY_PER_BLOCK {
+            if (bytes >= room && self.next_offer > 0) || costly == limits::COSTLY_PER_BLOCK {
                 break;
             }
             self.next_offer = number + 1;

@@ -6,10 +6,13 @@
 //! That one may be Byzantine, and the failures may be due to an honest validator that is away. Timeouts must then be short
 //! as soon as it is back. So failures count only against the seats that were present for them, and the slowest is heeded
 //! only while every seat that is present is in doubt. A Byzantine seat can put that off, but only by coming under doubt itself.
+//!
+//! The validator that returns may have seen earlier failures, while another was away. So a return clears a seat's record.
+//! Byzantine seats can come and go too, so it does that again only once the failures have lasted twice as long.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{Committee, MemberId};
+use epochal_protocol::{Committee, MemberId, Time};
 
 /// A seat is in doubt after so many rounds. One that has just started may sit out views in three of them.
 const IN_DOUBT: u32 = 4;
@@ -22,12 +25,29 @@ pub(crate) struct Doubts {
     /// The leaders that have failed in this round, and the seats that have been present at any time in it.
     failed: BTreeSet<MemberId>,
     witnesses: BTreeSet<MemberId>,
+    /// Only of the seats that have any.
     rounds: BTreeMap<MemberId, u32>,
+    /// The seats that were present at the last look.
+    present: BTreeSet<MemberId>,
+    /// When no seat last had a round against it, and from when each seat's return clears its record again.
+    began: Time,
+    next_clearing: BTreeMap<MemberId, Time>,
 }
 
 impl Doubts {
     /// Notes the seats that are present now, and returns whether all of them are in doubt.
-    pub fn on_present(&mut self, seats: &[MemberId]) -> bool {
+    pub fn on_present(&mut self, seats: &[MemberId], now: Time) -> bool {
+        if self.rounds.is_empty() {
+            self.began = now;
+            self.next_clearing.clear();
+        }
+        let before = std::mem::replace(&mut self.present, seats.iter().copied().collect());
+        for &seat in self.present.difference(&before) {
+            if self.next_clearing.get(&seat).is_none_or(|&next| now > next) {
+                self.rounds.remove(&seat);
+                self.next_clearing.insert(seat, now + (now - self.began));
+            }
+        }
         self.witnesses.extend(seats);
         seats.iter().all(|seat| self.rounds.get(seat) >= Some(&IN_DOUBT))
     }
@@ -48,7 +68,8 @@ impl Doubts {
     pub fn on_handed_over(&mut self) {
         self.failed.clear();
         self.witnesses.clear();
-        self.rounds.values_mut().for_each(|rounds| *rounds = rounds.saturating_sub(1));
+        self.rounds.values_mut().for_each(|rounds| *rounds -= 1);
+        self.rounds.retain(|_, rounds| *rounds > 0);
     }
 }
 
@@ -62,10 +83,10 @@ mod tests {
         let committee = Fixture::new().cx.committee;
         let present = Vec::from_iter(present.iter().copied().map(MemberId));
         for &leader in leaders {
-            doubts.on_present(&present);
+            doubts.on_present(&present, Time(0));
             doubts.on_failed(&committee, MemberId(leader));
         }
-        doubts.on_present(&present)
+        doubts.on_present(&present, Time(0))
     }
 
     #[test]
@@ -80,6 +101,22 @@ mod tests {
         assert!(!fail(&mut doubts, &[0, 1].repeat(3), &[1, 2, 3]));
         assert!(fail(&mut doubts, &[0, 1], &[1, 2]), "leaving again does not renew its credit");
         assert!(fail(&mut doubts, &[], &[1, 2, 3]));
+    }
+
+    #[test]
+    fn a_seat_that_comes_and_goes_is_cleared_once_each_time_that_the_failures_have_doubled() {
+        let (committee, mut doubts) = (Fixture::new().cx.committee, Doubts::default());
+        let [without, with] =
+            [&[1, 2][..], &[1, 2, 3]].map(|seats| Vec::from_iter(seats.iter().copied().map(MemberId)));
+        let cleared_at = (0..100).filter(|&now| {
+            for leader in [0, 1].repeat(4) {
+                doubts.on_present(&with, Time(now));
+                doubts.on_failed(&committee, MemberId(leader));
+            }
+            assert!(doubts.on_present(&without, Time(now)));
+            !doubts.on_present(&with, Time(now))
+        });
+        assert_eq!(Vec::from_iter(cleared_at), [0, 1, 3, 7, 15, 31, 63]);
     }
 
     #[test]

@@ -79,6 +79,8 @@ pub(crate) struct Supply {
     pub is_checking: bool,
     /// Nothing has been checked yet for this term.
     pub awaits_first_check: bool,
+    /// Overdue requests are listed, and no block of this term could take any.
+    pub awaits_first_overdue: bool,
     /// When the oldest check that is unfinished, or whose requests are not all in blocks, was first waited for.
     pub unplaced_since: Option<Time>,
     /// The next payload is one that missed the last epoch's close.
@@ -125,12 +127,16 @@ impl Supply {
     /// A leader that overstays leaves the next no time, and a third of the stake could so keep two thirds of the terms from
     /// reporting a backlog. A term with unplaced requests therefore stays until it can be judged.
     ///
+    /// A handover stops timeouts from growing, so it must have placed an overdue request if there is one. Attackers could
+    /// otherwise vote only in the terms that end a stall with empty blocks.
+    ///
     /// Nor does a leader hand over once it has closed the epoch. That would only interrupt the spreading of what missed it.
     fn lets_term_end(self, term: &Term) -> bool {
         let is_stuck =
             |since: Time| since < term.began + OPENING && since.max(term.began) + SLOW_CHECK < term.ends;
         let is_held = self.unplaced_since.is_some_and(|since| term.is_unjudged || is_stuck(since));
-        term.is_full() || (!self.awaits_first_check && !is_held && !self.is_closed)
+        let has_begun = !self.awaits_first_check && !self.awaits_first_overdue;
+        term.is_full() || (has_begun && !is_held && !self.is_closed)
     }
 }
 

@@ -214,8 +214,8 @@ impl ViewTimer {
     }
 
     /// Notes the seats that are present, and returns whether timeouts should follow the slowest of them.
-    pub fn on_present(&mut self, seats: &[MemberId]) -> bool {
-        self.doubts.on_present(seats)
+    pub fn on_present(&mut self, seats: &[MemberId], now: Time) -> bool {
+        self.doubts.on_present(seats, now)
     }
 
     /// A peer has challenged us, as it does when it starts.

@@ -16,6 +16,7 @@ const IDLE: Supply = Supply {
     has_ready: false,
     is_checking: false,
     awaits_first_check: false,
+    awaits_first_overdue: false,
     unplaced_since: None,
     has_carried: false,
     is_closed: false,
