@@ -57,11 +57,18 @@ impl FaultPhase {
 
     /// Brings back one honest machine for each bank, and demands that all catch up and answer every call.
     pub fn heal_everyone(&mut self, world: &mut World) -> Verdict {
+        self.heal_everyone_counting_on(world, &BTreeSet::new())
+    }
+
+    /// Those of `quorum` that have been evicted stay up, if the rest of it are no quorum without them.
+    pub fn heal_everyone_counting_on(&mut self, world: &mut World, quorum: &BTreeSet<MachineId>) -> Verdict {
         world.clear_faults();
         let originals = world.originals().into_iter();
         let everyone: BTreeSet<_> = originals
             .filter(|&id| !world.history.was_evicted(world.owner(id)) && !world.is_replaced(id))
             .collect();
+        let is_short = !world.is_lasting_quorum(&(quorum & &everyone), None);
+        let up = if is_short { &everyone | quorum } else { everyone.clone() };
         for id in world.machines() {
             // Simulated links queue without limit, so all that a flooder says from now on would wait behind its own flood.
             if world.machines[id].attacks.contains(&Attack::Flood) {
@@ -69,11 +76,11 @@ impl FaultPhase {
             }
             world.machines[id].liar = None;
             world.attack(id, &[]);
-            if everyone.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }
+            if up.contains(&id) { revive(world, id)? } else { world.crash(id, Crash::Kill) }
         }
         let pace = world.plan.load.take();
         let payment = world.pay(None);
-        keep_up(world, &everyone, "a last transfer is saved", |world| world.saved(payment).is_some())?;
+        keep_up(world, &up, "a last transfer is saved", |world| world.saved(payment).is_some())?;
         for &id in &everyone {
             // Evidence may yet come to light, and then the culprit is shown the door.
             let gone = |world: &World| world.history.was_evicted(world.owner(id));

@@ -140,7 +140,7 @@ impl FaultPhase {
         world.partition(&[witness], rng.percent(50));
         world.start(id)?;
         world.run_for(rng.up_to(ms(300)))?;
-        self.heal_everyone(world)
+        self.heal_everyone_counting_on(world, &(&voters - &[id].into()))
     }
 
     /// Uses every kind of fault, at a pace that lets the network make progress between them.
