@@ -27,7 +27,6 @@ mod paying;
 mod profile;
 mod reading;
 mod receipt;
-mod seen;
 mod sending;
 mod session;
 mod signed_file;

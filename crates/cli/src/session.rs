@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use epochal_client::{Client, Network, Options, trust_file};
+use epochal_client::{Client, Network, Options, SeenFile, trust_file};
 use epochal_protocol::{Epoch, Hash, LightClient, PublicKey, Time, TrustError};
 use epochal_replica::Status;
 
 use crate::evidence;
 use crate::exit::{self, Unsettled};
 use crate::profile::{NetworkArgs, Profile};
-use crate::seen::SeenFile;
 
 /// How long to wait for a node that is behind, before asking for its status again.
 const STATUS_RETRY: Duration = Duration::from_millis(50);
@@ -178,7 +177,7 @@ impl Session {
 
     /// For when [`Self::save_progress`] has failed, and yet something must be shown.
     pub fn leave_note_of_position(&self) -> Result<()> {
-        self.seen_file.as_ref().map_or(Ok(()), |file| file.leave_note(self.client.verified()))
+        Ok(self.seen_file.as_ref().map_or(Ok(()), |file| file.leave_note(self.client.verified()))?)
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {

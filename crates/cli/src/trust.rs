@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Network, Options, now, trust_file};
+use epochal_client::{Network, Options, SeenFile, now, trust_file};
 use epochal_node::{Home, Renewal};
 use epochal_protocol::{Epoch, Hash, LightClient, Time};
 use epochal_replica::Trust;
@@ -13,7 +13,6 @@ use serde_json::json;
 use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
-use crate::seen::SeenFile;
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]

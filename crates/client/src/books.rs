@@ -86,7 +86,7 @@ impl Client {
         from: AccountId,
         deadline: Duration,
     ) -> Result<Listing<(AccountId, Account)>, Error> {
-        let seen = self.seen();
+        let seen = self.min_position()?;
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let listed = self.ask(deadline, |connection| async move {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();

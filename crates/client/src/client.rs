@@ -1,5 +1,6 @@
 //! The calls that a program makes, and what is verified before each returns.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use epochal_protocol::{
     AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Operation,
     Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::policy::Gauges;
 use crate::transport::access::Options;
@@ -22,7 +23,8 @@ use crate::transport::reads::Read;
 use crate::transport::submissions::Submission;
 use crate::transport::unary;
 use crate::trust::cross_check;
-use crate::trust::verifier::{Seen, Verifier};
+use crate::trust::seen::{Seen, SeenFile, SeenWriter};
+use crate::trust::verifier::Verifier;
 use crate::verified::Run;
 use crate::{Error, Network, Stage, VerifiedBalance, VerifiedReceipt, limits};
 
@@ -82,6 +84,51 @@ impl Client {
     /// The highest position that this client has verified. Its reads are never older.
     pub fn seen(&self) -> Position {
         self.0.verifier.seen()
+    }
+
+    /// Shares that position with every program that has this trust file, now or after a restart, the command included.
+    ///
+    /// From now on no answer is returned before its position is on disk, and every read starts from the one there. While the
+    /// file cannot be used, calls fail with [`Error::Unknown`]. Only the first path that a client is given counts.
+    pub fn keep_position_beside(&self, trust_file: &Path) {
+        self.0
+            .verifier
+            .disk
+            .get_or_init(|| SeenWriter::new(SeenFile::beside(trust_file, self.network().id())));
+    }
+
+    /// The position that a read which starts now must reach.
+    pub(crate) fn min_position(&self) -> Result<Position, Error> {
+        if let Some(disk) = self.0.verifier.disk.get() {
+            self.resume(disk.file.read().map_err(|error| unusable_disk(Stage::NotSent, &error))?);
+        }
+        Ok(self.seen())
+    }
+
+    /// Returns the head once the disk has its position.
+    async fn keep(&self, head: LedgerHead) -> Result<LedgerHead, AttemptError> {
+        if let Some(disk) = self.0.verifier.disk.get() {
+            let seen = Seen { epoch: head.epoch, position: head.position };
+            disk.raise(seen).await.map_err(|error| AttemptError::NotKept(error.to_string()))?;
+        }
+        Ok(head)
+    }
+
+    /// The same for a pipeline's answer. The caller waits for the disk, so that the stream need not.
+    async fn kept<T>(
+        &self,
+        deadline: Duration,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let answer = call.await?;
+        if let Some(disk) = self.0.verifier.disk.get() {
+            Box::pin(timeout(deadline.saturating_sub(began.elapsed()), disk.raise(self.verified())))
+                .await
+                .unwrap_or_else(|_| Err(std::io::Error::other("its position was not saved in time")))
+                .map_err(|error| unusable_disk(Stage::Pending, &error))?;
+        }
+        Ok(answer)
     }
 
     /// Raises [`Self::seen`] for good, to a position that the caller knows the log to have reached.
@@ -145,7 +192,7 @@ impl Client {
     ) -> Result<VerifiedReceipt, Error> {
         self.keep_trust_fresh()?;
         let submission = Submission { request: request.clone(), seen: self.seen() };
-        let saved = self.0.submissions.call(submission, route, deadline).await?;
+        let saved = self.kept(deadline, self.0.submissions.call(submission, route, deadline)).await?;
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             Some((logged, _))
@@ -160,7 +207,7 @@ impl Client {
     /// The entry of whatever request used that sequence. Nothing if several validators know of none, which
     /// does not prove that there will be none.
     pub async fn receipt(&self, id: RequestId, deadline: Duration) -> Result<Option<VerifiedReceipt>, Error> {
-        let seen = self.seen();
+        let seen = self.min_position()?;
         let attempt = |connection: Arc<Connection>| async move {
             let call = GetReceiptRequest {
                 sender: id.sender.to_string(),
@@ -171,7 +218,7 @@ impl Client {
             AttemptError::if_any(answer.problem)
                 .map_err(|error| error.excused_if(answer.position < seen.0))?;
             let Receipt { entry, proof, commit_proof } = codec::decode(&answer.receipt)?;
-            let head = self.0.verifier.verify_log(&commit_proof, &connection).await?;
+            let head = self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?;
             let commit_proof = self.network().current().relied_on(commit_proof);
             let run = Run::verify(ProvedEntries { entries: vec![entry], proof }, commit_proof, &head)?;
             let saved = run.receipt(0, id)?;
@@ -214,7 +261,8 @@ impl Client {
             return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
         }
         self.keep_trust_fresh()?;
-        self.0.reads.call(Read { account, seen: self.seen().max(at_least) }, Route::Usual, deadline).await
+        let read = Read { account, seen: self.min_position()?.max(at_least) };
+        self.kept(deadline, self.0.reads.call(read, Route::Usual, deadline)).await
     }
 
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
@@ -224,7 +272,8 @@ impl Client {
             let answer = connection.api()?.get_log(GetLogRequest { from: from.0, limit }).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let LogPage { mut proved, commit_proof } = codec::decode(&answer.page)?;
-            proved.verify(&self.0.verifier.verify_log(&commit_proof, &connection).await?)?;
+            proved
+                .verify(&self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?)?;
             if proved.entries[0].position != from {
                 return Err(AttemptError::Invalid("the page starts elsewhere than was asked".into()));
             }
@@ -247,7 +296,7 @@ impl Client {
         limit: u32,
         deadline: Duration,
     ) -> Result<Lines, Error> {
-        let seen = self.seen();
+        let seen = self.min_position()?;
         let attempt = |connection: Arc<Connection>| async move {
             let call = GetStatementRequest {
                 account: account.0,
@@ -347,7 +396,8 @@ impl Client {
         receipt: &Receipt,
         connection: &Connection,
     ) -> Result<(), AttemptError> {
-        Ok(receipt.verify(&self.0.verifier.verify(&receipt.commit_proof, connection).await?)?)
+        Ok(receipt
+            .verify(&self.keep(self.0.verifier.verify(&receipt.commit_proof, connection).await?).await?)?)
     }
 
     /// Verifies a commit proof that came by this connection, of a ledger head that must have reached `seen`.
@@ -361,7 +411,7 @@ impl Client {
         if head.position < seen {
             return Err(AttemptError::Invalid("the answer is older than was asked".into()));
         }
-        Ok(head)
+        self.keep(head).await
     }
 
     /// Makes a call that has one answer, at one endpoint after another until `attempt` succeeds.
@@ -383,6 +433,10 @@ impl Client {
         self.0.verifier.poll_if_due();
         Ok(())
     }
+}
+
+fn unusable_disk(stage: Stage, error: &std::io::Error) -> Error {
+    Error::Unknown { code: None, stage, reason: error.to_string() }
 }
 
 /// What the first of these nodes to answer says of itself. It is not proved, so it takes no trust.

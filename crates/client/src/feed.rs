@@ -124,7 +124,7 @@ impl Feed {
     }
 
     async fn fetch(&self, client: &Client, limit: u32, deadline: Duration) -> Result<Page, Error> {
-        let (owner, from, seen) = (self.owner, self.next, client.seen());
+        let (owner, from, seen) = (self.owner, self.next, client.min_position()?);
         let call = GetFeedRequest { client: owner.0, from: from.0, limit, min_position: seen.0 };
         client.keep_trust_fresh()?;
         let pool = client.pool();

@@ -75,7 +75,7 @@ pub use {
     transport::access::Options,
     trust::file as trust_file,
     trust::network::{Network, now},
-    trust::verifier::Seen,
+    trust::seen::{Seen, SeenFile},
     verified::{VerifiedBalance, VerifiedReceipt},
 };
 

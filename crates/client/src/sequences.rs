@@ -19,7 +19,7 @@ impl Client {
     ///
     /// A proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
     pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
-        let seen = self.seen();
+        let seen = self.min_position()?;
         let attempt =
             |connection: Arc<Connection>| async move { self.window(sender, seen, &connection).await };
         let (first, _) = self.ask(deadline, attempt).await?;

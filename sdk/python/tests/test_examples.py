@@ -199,8 +199,9 @@ def test_an_old_sequence_hint_does_not_make_a_payroll_seem_paid(
         )
         payroll.write_text("account,amount\n8,10\n")
         payroll.with_suffix(".csv.signed").unlink(missing_ok=True)
-        # A client that remembered the close would reject the old proof, and sign nothing under it.
+        # A client that remembered the close or the payment would reject the old proof, and sign nothing.
         profile.with_suffix(".trust").unlink(missing_ok=True)
+        profile.with_suffix(".seen").unlink(missing_ok=True)
         is_frozen.set()
         return run("payroll.py", profile, 7, payroll)
 

@@ -23,6 +23,8 @@ pub enum AttemptError {
     OutOfStep,
     /// Too few of the other endpoints vouch that the committee which certified the answer has not retired.
     Unconfirmed,
+    /// The position of its answer could not be saved, which is no fault of the validator's.
+    NotKept(String),
     /// The answer does not verify.
     Invalid(String),
     /// No other validator can do better.
@@ -64,7 +66,9 @@ impl AttemptError {
     pub fn refusal(&self) -> Option<Refusal> {
         let problem = match self {
             Self::Refused(problem) => problem,
-            Self::OutOfStep | Self::Unconfirmed => return Some(Refusal::Later(Duration::ZERO)),
+            Self::OutOfStep | Self::Unconfirmed | Self::NotKept(_) => {
+                return Some(Refusal::Later(Duration::ZERO));
+            }
             Self::Broken(_) | Self::Rejected(..) | Self::Invalid(_) | Self::Final(_) => return None,
         };
         let retry_after = Duration::from_millis(problem.retry_after_ms.into());
@@ -88,7 +92,9 @@ impl AttemptError {
             Self::Rejected(Rejection::Token, _) => None,
             Self::Broken(_) | Self::Rejected(..) => Some(Fault::Down),
             Self::Invalid(_) => Some(Fault::Byzantine),
-            Self::Refused(_) | Self::OutOfStep | Self::Unconfirmed | Self::Final(_) => None,
+            Self::Refused(_) | Self::OutOfStep | Self::Unconfirmed | Self::NotKept(_) | Self::Final(_) => {
+                None
+            }
         }
     }
 }
@@ -103,6 +109,7 @@ impl std::fmt::Display for AttemptError {
             Self::Unconfirmed => f.write_str(
                 "answers, but too few of the endpoints are up and have caught up to rule out retired keys",
             ),
+            Self::NotKept(why) => write!(f, "answers, but this client {why}"),
             Self::Invalid(why) => write!(f, "gave a false answer: {why}"),
             Self::Final(error) => error.fmt(f),
         }

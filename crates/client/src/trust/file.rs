@@ -93,7 +93,7 @@ fn read(path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
 
 /// The lock is on a file of its own, since the trust file is replaced by a rename. It is a POSIX record lock, the one kind
 /// that every SDK's language has. That belongs to the whole process, so its threads take turns first.
-fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
+pub(super) fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
     static TURN: Mutex<()> = Mutex::new(());
     let turn = TURN.lock();
     let file = File::options().append(true).create(true).open(path.with_added_extension("lock"))?;
@@ -101,8 +101,12 @@ fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
     Ok((file, turn))
 }
 
+pub(super) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let folder = folder_of(path);
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     file.write_all(&[MAGIC, &codec::encode(&(light_client.save(), digests))].concat())?;
     file.as_file().sync_all()?;

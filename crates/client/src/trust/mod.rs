@@ -3,11 +3,12 @@
 //! - [`network`] holds the light client that a process's clients share, and verifies each certificate once.
 //! - [`verifier`] is one client's use of it, with the highest position that the client has seen.
 //! - [`cross_check`] compares checkpoints with several validators', whenever [`polls`] says that it is time.
-//! - [`file`](mod@file) keeps the light client on disk.
+//! - [`file`](mod@file) keeps the light client on disk, and [`seen`] the position.
 
 pub mod cross_check;
 mod discovery;
 pub mod file;
 pub mod network;
 pub mod polls;
+pub mod seen;
 pub mod verifier;

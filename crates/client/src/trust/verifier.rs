@@ -1,9 +1,9 @@
 //! One client's view of the ledger: the network that it trusts, and how far it has seen.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use epochal_protocol::{CommitProof, Epoch, LedgerHead, Position};
+use epochal_protocol::{CommitProof, LedgerHead, Position};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -14,19 +14,8 @@ use crate::transport::connection::Connection;
 use crate::transport::pool::Pool;
 use crate::trust::cross_check;
 use crate::trust::polls::{CheckpointPoller, enough_of};
+use crate::trust::seen::{Seen, SeenWriter};
 use crate::{Network, limits, now};
-
-/// How far a client has verified the log. Of two, the one with the later epoch is further.
-///
-/// The epoch is there because retired keys can vouch for any position. Once the epoch's checkpoint is known, a position
-/// beyond its end is disregarded, or no honest node could ever answer again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Seen {
-    /// The epoch of the latest committee whose certificate was verified.
-    pub epoch: Epoch,
-    /// The highest position that was verified.
-    pub position: Position,
-}
 
 /// Verifies commit proofs for one client.
 pub struct Verifier {
@@ -36,12 +25,14 @@ pub struct Verifier {
     verified: Mutex<Seen>,
     /// The highest position that the caller has vouched for.
     given: AtomicU64,
+    /// Where the position outlives the process, if anywhere.
+    pub disk: OnceLock<SeenWriter>,
 }
 
 impl Verifier {
     pub fn new(network: Network, pool: Arc<Pool>) -> Self {
         let polls = network.polls_of(&pool).into();
-        Self { network, pool, polls, verified: Mutex::default(), given: 0.into() }
+        Self { network, pool, polls, verified: Mutex::default(), given: 0.into(), disk: OnceLock::new() }
     }
 
     /// Call it when the pool's endpoints have changed.

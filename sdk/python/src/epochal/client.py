@@ -33,6 +33,7 @@ from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Rece
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
 from .request import Request, Sender
 from .retry_loop import ATTEMPT_ERRORS, RetryLoop
+from .seen import Seen, SeenFile
 from .slots import ACCOUNTS, FEED, Item, ListProof, Sequences, SlotProof
 from .statement import (
     AccountStatement,
@@ -80,11 +81,11 @@ class AsyncClient:
     once. A call that has no verified answer after `deadline` seconds raises `OutcomeUnknown`.
     """
 
-    def __init__(self, endpoints: Sequence[Endpoint], cross_check: CrossCheck) -> None:
+    def __init__(self, endpoints: Sequence[Endpoint], cross_check: CrossCheck, disk: SeenFile | None) -> None:
         """Use `connect`."""
-        self._endpoints, self._cross_check = endpoints, cross_check
+        self._endpoints, self._cross_check, self._disk = endpoints, cross_check, disk
         self.light_client = cross_check.light_client
-        self._given = 0
+        self._given, self._shared = 0, Seen()
         self._verified_epoch = self._verified = 0
         self._feed_turns: dict[int, int] = {}
         """For each feed, the endpoint after the one that gave its latest entries."""
@@ -92,16 +93,27 @@ class AsyncClient:
 
     @property
     def seen(self) -> int:
-        """The highest position verified. Reads are never older. Raise it to carry it across a restart."""
-        closed, verified = self.light_client.latest.ledger_head, self._verified
-        # Retired keys can vouch for any position, but their epoch's checkpoint shows where it truly ended.
-        return max(
-            self._given, min(verified, closed.position) if self._verified_epoch <= closed.epoch else verified
-        )
+        """The highest position verified, here or by any program with this trust file. Reads are never older.
+
+        With no trust file, raise it to carry it across a restart.
+        """
+        self._shared = shared = self._disk.read() if self._disk else Seen()
+        return max(self._last_seen, self._reached(shared))
 
     @seen.setter
     def seen(self, position: int) -> None:
         self._given = max(self._given, position)
+
+    @property
+    def _last_seen(self) -> int:
+        """The same, with no new look at the disk."""
+        own = Seen(self._verified_epoch, self._verified)
+        return max(self._given, self._reached(own), self._reached(self._shared))
+
+    def _reached(self, seen: Seen) -> int:
+        """Retired keys can vouch for any position, but their epoch's checkpoint shows where it ended."""
+        closed = self.light_client.latest.ledger_head
+        return min(seen.position, closed.position) if seen.epoch <= closed.epoch else seen.position
 
     @classmethod
     async def connect(cls, profile: Profile, deadline: float = DEADLINE) -> Self:
@@ -115,7 +127,8 @@ class AsyncClient:
         except BaseException:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
             raise
-        return cls(endpoints, CrossCheck(light_client, endpoints, profile.trust_file))
+        disk = SeenFile(profile.trust_file, light_client.network) if profile.trust_file else None
+        return cls(endpoints, CrossCheck(light_client, endpoints, profile.trust_file), disk)
 
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
         """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
@@ -232,7 +245,7 @@ class AsyncClient:
         async def attempt(endpoint: Endpoint) -> list[Entry]:
             answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
             page = decode(LogPage, unbase64(answer.get("page")))
-            head = self._note(await self._cross_check.verify_log(page.commit_proof, endpoint))
+            head = await self._note(await self._cross_check.verify_log(page.commit_proof, endpoint))
             page.proof.verify(page.entries, head)
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
@@ -476,14 +489,16 @@ class AsyncClient:
         # Nothing is sent once trust has failed, since no answer could be verified.
         self.light_client.check()
         self._cross_check.poll_if_due()
-        return await RetryLoop(among or self._endpoints, self.seen, attempt, flow).run(deadline)
+        return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
 
     async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
-        return self._note(await self._cross_check.verify_commit(commit_proof, by))
+        return await self._note(await self._cross_check.verify_commit(commit_proof, by))
 
-    def _note(self, head: LedgerHead) -> LedgerHead:
+    async def _note(self, head: LedgerHead) -> LedgerHead:
         if head.epoch > self._verified_epoch:
             self._verified_epoch, self._verified = head.epoch, min(self._verified, head.position)
+        if self._disk:
+            await self._disk.keep(Seen(head.epoch, head.position))
         return head
 
     async def _verify_fresh(self, commit_proof: CommitProof, seen: int, by: Endpoint) -> LedgerHead:
@@ -497,7 +512,7 @@ class AsyncClient:
         logged = receipt.entry.request
         if logged is None or (logged.sender, logged.sequence) != (sender, sequence):
             raise Invalid("the receipt is for another sequence")
-        head = self._note(await self._cross_check.verify_log(receipt.commit_proof, by))
+        head = await self._note(await self._cross_check.verify_log(receipt.commit_proof, by))
         receipt.proof.verify([receipt.entry], head)
         self._verified = max(self._verified, head.position)
         # A checkpoint's ledger head is accepted without a look at the signatures that came with it.

@@ -43,7 +43,7 @@ class Outbox:
         self._network, self._key, self.sender = network, key, sender
         self._folder.mkdir(parents=True, exist_ok=True)
         for above in self._folder.parents[:2]:
-            _sync_folder(above)
+            sync_folder(above)
 
     def stored(self, idempotency_key: str, operation: Operation) -> Request | None:
         """The request under that key, if any. Raises `KeyReused` if it is for another operation."""
@@ -86,7 +86,7 @@ class Outbox:
         if request.operation != operation:
             raise KeyReused(f"the idempotency key was already used, for {request}; nothing was sent")
         # Its writer may have been killed before it synced the folder, and a power loss would forget the key.
-        _sync_folder(self._folder)
+        sync_folder(self._folder)
         return request
 
     def _path_of(self, idempotency_key: str) -> Path:
@@ -106,10 +106,10 @@ class Outbox:
             file.flush()
             os.fsync(file.fileno())
         Path(file.name).replace(path)
-        _sync_folder(self._folder)
+        sync_folder(self._folder)
 
 
-def _sync_folder(folder: Path) -> None:
+def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)

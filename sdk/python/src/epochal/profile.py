@@ -14,7 +14,10 @@ class Profile:
     digest: str | None = None
     """A checkpoint's digest, from a source you trust. Trust starts there, and a trust file must agree."""
     trust_file: Path | None = None
-    """Where trust is kept, so that a restart forgets neither a later checkpoint nor a conflict."""
+    """Where trust is kept, so that a restart forgets neither a later checkpoint nor a conflict.
+
+    The highest position verified is kept beside it, so its folder must be writable.
+    """
     token: str | None = field(default=None, repr=False)
     """The credential, which signs a token for each endpoint. A plain token goes to the first one only."""
     ca_file: Path | None = None

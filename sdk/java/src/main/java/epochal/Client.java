@@ -99,12 +99,12 @@ public final class Client implements AutoCloseable {
         return network;
     }
 
-    /** Returns the highest position that this client has verified. No read is older. */
+    /** Returns the highest position verified, here or by any program with this trust file. No read is older. */
     public long seen() {
         return verifier.seen();
     }
 
-    /** Raises that position, to carry it across a restart or from another client. */
+    /** Raises that position, to carry it from another client, or across a restart with no trust file. */
     public void hasSeen(long position) {
         verifier.hasSeen(position);
     }
@@ -204,7 +204,7 @@ public final class Client implements AutoCloseable {
     public List<Entry> log(long from) {
         require(from >= 1, "the first entry is at position 1");
         var call = GetLogRequest.newBuilder().setFrom(from).build();
-        return reads.ask(verifier.begin(), endpoint -> {
+        return reads.ask(verifier.beginForEntries(), endpoint -> {
             LogResponse response = endpoint.unary().getLog(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var page = Borsh.decode(Responses.LogPage.class, response.getPage().toByteArray());

@@ -47,7 +47,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets where the light client is kept, so that a restart forgets neither a later checkpoint nor a fork. */
+    /**
+     * Sets where the light client is kept, so that a restart forgets neither a later checkpoint nor a fork. The highest
+     * position verified is kept beside it, so its folder must be writable.
+     */
     public ClientBuilder trustFile(Path file) {
         trustFile = file;
         return this;

@@ -78,7 +78,7 @@ public final class Submissions implements AutoCloseable {
         long deadline = Scheduling.now() + timeout.toMillis();
         var future = new CompletableFuture<Receipt>();
         try {
-            long seen = verifier.begin();
+            long seen = verifier.beginForEntries();
             if (!places.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
                 throw new OutcomeUnknownException("it was never sent, because the queue stayed full");
             }
@@ -136,18 +136,25 @@ public final class Submissions implements AutoCloseable {
         placesReturned = ended;
     }
 
-    private void complete(long tag, Request sent, Receipt receipt) {
+    private void complete(long tag, Request sent, Receipt receipt, CompletableFuture<Void> kept) {
         CompletableFuture<Receipt> future = callers.remove(tag);
         if (future == null) {
             return;
-        } else if (receipt.request().equals(sent)) {
-            completions.execute(() -> future.complete(receipt));
-        } else if (receipt.request().operation() instanceof Operation.Void
-                && !(sent.operation() instanceof Operation.Void)) {
-            completions.execute(() -> future.completeExceptionally(new CalledOffException(receipt)));
-        } else {
-            completions.execute(() -> future.completeExceptionally(new SequenceTakenException(receipt)));
         }
+        kept.whenCompleteAsync(
+                (unused, unsaved) -> {
+                    if (unsaved != null) {
+                        future.completeExceptionally(new OutcomeUnknownException(SeenFile.reasonOf(unsaved)));
+                    } else if (receipt.request().equals(sent)) {
+                        future.complete(receipt);
+                    } else if (receipt.request().operation() instanceof Operation.Void
+                            && !(sent.operation() instanceof Operation.Void)) {
+                        future.completeExceptionally(new CalledOffException(receipt));
+                    } else {
+                        future.completeExceptionally(new SequenceTakenException(receipt));
+                    }
+                },
+                completions);
     }
 
     private final class Output implements Dispatcher.Output {
@@ -252,7 +259,7 @@ public final class Submissions implements AutoCloseable {
             verifyThat(group.getTagsCount() > 0, "a group has no receipts");
             LedgerHead head;
             try {
-                head = verifier.verifyLog(
+                head = verifier.verifyLogOnly(
                         Borsh.decode(CommitProof.class, group.getCommitProof().toByteArray()), endpoint);
             } catch (VerificationException | AttemptError e) {
                 if (e instanceof VerificationException verdict
@@ -264,6 +271,8 @@ public final class Submissions implements AutoCloseable {
                 group.getTagsList().forEach(tag -> events.add(failure(tag, AttemptError.of(e))));
                 return;
             }
+            // The callers wait for the disk, so that the stream need not.
+            var kept = verifier.kept(head).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
             Iterator<Long> tags = group.getTagsList().iterator();
             for (ByteString bytes : group.getRunsList()) {
                 var run = Borsh.decode(Responses.ProvedEntries.class, bytes.toByteArray());
@@ -275,7 +284,7 @@ public final class Submissions implements AutoCloseable {
                     Receipt receipt = Receipt.of(entry, sent.sender(), sent.sequence());
                     events.add(() -> {
                         dispatcher.onReceipt(validator, tag, Scheduling.now());
-                        complete(tag, sent, receipt);
+                        complete(tag, sent, receipt, kept);
                     });
                 }
             }

@@ -35,7 +35,7 @@ public final class TrustFiles {
         return LightClient.fromBytes(Files.readAllBytes(file), InstantSource.system());
     }
 
-    private static FileChannel openLock(Path file) throws IOException {
+    static FileChannel openLock(Path file) throws IOException {
         Path lock = file.resolveSibling(file.getFileName() + ".lock");
         return FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

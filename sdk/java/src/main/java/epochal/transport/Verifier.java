@@ -10,19 +10,18 @@ import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -31,16 +30,16 @@ import java.util.function.Consumer;
  */
 public final class Verifier {
     private static final System.Logger LOG = System.getLogger("epochal");
-    private static final BinaryOperator<LedgerHead> FURTHER = BinaryOperator.maxBy(
-            Comparator.nullsFirst(Comparator.comparingLong(LedgerHead::epoch).thenComparingLong(LedgerHead::position)));
 
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
     private final Path trustFile;
+    /** Where the position outlives the process. It is null if there is no trust file. */
+    private final SeenFile disk;
     /** The highest position that the caller has vouched for. */
     private final AtomicLong given = new AtomicLong();
-    /** The furthest ledger head that has been verified, by epoch and then by position. It is null at first. */
-    private final AtomicReference<LedgerHead> verified = new AtomicReference<>();
+    /** The furthest ledger head that has been verified. */
+    private final AtomicReference<Seen> verified = new AtomicReference<>(Seen.NOTHING);
     /** Held from a change of the light client until it is saved. */
     private final Object updating = new Object();
 
@@ -61,18 +60,24 @@ public final class Verifier {
         this.lightClient = lightClient;
         this.endpoints = endpoints;
         this.trustFile = trustFile;
+        disk = trustFile == null
+                ? null
+                : new SeenFile(trustFile, lightClient.pinned().network());
     }
 
-    /** Returns the highest position verified. */
+    /** Returns the highest position verified, here or by any program with this trust file. */
     public long seen() {
-        LedgerHead head = verified.get();
-        if (head == null) {
-            return given.get();
-        }
-        // Retired keys can vouch for any position, but their epoch's checkpoint shows where it truly ended.
+        return Math.max(seenHere(), disk == null ? 0 : reached(disk.read()));
+    }
+
+    private long seenHere() {
+        return Math.max(given.get(), reached(verified.get()));
+    }
+
+    /** Retired keys can vouch for any position, but their epoch's checkpoint shows where it truly ended. */
+    private long reached(Seen seen) {
         LedgerHead closed = lightClient.latest().ledgerHead();
-        long position = head.epoch() <= closed.epoch() ? Math.min(head.position(), closed.position()) : head.position();
-        return Math.max(given.get(), position);
+        return seen.epoch() <= closed.epoch() ? Math.min(seen.position(), closed.position()) : seen.position();
     }
 
     /** Raises that position. */
@@ -82,9 +87,14 @@ public final class Verifier {
 
     /** Begins a call, and returns the position that its answer must reach. It throws if no answer could verify. */
     public long begin() {
+        return Math.max(beginForEntries(), seen());
+    }
+
+    /** Does the same for a call whose answer is entries, which cannot be too old. So the disk is not asked. */
+    public long beginForEntries() {
         check();
         pollIfDue();
-        return seen();
+        return seenHere();
     }
 
     /** Throws if the light client has expired or found a fork. The program may then exit, so the evidence is saved first. */
@@ -115,7 +125,7 @@ public final class Verifier {
         if (!isFresh) {
             throw unconfirmed();
         }
-        return note(head);
+        return awaitKept(note(head));
     }
 
     /**
@@ -123,6 +133,11 @@ public final class Verifier {
      * hold the same log, so receipts can be had while the network is halted.
      */
     public LedgerHead verifyLog(CommitProof proof, Endpoint sender) {
+        return awaitKept(verifyLogOnly(proof, sender));
+    }
+
+    /** Does the same without waiting for the disk. Nothing under the head may be shown until it is {@link #kept}. */
+    LedgerHead verifyLogOnly(CommitProof proof, Endpoint sender) {
         boolean isFresh = hasPollFailed ? isPollWithin(Limits.POLL_STALE) : awaitFreshPoll();
         LedgerHead head = verifySignatures(proof, sender);
         if (!isFresh && !isHeldByEnough(head, sender)) {
@@ -133,8 +148,22 @@ public final class Verifier {
     }
 
     private LedgerHead note(LedgerHead head) {
-        verified.accumulateAndGet(head, FURTHER);
+        verified.accumulateAndGet(Seen.of(head), Seen::max);
         return head;
+    }
+
+    /** Returns a future that completes once the head's position is on disk, if there is a trust file. */
+    CompletableFuture<Void> kept(LedgerHead head) {
+        return disk == null ? CompletableFuture.completedFuture(null) : disk.keep(Seen.of(head));
+    }
+
+    private LedgerHead awaitKept(LedgerHead head) {
+        try {
+            kept(head).join();
+            return head;
+        } catch (CompletionException e) {
+            throw AttemptError.unnamed(SeenFile.reasonOf(e), 0);
+        }
     }
 
     private static AttemptError unconfirmed() {

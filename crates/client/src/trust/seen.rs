@@ -1,0 +1,177 @@
+//! The highest position that the programs with one trust file have verified. No later read of theirs is older.
+//!
+//! Any number of them may run at once, and be killed at any instant. So the file is merged under a lock, and
+//! replaced by a rename. The command must report a payment even if the file cannot be written, as on a full disk. It then
+//! leaves a *note*: an empty file whose name holds the position, and which counts until it is merged.
+
+use std::fs::{self, DirEntry, File};
+use std::io::{self, ErrorKind, Result, Write};
+use std::path::{Path, PathBuf};
+
+use epochal_protocol::{Epoch, LightClient, NetworkId, Position};
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::trust::file::{folder_of, lock};
+
+/// How far a client has verified the log. Of two, the one with the later epoch is further.
+///
+/// The epoch is there because retired keys can vouch for any position. Once the epoch's checkpoint is known, a position
+/// beyond its end is disregarded, or no honest node could ever answer again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seen {
+    /// The epoch of the latest committee whose certificate was verified.
+    pub epoch: Epoch,
+    /// The highest position that was verified.
+    pub position: Position,
+}
+
+/// The file that holds a position. [`Client::keep_position_beside`](crate::Client::keep_position_beside) is its usual use.
+#[derive(Clone)]
+pub struct SeenFile {
+    path: PathBuf,
+    network: NetworkId,
+}
+
+impl SeenFile {
+    /// It has the trust file's name, with the extension `seen`.
+    pub fn beside(trust_file: &Path, network: NetworkId) -> Self {
+        Self { path: trust_file.with_extension("seen"), network }
+    }
+
+    /// The furthest position in the file and its notes. That of another network does not count.
+    pub fn read(&self) -> Result<Seen> {
+        Ok(self.read_with_notes()?.0)
+    }
+
+    fn read_with_notes(&self) -> Result<(Seen, Vec<PathBuf>)> {
+        let read = || {
+            // A note is deleted only once the file has it, so the notes are read first.
+            let (notes, noted): (Vec<_>, Vec<_>) = self.notes()?.into_iter().unzip();
+            let saved = match fs::read(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Seen::default(),
+                bytes => {
+                    let (network, epoch, position): (NetworkId, Epoch, Position) =
+                        serde_json::from_slice(&bytes?)?;
+                    if network == self.network { Seen { epoch, position } } else { Seen::default() }
+                }
+            };
+            Ok((noted.into_iter().fold(saved, Seen::max), notes))
+        };
+        let path = self.path.display();
+        read().map_err(|error| {
+            explain(
+                error,
+                format!("cannot read {path}; without it, a read could be older than an earlier one"),
+            )
+        })
+    }
+
+    fn notes(&self) -> Result<Vec<(PathBuf, Seen)>> {
+        let prefix = self.note_prefix();
+        let parse = |file: DirEntry| {
+            let name = file.file_name();
+            let (epoch, position) = name.to_str()?.strip_prefix(&prefix)?.split_once('-')?;
+            Some((
+                file.path(),
+                Seen { epoch: Epoch(epoch.parse().ok()?), position: Position(position.parse().ok()?) },
+            ))
+        };
+        let files = fs::read_dir(folder_of(&self.path))?;
+        files.filter_map(|file| file.map(parse).transpose()).collect()
+    }
+
+    fn note_prefix(&self) -> String {
+        format!("{}-{:.16}-", self.path.file_name().unwrap_or_default().display(), self.network)
+    }
+
+    /// For when [`Self::raise`] has failed, and yet a receipt must be shown.
+    pub fn leave_note(&self, Seen { epoch, position }: Seen) -> Result<()> {
+        let note = self.path.with_file_name(format!("{}{}-{}", self.note_prefix(), epoch.0, position.0));
+        match File::create_new(&note) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => self.sync_folder(),
+        }
+        .map_err(|error| {
+            explain(error, format!("cannot write {}, nor {}", self.path.display(), note.display()))
+        })
+    }
+
+    fn sync_folder(&self) -> Result<()> {
+        File::open(folder_of(&self.path))?.sync_all()
+    }
+
+    /// Returns once the disk has at least this position.
+    pub fn raise(&self, seen: Seen) -> Result<()> {
+        if seen <= self.read()? {
+            return Ok(());
+        }
+        self.update(|saved| saved.max(seen))
+    }
+
+    /// After a renewal of trust, forgets what was seen beyond its latest checkpoint, unless the old trust had that
+    /// checkpoint too. It may have been part of a rival history, and no true node would ever reach it.
+    pub fn renew(&self, old: Option<&LightClient>, new: &LightClient) -> Result<()> {
+        let latest = new.latest();
+        // A command that was given a digest may have followed checkpoints that the old trust never heard of.
+        let is_of_old_trust =
+            |old: &LightClient| !self.read().is_ok_and(|saved| saved.epoch > old.latest().epoch().next());
+        if old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old)) {
+            return Ok(());
+        }
+        self.update(|saved| saved.min(Seen { epoch: latest.epoch(), position: latest.ledger_head.position }))
+    }
+
+    fn update(&self, change: impl FnOnce(Seen) -> Seen) -> Result<()> {
+        let update = || {
+            let _lock = lock(&self.path)?;
+            let (saved, notes) = self.read_with_notes()?;
+            let Seen { epoch, position } = change(saved);
+            let draft = self.path.with_extension("seen.new");
+            // A process that was killed may have left one.
+            let _ = fs::remove_file(&draft);
+            let mut file = File::create_new(&draft)?;
+            file.write_all(&serde_json::to_vec(&(self.network, epoch, position))?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &self.path)?;
+            self.sync_folder()?;
+            notes.iter().try_for_each(fs::remove_file)
+        };
+        update().map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
+    }
+}
+
+fn explain(error: io::Error, what: String) -> io::Error {
+    io::Error::new(error.kind(), format!("{what}: {error}"))
+}
+
+/// Group commit for a [`SeenFile`]: all the calls that arrive during one write share the next.
+pub struct SeenWriter {
+    pub file: SeenFile,
+    wanted: Mutex<Seen>,
+    saved: Mutex<Seen>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl SeenWriter {
+    pub fn new(file: SeenFile) -> Self {
+        Self { file, wanted: Mutex::default(), saved: Mutex::default(), turn: tokio::sync::Mutex::default() }
+    }
+
+    pub async fn raise(&self, seen: Seen) -> Result<()> {
+        if seen <= *self.saved.lock() {
+            return Ok(());
+        }
+        {
+            let mut wanted = self.wanted.lock();
+            *wanted = seen.max(*wanted);
+        }
+        let _turn = self.turn.lock().await;
+        if seen > *self.saved.lock() {
+            let (file, wanted) = (self.file.clone(), *self.wanted.lock());
+            spawn_blocking(move || file.raise(wanted)).await??;
+            *self.saved.lock() = wanted;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! A position on disk outlives its client, and binds every other that has the same trust file.
+
+use std::path::Path;
+
+use epochal_client::{Client, Error, Seen, SeenFile};
+use epochal_protocol::{AccountId, Epoch, Position};
+use futures_util::future::try_join_all;
+
+use crate::{DEADLINE, Scene};
+
+/// Validator 1 stays where the log now ends.
+fn with_a_laggard() -> Scene {
+    let scene = Scene::new(2);
+    scene.divert(1, scene.history());
+    scene
+}
+
+fn start(scene: &Scene, first: usize, folder: &Path) -> Client {
+    let client = scene.client(first);
+    client.keep_position_beside(&folder.join("epochal.trust"));
+    client
+}
+
+fn file(scene: &Scene, folder: &Path) -> SeenFile {
+    SeenFile::beside(&folder.join("epochal.trust"), scene.network.id())
+}
+
+async fn read(client: &Client) -> Position {
+    client.balance(AccountId(0), DEADLINE).await.unwrap().position
+}
+
+#[tokio::test]
+async fn no_read_is_older_than_a_receipt_from_before_a_restart_or_of_another_client() {
+    let (scene, folder) = (with_a_laggard(), tempfile::tempdir().unwrap());
+    let running = start(&scene, 1, folder.path());
+    assert_eq!(read(&running).await, Position(0));
+    start(&scene, 0, folder.path()).submit(&scene.request(), DEADLINE).await.unwrap();
+    assert_eq!(read(&scene.client(1)).await, Position(0), "a client with no file believes the laggard");
+    assert_eq!(read(&start(&scene, 1, folder.path())).await, Position(1));
+    assert_eq!(read(&running).await, Position(1));
+}
+
+#[tokio::test]
+async fn a_page_of_the_log_counts_as_a_receipt_does() {
+    let (scene, folder) = (with_a_laggard(), tempfile::tempdir().unwrap());
+    scene.chain.lock().history.commit([scene.request()]);
+    start(&scene, 0, folder.path()).log(Position(1), 0, DEADLINE).await.unwrap();
+    assert_eq!(read(&start(&scene, 1, folder.path())).await, Position(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_of_many_receipts_is_on_disk_before_it_is_returned() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let clients = [(); 2].map(|()| start(&scene, 0, folder.path()));
+    let pay = async |nth: usize| {
+        let saved = clients[nth % 2].submit(&scene.request(), DEADLINE).await?;
+        assert!(file(&scene, folder.path()).read().unwrap().position >= saved.entry.position);
+        Ok::<_, Error>(())
+    };
+    try_join_all((0..200).map(pay)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_receipt_is_withheld_until_its_position_can_be_saved() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (client, request) = (start(&scene, 0, folder.path()), scene.request());
+    // It stands for a folder that cannot be written, and works for root too.
+    let obstacle = folder.path().join("epochal.seen.lock");
+    std::fs::create_dir(&obstacle).unwrap();
+    let error = client.submit(&request, DEADLINE).await.unwrap_err();
+    assert!(matches!(&error, Error::Unknown { reason, .. } if reason.contains("cannot write")), "{error}");
+    std::fs::remove_dir(obstacle).unwrap();
+    assert_eq!(client.submit(&request, DEADLINE).await.unwrap().entry.position, Position(1));
+}
+
+#[tokio::test]
+async fn a_position_beyond_the_close_of_its_epoch_stops_no_read() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    file(&scene, folder.path()).raise(Seen { epoch: Epoch(1), position: Position(1000) }).unwrap();
+    scene.chain.lock().history.close();
+    let client = start(&scene, 0, folder.path());
+    client.refresh(DEADLINE).await.unwrap();
+    assert_eq!(read(&client).await, Position(1));
+}

@@ -1,0 +1,131 @@
+package epochal.transport;
+
+import epochal.OutcomeUnknownException;
+import epochal.codec.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The highest position that the programs with one trust file have verified. {@code docs/formats.md} has the files. */
+final class SeenFile {
+    private static final Pattern CONTENT =
+            Pattern.compile("\\s*\\[\\s*\"(\\p{XDigit}{64})\"\\s*,\\s*(\\d+)\\s*,\\s*(\\d+)\\s*]\\s*");
+    /** The file's lock belongs to the whole process, so threads take turns first. */
+    private static final Object TURN = new Object();
+
+    private final Path file;
+    private final String network;
+    private final Pattern noteName;
+    private volatile Seen saved = Seen.NOTHING;
+    private Seen wanted = Seen.NOTHING;
+    private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+    private boolean hasLastWriteBegun = true;
+
+    SeenFile(Path trustFile, Bytes network) {
+        String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + ".seen";
+        this.file = trustFile.toAbsolutePath().resolveSibling(name);
+        this.network = network.toString();
+        noteName = Pattern.compile(Pattern.quote(name + "-" + this.network.substring(0, 16)) + "-(\\d+)-(\\d+)");
+    }
+
+    Seen read() {
+        try {
+            return readAfter(notes());
+        } catch (IOException | UncheckedIOException | NumberFormatException e) {
+            throw new OutcomeUnknownException("cannot read " + file + ", so a read could be too old: " + e);
+        }
+    }
+
+    /** Completes once the disk has at least this. All the calls that arrive during one write share the next. */
+    synchronized CompletableFuture<Void> keep(Seen seen) {
+        if (!seen.isBeyond(saved)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        wanted = wanted.max(seen);
+        if (hasLastWriteBegun) {
+            hasLastWriteBegun = false;
+            lastWrite = lastWrite.exceptionally(error -> null).thenRunAsync(this::write, Scheduling.WORKERS);
+        }
+        return lastWrite.copy();
+    }
+
+    /** Returns why a future of {@link #keep} has failed. */
+    static String reasonOf(Throwable error) {
+        return error.getCause() == null
+                ? "its position was not saved in time"
+                : error.getCause().getMessage();
+    }
+
+    private void write() {
+        Seen seen;
+        synchronized (this) {
+            hasLastWriteBegun = true;
+            seen = wanted;
+        }
+        try {
+            if (seen.isBeyond(saved)) {
+                raise(seen);
+                saved = seen;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    private void raise(Seen seen) throws IOException {
+        synchronized (TURN) {
+            try (var channel = TrustFiles.openLock(file)) {
+                channel.lock();
+                Map<Path, Seen> notes = notes();
+                if (!seen.isBeyond(readAfter(notes))) {
+                    // Its writer may have been killed first.
+                    DurableFiles.syncFolder(file.getParent());
+                    return;
+                }
+                String text = "[\"" + network + "\"," + seen.epoch() + "," + seen.position() + "]";
+                DurableFiles.replace(file, text.getBytes(StandardCharsets.US_ASCII));
+                for (Path note : notes.keySet()) {
+                    Files.delete(note);
+                }
+            }
+        }
+    }
+
+    private Map<Path, Seen> notes() throws IOException {
+        var notes = new HashMap<Path, Seen>();
+        try (var files = Files.list(file.getParent())) {
+            files.forEach(each -> {
+                Matcher note = noteName.matcher(each.getFileName().toString());
+                if (note.matches()) {
+                    notes.put(each, new Seen(Long.parseLong(note.group(1)), Long.parseLong(note.group(2))));
+                }
+            });
+        }
+        return notes;
+    }
+
+    /** A note is deleted only once the file has it, so the notes are read first. */
+    private Seen readAfter(Map<Path, Seen> notes) throws IOException {
+        Seen noted = notes.values().stream().reduce(Seen.NOTHING, Seen::max);
+        Matcher content;
+        try {
+            content = CONTENT.matcher(Files.readString(file));
+        } catch (NoSuchFileException e) {
+            return noted;
+        }
+        if (!content.matches()) {
+            throw new IOException("it holds no position");
+        }
+        return content.group(1).equals(network)
+                ? noted.max(new Seen(Long.parseLong(content.group(2)), Long.parseLong(content.group(3))))
+                : noted;
+    }
+}

@@ -1,0 +1,89 @@
+package epochal;
+
+import static epochal.Localnet.PAYER;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import epochal.ledger.Request;
+import epochal.ledger.Transfer;
+import epochal.v1.Epochal.BalanceResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A position on disk outlives its client, and binds every other that has the same trust file. */
+@Timeout(300)
+class RestartTest {
+    private final Localnet net = Localnet.get();
+
+    @TempDir
+    Path folder;
+
+    private Client start(String... urls) throws IOException {
+        return net.through(urls).trustFile(folder.resolve("epochal.trust")).connect();
+    }
+
+    private Request payment() throws IOException {
+        try (Client client = net.connect()) {
+            return client.signer(net.key, PAYER).transfer(Transfer.of(0, 5, 1));
+        }
+    }
+
+    @Test
+    void noReadIsOlderThanAReceiptFromBeforeARestartOrOfAnotherClient() throws Exception {
+        Request payment = payment();
+        var first = new AtomicReference<BalanceResponse>();
+        try (var replaying = new Proxy(
+                        net.endpoints[0],
+                        response -> response instanceof BalanceResponse balance
+                                ? first.updateAndGet(old -> old == null || old.hasProblem() ? balance : old)
+                                : response);
+                Client running = start(replaying.url, net.endpoints[1], net.endpoints[2])) {
+            running.balance(5);
+            long paid;
+            try (Client payer = start(net.endpoints)) {
+                paid = payer.submit(payment).entry().position();
+            }
+            try (Client restarted = start(replaying.url, net.endpoints[1], net.endpoints[2])) {
+                assertTrue(restarted.seen() >= paid && running.seen() >= paid);
+                assertTrue(restarted.balance(5).position() >= paid);
+            }
+            assertTrue(running.balance(5).position() >= paid);
+        }
+    }
+
+    @Test
+    void theCommandAndTheSdkShareThePosition() throws Exception {
+        try (Client client = start(net.endpoints)) {
+            long paid = client.submit(payment()).entry().position();
+            payment();
+            String file = folder.resolve("epochal.trust").toString();
+            String reading =
+                    Localnet.run(net.file("."), Localnet.EPOCHAL, "balance", "0", "--json", "--trust-file", file);
+            long shown = Vectors.JSON.readTree(reading).get("position").asLong();
+            assertTrue(client.seen() >= shown && shown >= paid);
+            // The note of a command that could not write the file.
+            String network = client.network().toString().substring(0, 16);
+            Files.createFile(folder.resolve("epochal.seen-" + network + "-999999-7654321"));
+            assertEquals(7654321, client.seen());
+        }
+    }
+
+    @Test
+    void aReceiptIsWithheldUntilItsPositionCanBeSaved() throws Exception {
+        // It stands for a folder that cannot be written, and works for root too.
+        Path obstacle = Files.createDirectory(folder.resolve("epochal.seen.lock"));
+        try (Client client = start(net.endpoints)) {
+            Request payment = payment();
+            var error = assertThrows(OutcomeUnknownException.class, () -> client.submit(payment));
+            assertTrue(error.getMessage().contains("cannot write"), error.getMessage());
+            Files.delete(obstacle);
+            assertTrue(client.submit(payment).isDone());
+        }
+    }
+}

@@ -1,0 +1,89 @@
+"""The highest position that the programs with one trust file have verified. See `docs/formats.md`."""
+
+import asyncio
+import fcntl
+import json
+import os
+import re
+import threading
+from pathlib import Path
+from typing import NamedTuple
+
+from .endpoint import Problem
+from .errors import OutcomeUnknown
+from .outbox import sync_folder
+
+# A POSIX record lock belongs to the whole process, so threads take turns.
+_TURN = threading.Lock()
+
+
+class Seen(NamedTuple):
+    """Of two, the one with the later epoch is further."""
+
+    epoch: int = 0
+    position: int = 0
+
+
+class SeenFile:
+    def __init__(self, trust_file: Path, network: bytes) -> None:
+        self._path, self._network = Path(trust_file).absolute().with_suffix(".seen"), network.hex()
+        self._note_name = re.compile(rf"{re.escape(self._path.name)}-{self._network[:16]}-([0-9]+)-([0-9]+)")
+        self._wanted = self._saved = Seen()
+        self._turn = asyncio.Lock()
+
+    def read(self) -> Seen:
+        try:
+            return self._read_with_notes()[0]
+        except (OSError, ValueError) as error:
+            raise OutcomeUnknown(f"cannot read {self._path}, so a read could be too old: {error}") from error
+
+    async def keep(self, seen: Seen) -> None:
+        """Returns once the disk has at least this. The calls that arrive during one write share the next."""
+        if seen <= self._saved:
+            return
+        self._wanted = max(self._wanted, seen)
+        async with self._turn:
+            if seen > self._saved:
+                wanted = self._wanted
+                try:
+                    await asyncio.to_thread(self._raise, wanted)
+                except (OSError, ValueError) as error:
+                    # The call is tried again until its deadline, and no validator is blamed.
+                    raise Problem(
+                        "NOT_YET", f"it answered, but cannot write {self._path}: {error}"
+                    ) from error
+                self._saved = wanted
+
+    def _read_with_notes(self) -> tuple[Seen, list[str]]:
+        # A note is deleted only once the file has it, so the notes are read first.
+        notes = [note for note in map(self._note_name.fullmatch, os.listdir(self._path.parent)) if note]
+        found = [Seen(int(note[1]), int(note[2])) for note in notes]
+        return max([self._read_file(), *found]), [note[0] for note in notes]
+
+    def _read_file(self) -> Seen:
+        try:
+            saved = json.loads(self._path.read_bytes())
+        except FileNotFoundError:
+            return Seen()
+        match saved:
+            case [str(network), int(epoch), int(position)]:
+                return Seen(epoch, position) if network == self._network else Seen()
+        raise ValueError("it holds no position")
+
+    def _raise(self, seen: Seen) -> None:
+        with _TURN, self._path.with_suffix(".seen.lock").open("a") as lock:
+            fcntl.lockf(lock, fcntl.LOCK_EX)
+            saved, notes = self._read_with_notes()
+            if seen <= saved:
+                sync_folder(self._path.parent)  # Its writer may have been killed first.
+                return
+            draft = self._path.with_suffix(".seen.new")
+            draft.unlink(missing_ok=True)
+            with draft.open("x") as file:
+                json.dump([self._network, *seen], file)
+                file.flush()
+                os.fsync(file.fileno())
+            draft.replace(self._path)
+            sync_folder(self._path.parent)
+            for note in notes:
+                self._path.with_name(note).unlink()
