@@ -12,3 +12,5 @@ Nor can it be told from a whole one, since it may come with an old proof at whic
 
 **Cost.** A busy feed also uses the endpoints that are further away, and spends a round trip on each that keeps no statements. An honest keeper that takes over
 half a second can still be overtaken by a liar, as in any read. The turn is kept in memory, so a client that is made anew for each poll always begins with its first endpoint.
+
+[515](515-a-scant-page-wins-no-race.md) has since replaced the turns.

@@ -19,3 +19,5 @@ A client with over seven asks them all at its start, and every 15 s. In a halt, 
 
 **What cannot be done** (N3). A forger with a silent honest endpoint looks exactly like an honest endpoint with a silent forger, so no rule serves a client with two in both cases.
 A client is still deceived if half of the endpoints that take its token are forgers, its only one included, or within 30 s of a close.
+Nor does time tell them apart, since an epoch can be closed at any moment. `test_one_of_two_endpoints_cannot_stop_a_client` is expected to fail, and
+`retired_keys_prove_nothing_while_only_their_holder_answers` is its other side.

@@ -247,17 +247,21 @@ impl FeedArgs {
         owner: ClientId,
         output: Output,
     ) -> Result<()> {
-        let reading = client.balance(AccountId(0), *timeout).await?;
-        let (epoch, head) = (reading.epoch, reading.position);
         let mut feed = client.feed(owner, self.from);
-        while self.follow || feed.position() <= head {
+        let mut end = None;
+        let (epoch, head) = loop {
             let items = if self.follow { feed.next().await? } else { feed.poll(*timeout).await? };
-            if items.is_empty() {
-                break;
-            }
             session.save_progress()?;
             items.iter().try_for_each(|item| output.show(item, feed_line(item)))?;
-        }
+            let as_of = feed.as_of().expect("a poll has ended");
+            // A client that is paid all the time would otherwise never be done.
+            let (epoch, end) = *end.get_or_insert(as_of);
+            if items.is_empty() {
+                break as_of;
+            } else if !self.follow && feed.position() > end {
+                break (epoch, end);
+            }
+        };
         output.remark(format_args!(
             "As of epoch {epoch}, position {head}. To go on from here, give --from {}",
             feed.position()

@@ -7,6 +7,7 @@ use epochal_protocol::{
     Account, AccountId, AccountStatement, ClientId, Currency, CurrencyStatus, Epoch, Invalid, Item, ListId,
     ListProof, Mark, Position, codec, state_tree,
 };
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::transport::attempt::AttemptError;
@@ -88,7 +89,7 @@ impl Client {
     ) -> Result<Listing<(AccountId, Account)>, Error> {
         let seen = self.min_position()?;
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
-        let listed = self.ask(deadline, |connection| async move {
+        let listed = self.ask_for_page(deadline, |connection| async move {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS {
@@ -100,9 +101,11 @@ impl Client {
             let items = Vec::from_iter(numbers.iter().copied().map(Item::account));
             proof.verify(ListId::Accounts(owner), from.0, &items, &head.state_root)?;
             self.has_verified(head.position);
-            Ok((numbers, head))
+            let is_scant =
+                !proof.path.is_empty() && (1..crate::limits::MAX_LISTED_ACCOUNTS).contains(&numbers.len());
+            Ok(((numbers, head), is_scant))
         });
-        let ((numbers, head), _) = listed.await?;
+        let (numbers, head) = listed.await?;
         let read =
             |id| async move { Ok::<_, Error>(self.balance(id, deadline).await?.account.map(|it| (id, it))) };
         let read: Vec<_> = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
@@ -127,9 +130,13 @@ impl Client {
         let usual = self.prove_statement(id, &reading, since, deadline).await;
         if let Err(StatementError::Unproved(_)) = usual {
             // No page shows who left a line out, and the pages may have come from several nodes.
-            for (_, alone) in self.at_each_endpoint() {
-                if let Ok(proved) = alone.prove_statement(id, &reading, since, deadline).await {
-                    return Ok(proved);
+            // They are asked at once, since the liar could take its time over each line.
+            let each = self.at_each_endpoint();
+            let mut proofs: FuturesUnordered<_> =
+                each.iter().map(|alone| alone.prove_statement(id, &reading, since, deadline)).collect();
+            while let Some(proved) = proofs.next().await {
+                if proved.is_ok() {
+                    return proved;
                 }
             }
         }

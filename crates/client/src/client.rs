@@ -12,6 +12,7 @@ use epochal_protocol::{
 };
 use tokio::time::{Instant, timeout};
 
+use crate::paging::{self, is_scant};
 use crate::policy::Gauges;
 use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
@@ -321,9 +322,11 @@ impl Client {
                 ));
             }
             self.has_verified(last.unwrap_or_default());
-            Ok(Lines { lines, epoch: Epoch(answer.epoch), through, next })
+            let due = limits::PAGE_ENTRIES.min(if limit == 0 { usize::MAX } else { limit as usize });
+            let is_scant = next.is_some() && is_scant(postings.len(), due, answer.postings.len());
+            Ok((Lines { lines, epoch: Epoch(answer.epoch), through, next }, is_scant))
         };
-        Ok(self.ask(deadline, attempt).await?.0)
+        self.ask_for_page(deadline, attempt).await
     }
 
     /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or
@@ -375,7 +378,7 @@ impl Client {
     }
 
     /// For each endpoint, this client with its unary calls going there alone.
-    pub(crate) fn at_each_endpoint(&self) -> Vec<(Arc<Endpoint>, Self)> {
+    pub(crate) fn at_each_endpoint(&self) -> Vec<Self> {
         let Shared { verifier, pool, submissions, reads } = &*self.0;
         let at = |endpoint: Arc<Endpoint>| {
             let pool = Arc::new(pool.only(&endpoint));
@@ -385,7 +388,7 @@ impl Client {
                 submissions: submissions.clone(),
                 reads: reads.clone(),
             };
-            (endpoint, Self(Arc::new(shared)))
+            Self(Arc::new(shared))
         };
         pool.endpoints().into_iter().map(at).collect()
     }
@@ -427,8 +430,21 @@ impl Client {
         unary::call(&self.0.pool, deadline, attempt).await
     }
 
+    /// The same for a page, of which `attempt` also says whether it [is scant](is_scant).
+    pub(crate) async fn ask_for_page<T, F>(
+        &self,
+        deadline: Duration,
+        attempt: impl Fn(Arc<Connection>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<(T, bool), AttemptError>>,
+    {
+        self.keep_trust_fresh()?;
+        paging::call(&self.0.pool, deadline, attempt).await
+    }
+
     /// Starts a poll for checkpoints if one is due. It fails once trust has, since no answer could then be verified.
-    pub(crate) fn keep_trust_fresh(&self) -> Result<(), Error> {
+    fn keep_trust_fresh(&self) -> Result<(), Error> {
         self.network().check_trust()?;
         self.0.verifier.poll_if_due();
         Ok(())

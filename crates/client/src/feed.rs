@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_api::GetFeedRequest;
+use epochal_api::{GetBalanceRequest, GetFeedRequest};
 use epochal_protocol::{
-    AccountId, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, Position, Time, codec,
+    AccountId, Balance, ClientId, Epoch, Hold, LedgerHead, ListId, ListProof, Movement, Notice, Position,
+    Time, codec,
 };
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::join_all;
+use tokio::time::{Instant, timeout};
 
+use crate::paging::is_scant;
 use crate::transport::attempt::AttemptError;
+use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
-use crate::transport::unary;
 use crate::{Client, Error, limits};
 
 /// How long [`Feed::next`] waits before it asks again.
@@ -47,23 +49,34 @@ pub struct Feed {
     owner: ClientId,
     next: Position,
     as_of: Option<(Epoch, Position)>,
-    /// Who gave the latest entries. The next poll begins with another, or one that gave few could keep the feed behind.
-    source: Option<Arc<Endpoint>>,
     /// Keeps a connection to each endpoint open from one poll to the next.
-    witnesses: Vec<(Arc<Endpoint>, Client)>,
+    witnesses: Vec<Arc<Connection>>,
 }
 
 /// One node's verified answer.
 struct Page {
     notices: Vec<Notice>,
     head: LedgerHead,
+    /// Whether the feed had no more under that head.
+    is_last: bool,
     source: Arc<Endpoint>,
 }
 
 impl Client {
     /// The feed of a client's accounts from a position on. Some endpoint must keep statements.
     pub fn feed(&self, owner: ClientId, from: Position) -> Feed {
-        Feed { client: self.clone(), owner, next: from, as_of: None, source: None, witnesses: Vec::new() }
+        Feed { client: self.clone(), owner, next: from, as_of: None, witnesses: Vec::new() }
+    }
+
+    /// Raises [`Self::seen`] to the newest ledger head that any of these proves in time.
+    async fn see_heads(&self, connections: Vec<Arc<Connection>>, patience: Duration) {
+        let see = |connection: Arc<Connection>| async move {
+            let answer = connection.api()?.get_balance(GetBalanceRequest::default()).await?.into_inner();
+            let Balance { commit_proof, .. } = codec::decode(&answer.proof)?;
+            self.has_verified(self.verify_fresh(&commit_proof, Position(0), &connection).await?.position);
+            Ok::<_, AttemptError>(())
+        };
+        _ = timeout(patience, join_all(connections.into_iter().map(see))).await;
     }
 }
 
@@ -91,45 +104,34 @@ impl Feed {
 
     /// The next items, or none if there is nothing new. All the items of one entry come together.
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
-        let mut page = self.fetch(&self.client, 0, deadline).await?;
-        if page.notices.is_empty() {
-            page = self.second_opinion(&page.source, deadline).await?.unwrap_or(page);
+        let began = Instant::now();
+        let left = || deadline.saturating_sub(began.elapsed());
+        let mut page = self.fetch(deadline).await?;
+        if page.is_last {
+            // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
+            let pool = self.client.pool();
+            self.witnesses = pool.endpoints().iter().map(|endpoint| pool.connection(endpoint)).collect();
+            let others = self.witnesses.iter().filter(|each| !Arc::ptr_eq(&each.endpoint, &page.source));
+            let patience = limits::BACKGROUND_TIMEOUT.min(left() / 2);
+            self.client.see_heads(others.cloned().collect(), patience).await;
+            self.client.network().check_trust()?;
+            if self.client.seen() > page.head.position {
+                match self.fetch(left()).await {
+                    Ok(newer) if newer.notices.len() >= page.notices.len() => page = newer,
+                    Ok(_) | Err(Error::Unknown { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
         }
-        if let Some(last) = page.notices.last() {
-            (self.next, self.source) = (last.receipt.entry.position.next(), Some(page.source));
-        }
+        self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
         self.as_of = Some((page.head.epoch, page.head.position));
         Ok(page.notices.iter().flat_map(items).collect())
     }
 
-    /// An entry that any other endpoint has. Without this, a node could hold the feed up by repeating an old proof that
-    /// there is nothing new. Once the client has seen the entry, that proof is too old.
-    async fn second_opinion(
-        &mut self,
-        source: &Arc<Endpoint>,
-        deadline: Duration,
-    ) -> Result<Option<Page>, Error> {
-        self.witnesses = self.client.at_each_endpoint();
-        let others = self.witnesses.iter().filter(|(endpoint, _)| !Arc::ptr_eq(endpoint, source));
-        let patience = deadline.min(limits::BACKGROUND_TIMEOUT);
-        let mut pages: FuturesUnordered<_> =
-            others.map(|(_, alone)| self.fetch(alone, 1, patience)).collect();
-        while let Some(page) = pages.next().await {
-            if page.as_ref().is_ok_and(|page| !page.notices.is_empty()) {
-                return page.map(Some);
-            }
-        }
-        self.client.network().check_trust()?;
-        Ok(None)
-    }
-
-    async fn fetch(&self, client: &Client, limit: u32, deadline: Duration) -> Result<Page, Error> {
-        let (owner, from, seen) = (self.owner, self.next, client.min_position()?);
-        let call = GetFeedRequest { client: owner.0, from: from.0, limit, min_position: seen.0 };
-        client.keep_trust_fresh()?;
-        let pool = client.pool();
-        let order = self.source.as_ref().map_or_else(|| pool.endpoints(), |source| pool.after(source));
-        let fetched = unary::call_in_order(pool, order, deadline, |connection| async move {
+    async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
+        let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
+        let call = GetFeedRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
+        let fetched = client.ask_for_page(deadline, |connection| async move {
             let answer = connection.api()?.get_feed(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let (notices, proof): (Vec<Notice>, ListProof) =
@@ -142,9 +144,11 @@ impl Feed {
             for Notice { receipt, .. } in &notices {
                 client.verify(receipt, &connection).await?;
             }
-            Ok(Page { notices, head, source: connection.endpoint.clone() })
+            let is_last = notices.is_empty() || proof.path.is_empty();
+            let is_scant = !is_last && is_scant(notices.len(), limits::PAGE_ENTRIES, answer.notices.len());
+            Ok((Page { notices, head, is_last, source: connection.endpoint.clone() }, is_scant))
         });
-        Ok(fetched.await?.0)
+        fetched.await
     }
 }
 

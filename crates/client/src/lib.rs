@@ -47,6 +47,8 @@ mod limits;
 #[cfg(feature = "transport")]
 mod outbox;
 #[cfg(feature = "transport")]
+mod paging;
+#[cfg(feature = "transport")]
 mod sequences;
 #[cfg(feature = "transport")]
 mod signer;

@@ -20,6 +20,10 @@ pub const MAX_REPLIES: usize = 1 << 16;
 pub const MAX_MESSAGE_CHARS: usize = 500;
 /// The accounts in one page of a client's list, as an honest node sends it. Each costs a proved read.
 pub const MAX_LISTED_ACCOUNTS: usize = 1_000;
+/// The entries in a page of a statement or a feed, as an honest node sends it unless they are large.
+pub const PAGE_ENTRIES: usize = 100;
+/// A page that an honest node has cut short for its size has far more bytes than this.
+pub const SCANT_PAGE_BYTES: usize = 32 << 10;
 /// One response on a stream of batches. A node closes one at about 64 KiB, and a Byzantine validator must not be allowed
 /// much more.
 pub const MAX_BATCH_RESPONSE_BYTES: usize = 1 << 20;

@@ -119,6 +119,10 @@ pub const STATEMENT_FETCHES: usize = 32;
 pub const STATEMENT_READERS: usize = 4;
 /// How long a call waits for the index to catch up, or for a reader.
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(400);
+/// The lists whose proofs may wait for the index to reach them.
+pub const HELD_PROOFS: usize = 1_024;
+/// For how long such a proof is kept after its list was last asked for.
+pub const HELD_PROOF_LIFE: Duration = Duration::from_secs(5);
 /// How often the index polls at the head of the log. The pause lets it take several blocks at a time.
 pub const STATEMENT_POLL_PERIOD: Duration = Duration::from_millis(50);
 /// The page cache of the index's ledger. Its key-value store gets as much again.

@@ -68,7 +68,7 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 
 @dataclass
 class Localnet:
-    """Client 0 owns accounts 0 to 9. An epoch lasts two seconds."""
+    """Client 0 owns accounts 0 to 9. In the shared one, an epoch lasts two seconds."""
 
     folder: Path
     profile: epochal.Profile
@@ -101,10 +101,27 @@ def balance_of(client: epochal.Client, number: int) -> int:
 
 @pytest.fixture(scope="session")
 def localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
+    yield from run_localnet(tmp_path_factory, "2s")
+
+
+@pytest.fixture
+def steady_localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localnet]:
+    """One whose epoch outlasts the test, so that no close retires an old proof."""
+    yield from run_localnet(tmp_path_factory, "1h")
+
+
+@pytest.fixture
+def steady_client(steady_localnet: Localnet) -> Iterator[epochal.Client]:
+    with epochal.Client(steady_localnet.profile) as client:
+        client.balance(0)
+        yield client
+
+
+def run_localnet(tmp_path_factory: pytest.TempPathFactory, epoch_length: str) -> Iterator[Localnet]:
     if "EPOCHAL" not in os.environ:
         pytest.fail("set EPOCHAL to the path of the epochal binary, or run ./check")
     folder = tmp_path_factory.mktemp("net") / "localnet"
-    options = ["--dir", str(folder), "--epoch-length", "2s", "--listen", f"127.0.0.1:{free_ports()}"]
+    options = ["--dir", str(folder), "--epoch-length", epoch_length, "--listen", f"127.0.0.1:{free_ports()}"]
     output = folder.with_name("output")
     with (
         output.open("w") as file,

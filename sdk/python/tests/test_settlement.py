@@ -4,11 +4,12 @@ import base64
 import dataclasses
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import Json, Localnet, Serve, balance_of, wait_until
+from conftest import Behaviour, Json, Localnet, Serve, balance_of, wait_until
 
 import epochal
 from epochal import Client, Created, Kind, Refusal, Refused, SecretKey, Sender, Signer, Transfer, Transfers
@@ -203,8 +204,9 @@ def test_a_false_sequence_is_not_taken(localnet: Localnet, client: Client, serve
 
 
 def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
-    localnet: Localnet, client: Client, serve: Serve
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
 ) -> None:
+    localnet, client = steady_localnet, steady_client
     payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
     owner, empty = payee.sender.number, client.feed(payee.sender.number)
     assert (empty.items, empty.next, empty.position) == ([], 1, client.seen) and empty.epoch > 0
@@ -222,8 +224,7 @@ def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
         return localnet.forward(method, fields)
 
     with Client(dataclasses.replace(localnet.profile, endpoints=[serve(replay), serve(tell)])) as both:
-        # A close would soon retire the proof here, so the second opinion itself is looked for.
-        wait_until(lambda: not both.feed(owner).items and ("get_feed", 1) in asked, "a second opinion")
+        wait_until(lambda: not both.feed(owner).items and ("get_balance", None) in asked, "a second opinion")
         client.submit(payer.transfer(Transfer(0, account, 5)))
         wait_until(lambda: both.feed(owner).items, "the payment")
 
@@ -245,6 +246,100 @@ def test_an_endpoint_that_serves_one_entry_at_a_time_does_not_keep_a_feed_behind
         for _ in range(10):
             start = both.feed(payee.sender.number, start).next
         assert start == paid[-1] + 1
+
+
+def slow_keeper(localnet: Localnet) -> Behaviour:
+    """An honest node that takes nearly as long over a page as any may."""
+
+    def answer(method: str, fields: Json) -> Json:
+        time.sleep(4 if method in ("get_feed", "get_accounts", "get_statement") else 0)
+        return localnet.forward(method, fields)
+
+    return answer
+
+
+def test_an_old_proof_does_not_hold_a_feed_up_while_its_keeper_is_slow(
+    steady_localnet: Localnet, serve: Serve
+) -> None:
+    net = steady_localnet
+    with Client(net.profile) as client:
+        payer, (payee, account) = net.signer(client), new_payee(net, client)
+        call = {"client": payee.sender.number, "from": "1", "min_position": str(client.seen)}
+        while not (stale := net.forward("get_feed", call)).get("proof"):
+            time.sleep(0.05)
+        client.submit(payer.transfer(Transfer(0, account, 5)))
+    replay = serve(lambda method, fields: stale if method == "get_feed" else net.forward(method, fields))
+    with Client(dataclasses.replace(net.profile, endpoints=[replay, serve(slow_keeper(net))])) as both:
+        assert len(both.feed(payee.sender.number).items) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug V43")
+def test_pages_of_one_entry_do_not_keep_a_follower_behind(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    payer = localnet.signer(client)
+    paid = [client.submit(payer.transfer(Transfer(0, 1, 1))).entry.position for _ in range(20)]
+
+    def drip(method: str, fields: Json) -> Json:
+        return localnet.forward(method, fields | {"limit": 1} if method == "get_log" else fields)
+
+    def dawdle(method: str, fields: Json) -> Json:
+        time.sleep(10 if method == "get_log" else 0)
+        return localnet.forward(method, fields)
+
+    with Client(dataclasses.replace(localnet.profile, endpoints=[serve(drip), serve(dawdle)])) as both:
+        both.balance(0)
+        assert len(both.log(paid[0], deadline=60)) >= len(paid)
+
+
+@pytest.mark.parametrize("kind", ["feed", "statement", "accounts"])
+def test_pages_of_one_item_do_not_overtake_a_slow_keeper(
+    localnet: Localnet, client: Client, serve: Serve, kind: str
+) -> None:
+    payer, (payee, account) = localnet.signer(client), new_payee(localnet, client)
+    for _ in range(3):
+        client.submit(payer.transfer(Transfer(0, account, 1)))
+
+    def read(by: Client) -> int:
+        if kind == "feed":
+            return len(by.feed(payee.sender.number).items)
+        return len(by.statement(account).lines if kind == "statement" else by.accounts(0))
+
+    drip = serve(
+        lambda method, fields: localnet.forward(method, fields | {"limit": 1} if kind in method else fields)
+    )
+    with Client(
+        dataclasses.replace(localnet.profile, endpoints=[drip, serve(slow_keeper(localnet))])
+    ) as both:
+        both.seen = client.seen
+        both.balance(0)
+        assert read(both) == read(client) > 1
+
+
+def test_an_endpoint_that_spoils_a_statement_cannot_then_keep_it_from_the_others(
+    localnet: Localnet, client: Client, serve: Serve
+) -> None:
+    payer, (_, account) = localnet.signer(client), new_payee(localnet, client)
+    client.submit(payer.transfer(Transfer(0, account, 1)))
+    client.proved_statement(account)
+    has_lied = False
+
+    def lie(method: str, fields: Json) -> Json:
+        nonlocal has_lied
+        answer = localnet.forward(method, fields)
+        if method != "get_statement" or "postings" not in answer:
+            return answer
+        time.sleep(60 if has_lied else 0)
+        has_lied = True
+        return answer | {"postings": base64.b64encode(epochal.encode(Postings(()))).decode()}
+
+    endpoints = [serve(lie), localnet.profile.endpoints[0]]
+    with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
+        both.seen = client.seen
+        both.balance(0)
+        began = time.monotonic()
+        assert len(both.proved_statement(account, deadline=60).lines) == 1
+        assert time.monotonic() - began < 30
 
 
 def test_no_endpoint_hides_an_account(localnet: Localnet, client: Client, serve: Serve) -> None:

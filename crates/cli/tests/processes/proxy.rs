@@ -1,5 +1,7 @@
 //! A gRPC proxy that stands for a Byzantine node: it passes calls on to a true node, and rewrites the answers.
 
+use std::time::Duration;
+
 use bytes::{BufMut, Bytes};
 use http_body_util::BodyExt;
 use hyper::service::service_fn;
@@ -17,6 +19,16 @@ const HEADER_BYTES: usize = 5;
 /// Returns the proxy's endpoint. `lie` gets a method's name and each piece of its answer. The answers that tests
 /// rewrite are small and come one at a time, so each piece is one whole message.
 pub fn start(cluster: &Cluster, node: usize, lie: fn(&str, Bytes) -> Bytes) -> String {
+    start_slow(cluster, node, |_| Duration::ZERO, lie)
+}
+
+/// The same, with each call held up for as long as `delay` gives for its method.
+pub fn start_slow(
+    cluster: &Cluster,
+    node: usize,
+    delay: fn(&str) -> Duration,
+    lie: fn(&str, Bytes) -> Bytes,
+) -> String {
     let listener = cluster.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (endpoint, target) = (format!("http://{}", listener.local_addr().unwrap()), cluster.endpoint(node));
     let client = Client::builder(TokioExecutor::new()).http2_only(true).build_http();
@@ -25,6 +37,7 @@ pub fn start(cluster: &Cluster, node: usize, lie: fn(&str, Bytes) -> Bytes) -> S
         *call.uri_mut() = format!("{target}{}", call.uri().path()).parse().unwrap();
         let answer = client.request(call);
         async move {
+            tokio::time::sleep(delay(&method)).await;
             answer.await.map(|answer| {
                 answer.map(|body| body.map_frame(move |frame| frame.map_data(|data| lie(&method, data))))
             })

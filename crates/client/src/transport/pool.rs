@@ -48,14 +48,6 @@ impl Pool {
         Self { access: self.access.clone(), order: self.order.clone(), state: state.into() }
     }
 
-    /// The endpoints, in an order that begins after this endpoint.
-    pub fn after(&self, endpoint: &Arc<Endpoint>) -> Vec<Arc<Endpoint>> {
-        let mut endpoints = self.endpoints();
-        let passed = endpoints.iter().position(|each| each.is(endpoint)).map_or(0, |nth| nth + 1);
-        endpoints.rotate_left(passed);
-        endpoints
-    }
-
     pub fn access(&self) -> &Access {
         &self.access
     }

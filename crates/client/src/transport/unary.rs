@@ -27,20 +27,7 @@ pub async fn call<T, F>(
 where
     F: Future<Output = Result<T, AttemptError>>,
 {
-    call_in_order(pool, pool.endpoints(), deadline, attempt).await
-}
-
-/// The same, with the pool's endpoints in another order of preference.
-pub async fn call_in_order<T, F>(
-    pool: &Pool,
-    endpoints: Vec<Arc<Endpoint>>,
-    deadline: Duration,
-    attempt: impl Fn(Arc<Connection>) -> F,
-) -> Result<(T, u32), Error>
-where
-    F: Future<Output = Result<T, AttemptError>>,
-{
-    let expiry = clock::expiry(clock::now(), deadline);
+    let (expiry, endpoints) = (clock::expiry(clock::now(), deadline), pool.endpoints());
     if endpoints.is_empty() {
         return Err(Error::Usage("no endpoints were given".into()));
     }

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use epochal_ledger::Genesis;
-use epochal_protocol::Position;
+use epochal_protocol::{Position, SlotProof};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
+use super::held_proofs::HeldProofs;
 use super::store::IndexStore;
 use crate::{Error, Home, Statements, limits};
 
@@ -25,6 +26,8 @@ pub struct Index {
     pub(super) damaged: Notify,
     /// How far it has indexed the log, or `None` once it has failed.
     pub(super) reached: watch::Sender<Option<Position>>,
+    /// Proofs of lists that it had not reached in time.
+    pub(super) held_proofs: Mutex<HeldProofs<SlotProof>>,
     /// Bounds the threads that read the store.
     pub(super) readers: Arc<Semaphore>,
 }
@@ -43,6 +46,7 @@ impl Index {
             store: Mutex::default(),
             damaged: Notify::new(),
             reached: watch::Sender::new(Some(Position(0))),
+            held_proofs: Mutex::default(),
             readers: Arc::new(Semaphore::new(limits::STATEMENT_READERS)),
         }))
     }

@@ -5,6 +5,7 @@
 
 mod error;
 mod following;
+mod held_proofs;
 mod index;
 mod indexer;
 mod paging;

@@ -101,7 +101,8 @@ impl Index {
         }))
     }
 
-    /// Has the node's own ledger prove a list, and reads a page of it once the index has come as far.
+    /// Has the node's own ledger prove a list, and reads a page of it once the index has come as far. If that takes too
+    /// long, the proof from an earlier call may do.
     async fn list(
         &self,
         caller: &Caller,
@@ -116,6 +117,30 @@ impl Index {
             Ok(_) => unreachable!("an answer is of its call's kind"),
             Err(problem) => return Some(Err(problem)),
         };
+        let answer = self.list_under(caller, slot.clone(), id, from, limit).await?;
+        if !matches!(answer, Err(CallError::NotYet)) {
+            return Some(answer);
+        }
+        let least = match floor(caller).await {
+            Ok(floor) => min_position.max(floor),
+            Err(problem) => return Some(Err(problem)),
+        };
+        let (fresh, through) = ((slot.commit_proof.ledger_head()?.position, slot), self.position()?);
+        let held = self.held_proofs.lock().exchange(id, fresh, [least, through], Instant::now());
+        match held {
+            Some(slot) => self.list_under(caller, slot, id, from, limit).await,
+            None => Some(answer),
+        }
+    }
+
+    async fn list_under(
+        &self,
+        caller: &Caller,
+        slot: SlotProof,
+        id: ListId,
+        from: u64,
+        limit: usize,
+    ) -> Option<Result<(ListPage, SlotProof), CallError>> {
         let head = *slot.commit_proof.ledger_head()?;
         let list = slot.list(id, &head.state_root).ok()?;
         let page =
@@ -134,9 +159,8 @@ impl Index {
         self.position()?;
         // The index shows balances and the absence of transfers, so it is served only when a balance would be, and only
         // once it has come as far as the ledger had to.
-        let min_position = match caller.ask(Call::Floor).await.answer {
-            Ok(Response::Floor(floor)) => min_position.max(floor),
-            Ok(_) => unreachable!("an answer is of its call's kind"),
+        let min_position = match floor(caller).await {
+            Ok(floor) => min_position.max(floor),
             Err(problem) => return Some(Err(problem)),
         };
         let mut reached = self.reached.subscribe();
@@ -164,6 +188,14 @@ impl Index {
             found.inspect_err(|error| tracing::warn!(%error, "cannot read account statements")).ok()?;
         Some(Ok((found, through)))
     }
+}
+
+/// The oldest position as of which the node may answer.
+async fn floor(caller: &Caller) -> Result<Position, CallError> {
+    let Response::Floor(floor) = caller.ask(Call::Floor).await.answer? else {
+        unreachable!("an answer is of its call's kind")
+    };
+    Ok(floor)
 }
 
 /// Fetches each entry with its proof, until the page is full or is due. The answer spells out each movement again,

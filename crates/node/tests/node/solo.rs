@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
@@ -22,6 +22,8 @@ pub struct Solo {
     pub home: Home,
     pub config: Config,
     pub genesis: Genesis,
+    /// No call for the log is answered beyond this position, which holds the index back.
+    pub log_end: Arc<AtomicU64>,
     halt: Arc<AtomicBool>,
     overheard: Arc<Mutex<Vec<Event>>>,
     running: Option<JoinHandle<epochal_node::Result<()>>>,
@@ -91,6 +93,7 @@ impl Solo {
             home,
             config,
             genesis,
+            log_end: Arc::new(u64::MAX.into()),
             halt: Arc::default(),
             overheard: Arc::default(),
             running: None,
@@ -114,9 +117,10 @@ impl Solo {
     pub fn launch(&mut self) {
         self.halt = Arc::default();
         let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
+        let log_end = self.log_end.clone();
         let running = std::thread::spawn(move || {
             epochal_node::run_with(&home, |setup, recovered, now| {
-                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard })
+                Ok(Haltable { replica: Replica::new(setup, recovered, now)?, halt, overheard, log_end })
             })
         });
         self.running = Some(running);
@@ -206,12 +210,19 @@ pub fn http_with(address: SocketAddr, line: &str, headers: &str, body: &str) -> 
 
 struct Haltable {
     replica: Replica,
+    log_end: Arc<AtomicU64>,
     overheard: Arc<Mutex<Vec<Event>>>,
     halt: Arc<AtomicBool>,
 }
 
 impl Machine for Haltable {
-    fn handle(&mut self, now: Time, event: Event) {
+    fn handle(&mut self, now: Time, mut event: Event) {
+        let end = self.log_end.load(Relaxed);
+        if let Event::Call { call: Call::Log { from, limit }, .. } = &mut event
+            && end < u64::MAX
+        {
+            (*from, *limit) = (if from.0 > end { Position(1 << 60) } else { *from }, 1);
+        }
         match &event {
             Event::Call { call: Call::Submit(request), .. } if request.id().sequence.0 == CENSORED => {}
             _ => self.replica.handle(now, event),

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import functools
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Self, TypeVar
@@ -22,8 +23,10 @@ from .limits import (
     MAX_LISTED_ACCOUNTS,
     MAX_RACES,
     MIN_TIMEOUT,
+    PAGE_ENTRIES,
     POLL_TIMEOUT,
     READS_AT_ONCE,
+    SCANT_PAGE_BYTES,
     SECOND_OPINIONS,
 )
 from .operations import Operation, Void
@@ -71,6 +74,8 @@ class _Page:
 
     notices: tuple[Notice, ...]
     head: LedgerHead
+    is_last: bool
+    """Whether the feed had no more under that head."""
     source: Endpoint
 
 
@@ -87,8 +92,6 @@ class AsyncClient:
         self.light_client = cross_check.light_client
         self._given, self._shared = 0, Seen()
         self._verified_epoch = self._verified = 0
-        self._feed_turns: dict[int, int] = {}
-        """For each feed, the endpoint after the one that gave its latest entries."""
         self._flow = Flow(len(endpoints))
 
     @property
@@ -291,11 +294,12 @@ class AsyncClient:
     ) -> Lines:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> Lines:
+        async def attempt(endpoint: Endpoint) -> tuple[Lines, bool]:
             where = {"account": str(account), "from": str(start), "min_position": str(seen)}
             fields: dict[str, str | int] = {**where, "limit": limit, "reference": (reference or b"").hex()}
             answer = await endpoint.call("get_statement", fields)
-            page = decode(Postings, unbase64(answer.get("postings"))).page
+            encoded = unbase64(answer.get("postings"))
+            page = decode(Postings, encoded).page
             for receipt in (posting.receipt for posting in page):
                 head = await self._verify_commit(receipt.commit_proof, endpoint)
                 receipt.proof.verify([receipt.entry], head)
@@ -304,9 +308,10 @@ class AsyncClient:
             if through < seen or (following and (not lines or following <= lines[-1].position)):
                 raise Invalid("the statement is older than was asked, or does not go on")
             self._verified = max(self._verified, lines[-1].position if lines else 0)
-            return Lines(lines, through, following or None, number(answer, "epoch"))
+            is_scant = following > 0 and _is_scant(page, encoded, limit)
+            return Lines(lines, through, following or None, number(answer, "epoch")), is_scant
 
-        return await self._ask(attempt, deadline, among=among)
+        return await self._ask_for_page(attempt, deadline, among)
 
     async def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
@@ -322,9 +327,19 @@ class AsyncClient:
             return await self._prove_statement(account, reading, since, deadline, self._endpoints)
         except Invalid:
             # No page shows who left a line out, and the pages may have come from several nodes.
-            for endpoint in self._endpoints:
-                with contextlib.suppress(Invalid, Declined, OutcomeUnknown):
-                    return await self._prove_statement(account, reading, since, deadline, [endpoint])
+            # They are asked at once, since the liar could take its time over each line.
+            proofs = [
+                asyncio.create_task(self._prove_statement(account, reading, since, deadline, [each]))
+                for each in self._endpoints
+            ]
+            try:
+                for proof in asyncio.as_completed(proofs):
+                    with contextlib.suppress(Invalid, Declined, OutcomeUnknown):
+                        return await proof
+            finally:
+                for task in proofs:
+                    task.cancel()
+                await asyncio.gather(*proofs, return_exceptions=True)
             raise
 
     async def _prove_statement(
@@ -350,7 +365,7 @@ class AsyncClient:
         seen = self.seen
         fields: dict[str, str | int] = {"client": owner, "from": str(start), "min_position": str(seen)}
 
-        async def attempt(endpoint: Endpoint) -> tuple[list[int], LedgerHead]:
+        async def attempt(endpoint: Endpoint) -> tuple[tuple[list[int], LedgerHead], bool]:
             answer = await endpoint.call("get_accounts", fields)
             listed = answer.get("accounts")
             if not isinstance(listed, list) or len(listed) > MAX_LISTED_ACCOUNTS:
@@ -360,9 +375,9 @@ class AsyncClient:
             head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
             proof.verify(owner, ACCOUNTS, start, list(map(Item, numbers)), head)
             self._verified = max(self._verified, head.position)
-            return numbers, head
+            return (numbers, head), bool(proof.path) and 0 < len(numbers) < MAX_LISTED_ACCOUNTS
 
-        numbers, head = await self._ask(attempt, deadline)
+        numbers, head = await self._ask_for_page(attempt, deadline, self._endpoints)
         return Listing(await self._read_all(numbers, deadline), head.epoch, head.position)
 
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
@@ -371,51 +386,39 @@ class AsyncClient:
         All the items of one entry come together. It is proved that none is left out, so one honest endpoint
         that keeps statements is enough.
         """
-        # Endpoints take turns, or one that gave few entries at a time could keep the feed behind.
-        turn = self._feed_turns.get(owner, 0)
-        order = [*self._endpoints[turn:], *self._endpoints[:turn]]
-        page = await self._notices(owner, start, 0, deadline, order)
-        if not page.notices:
-            page = await self._second_opinion(owner, start, deadline, page.source) or page
-        if page.notices:
-            self._feed_turns[owner] = self._endpoints.index(page.source) + 1
+        due = time.monotonic() + deadline
+        page = await self._notices(owner, start, deadline)
+        if page.is_last:
+            # Its proof may be old. Once the client has seen a later ledger head, no node can repeat it.
+            patience = min(POLL_TIMEOUT, (due - time.monotonic()) / 2)
+            others = (each for each in self._endpoints if each is not page.source)
+            await asyncio.gather(*(self._see_head(each, patience) for each in others))
+            if self.seen > page.head.position:
+                with contextlib.suppress(OutcomeUnknown):
+                    newer = await self._notices(owner, start, due - time.monotonic())
+                    page = newer if len(newer.notices) >= len(page.notices) else page
         items = [item for each in page.notices for item in feed_items(each.receipt.entry, set(each.accounts))]
         following = page.notices[-1].receipt.entry.position + 1 if page.notices else start
         return FeedPage(items, following, page.head.epoch, page.head.position)
 
-    async def _second_opinion(
-        self, owner: int, start: int, deadline: float, source: Endpoint
-    ) -> _Page | None:
-        """An entry that any other endpoint has.
+    async def _see_head(self, endpoint: Endpoint, patience: float) -> None:
+        """Raises `seen` to the endpoint's ledger head, if it proves that in time."""
+        with contextlib.suppress(*ATTEMPT_ERRORS):
+            async with asyncio.timeout(patience):
+                answer = await endpoint.call("get_balance", {"account": "0"})
+                balance = decode(Balance, unbase64(answer.get("proof")))
+                head = await self._verify_commit(balance.commit_proof, endpoint)
+                self._verified = max(self._verified, head.position)
 
-        Without this, a node could hold a feed up by repeating an old proof that there is nothing new.
-        """
-        others = [
-            asyncio.create_task(self._notices(owner, start, 1, min(deadline, POLL_TIMEOUT), [each]))
-            for each in self._endpoints
-            if each is not source
-        ]
-        try:
-            for ended in asyncio.as_completed(others):
-                with contextlib.suppress(Declined, OutcomeUnknown):
-                    if (page := await ended).notices:
-                        return page
-            return None
-        finally:
-            for task in others:
-                task.cancel()
-            await asyncio.gather(*others, return_exceptions=True)
-
-    async def _notices(
-        self, owner: int, start: int, limit: int, deadline: float, among: Sequence[Endpoint]
-    ) -> _Page:
+    async def _notices(self, owner: int, start: int, deadline: float) -> _Page:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> _Page:
+        async def attempt(endpoint: Endpoint) -> tuple[_Page, bool]:
             answer = await endpoint.call(
-                "get_feed", {"client": owner, "from": str(start), "limit": limit, "min_position": str(seen)}
+                "get_feed", {"client": owner, "from": str(start), "min_position": str(seen)}
             )
-            page = decode(Notices, unbase64(answer.get("notices"))).page
+            encoded = unbase64(answer.get("notices"))
+            page = decode(Notices, encoded).page
             proof = decode(ListProof, unbase64(answer.get("proof")))
             head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
             items = [Item(notice.receipt.entry.position, notice.accounts) for notice in page]
@@ -426,9 +429,10 @@ class AsyncClient:
                 receipt.proof.verify(
                     [receipt.entry], await self._verify_commit(receipt.commit_proof, endpoint)
                 )
-            return _Page(page, head, endpoint)
+            is_last = not page or not proof.path
+            return _Page(page, head, is_last, endpoint), not is_last and _is_scant(page, encoded)
 
-        return await self._ask(attempt, deadline, among=among)
+        return await self._ask_for_page(attempt, deadline, self._endpoints)
 
     async def _read_all(self, numbers: list[int], deadline: float) -> dict[int, Account]:
         found: dict[int, Account] = {}
@@ -491,6 +495,32 @@ class AsyncClient:
         self._cross_check.poll_if_due()
         return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
 
+    async def _ask_for_page(
+        self,
+        attempt: Callable[[Endpoint], Awaitable[tuple[T, bool]]],
+        deadline: float,
+        among: Sequence[Endpoint],
+    ) -> T:
+        """`attempt` also says whether its page is scant. Such a page is returned only if no better one comes.
+
+        It would otherwise win every race against an honest endpoint's.
+        """
+        scant: list[T] = []
+
+        async def ample(endpoint: Endpoint) -> T:
+            page, is_scant = await attempt(endpoint)
+            if is_scant and len(among) > 1:
+                scant[:] = [page]
+                raise Problem("NOT_YET", "its page is scant")
+            return page
+
+        try:
+            return await self._ask(ample, deadline, among=among)
+        except (Declined, OutcomeUnknown):
+            if scant:
+                return scant[0]
+            raise
+
     async def _verify_commit(self, commit_proof: CommitProof, by: Endpoint) -> LedgerHead:
         return await self._note(await self._cross_check.verify_commit(commit_proof, by))
 
@@ -519,6 +549,11 @@ class AsyncClient:
         return (
             replace(receipt, commit_proof=head) if head == self.light_client.latest.ledger_head else receipt
         )
+
+
+def _is_scant(page: Sequence[object], encoded: bytes, limit: int = 0) -> bool:
+    """Whether a page that has more after it is shorter than an honest node with enough time would make it."""
+    return len(page) < min(limit or PAGE_ENTRIES, PAGE_ENTRIES) and len(encoded) < SCANT_PAGE_BYTES
 
 
 async def _first_light_client(

@@ -28,6 +28,10 @@ MAX_STATUS_BYTES = 24 << 20
 """A status lists every member."""
 MAX_LISTED_ACCOUNTS = 1000
 """In one page, as an honest validator lists them. Each costs a proved read."""
+PAGE_ENTRIES = 100
+"""In a page of a statement or a feed, as an honest validator sends it unless they are large."""
+SCANT_PAGE_BYTES = 32 << 10
+"""A page that an honest validator has cut short for its size has far more."""
 
 POLL_WIDTH, POLL_GAP = 7, 5.0
 """How many validators are asked for their checkpoints between the polls of all, and how often."""

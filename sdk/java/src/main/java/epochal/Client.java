@@ -48,7 +48,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -78,8 +77,6 @@ public final class Client implements AutoCloseable {
     private final Verifier verifier;
     private final Reads reads;
     private final Submissions submissions;
-    /** Whom each feed asks first. Endpoints take turns, or one that gave few entries could keep it behind. */
-    private final Map<Integer, Reads> feedTurns = new ConcurrentHashMap<>();
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
         this.endpoints = endpoints;
@@ -246,21 +243,15 @@ public final class Client implements AutoCloseable {
      */
     public Statement statement(long account, Statement.Mark since) {
         VerifiedBalance reading = balance(account, since.position());
-        var call = GetStatementRequest.newBuilder().setAccount(account);
+        var call = GetStatementRequest.newBuilder().setAccount(account).build();
         Function<Reads, Statement> prove = among -> Statement.prove(
                 account, since, postings(among, call, since.position() + 1, reading.position()), reading);
         try {
             return prove.apply(reads);
         } catch (VerificationException unproved) {
             // No page shows who left a line out, and the pages may have come from several nodes.
-            for (Endpoint endpoint : endpoints) {
-                try {
-                    return prove.apply(reads.only(endpoint));
-                } catch (EpochalException e) {
-                    verifier.check();
-                }
-            }
-            throw unproved;
+            // They are asked at once, since the liar could take its time over each line.
+            return reads.fromAny(prove).orElseThrow(() -> unproved);
         }
     }
 
@@ -271,7 +262,8 @@ public final class Client implements AutoCloseable {
     public Listing<Long, Entry> search(long account, UUID reference) {
         var call = GetStatementRequest.newBuilder()
                 .setAccount(account)
-                .setReference(reference.toString().replace("-", ""));
+                .setReference(reference.toString().replace("-", ""))
+                .build();
         var found = new Listing<Long, Entry>(balance(account));
         postings(reads, call, 1, found.position()).stream()
                 .filter(entry -> entry.movements().stream()
@@ -293,7 +285,7 @@ public final class Client implements AutoCloseable {
                 .setLimit(ACCOUNTS_PER_PAGE)
                 .setMinPosition(seen)
                 .build();
-        var page = reads.ask(seen, endpoint -> {
+        var page = reads.askForPage(seen, endpoint -> {
             AccountsResponse response = endpoint.unary().getAccounts(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             List<Long> listed = response.getAccountsList();
@@ -304,7 +296,8 @@ public final class Client implements AutoCloseable {
                     .map(each -> new ListProof.Item(each, List.of()))
                     .toList();
             proof.verify(client, ListProof.Kind.ACCOUNTS, from, items, head);
-            return Map.entry(head, listed);
+            boolean hasMore = !listed.isEmpty() && !proof.path().isEmpty();
+            return new Reads.Page<>(Map.entry(head, listed), hasMore && listed.size() < ACCOUNTS_PER_PAGE);
         });
         var accounts =
                 new Listing<Long, Account>(page.getKey().epoch(), page.getKey().position());
@@ -317,15 +310,19 @@ public final class Client implements AutoCloseable {
      * proved that none is left out, so one honest endpoint that keeps statements is enough.
      */
     public Feed feed(int client, long from) {
-        FeedPage page = notices(feedTurns.getOrDefault(client, reads), client, from, 0);
-        if (page.notices.isEmpty()) {
-            // Otherwise a node could hold the feed up by repeating an old proof that there is nothing new.
-            Function<Reads, Optional<FeedPage>> news =
-                    alone -> Optional.of(notices(alone, client, from, 1)).filter(other -> !other.notices.isEmpty());
-            page = reads.fromAnyOther(page.source, news).orElse(page);
-        }
-        if (!page.notices.isEmpty()) {
-            feedTurns.put(client, reads.after(page.source));
+        long began = System.nanoTime();
+        FeedPage page = notices(reads, client, from);
+        if (page.isLast) {
+            // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
+            reads.since(began).tryOthers(page.source, this::seeHead);
+            if (verifier.seen() > page.head.position()) {
+                try {
+                    FeedPage newer = notices(reads.since(began), client, from);
+                    page = newer.notices.size() >= page.notices.size() ? newer : page;
+                } catch (OutcomeUnknownException e) {
+                    // The first page is true as of its own position.
+                }
+            }
         }
         var items = new ArrayList<Feed.Item>();
         long next = from;
@@ -342,18 +339,24 @@ public final class Client implements AutoCloseable {
         return new Feed(List.copyOf(items), next, page.head.epoch(), page.head.position());
     }
 
-    /** One node's verified answer for a feed. */
-    private record FeedPage(List<Responses.Notice> notices, LedgerHead head, Endpoint source) {}
+    /** Raises the highest position seen to that validator's. */
+    private void seeHead(Endpoint endpoint) {
+        BalanceResponse response = endpoint.unary().getBalance(GetBalanceRequest.getDefaultInstance());
+        var balance = Borsh.decode(Responses.Balance.class, response.getProof().toByteArray());
+        verifier.verify(balance.commitProof(), endpoint);
+    }
 
-    private FeedPage notices(Reads among, int client, long from, int limit) {
+    /** One node's verified answer for a feed. It is the last if the feed had no more under that head. */
+    private record FeedPage(List<Responses.Notice> notices, LedgerHead head, boolean isLast, Endpoint source) {}
+
+    private FeedPage notices(Reads among, int client, long from) {
         long seen = verifier.begin();
         var call = GetFeedRequest.newBuilder()
                 .setClient(client)
                 .setFrom(from)
-                .setLimit(limit)
                 .setMinPosition(seen)
                 .build();
-        return among.ask(seen, endpoint -> {
+        return among.askForPage(seen, endpoint -> {
             FeedResponse response = endpoint.unary().getFeed(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var notices = Borsh.decode(
@@ -366,7 +369,10 @@ public final class Client implements AutoCloseable {
                     .toList();
             proof.verify(client, ListProof.Kind.FEED, from, items, head);
             notices.forEach(notice -> verify(notice.receipt(), endpoint));
-            return new FeedPage(notices, head, endpoint);
+            var page = new FeedPage(
+                    notices, head, notices.isEmpty() || proof.path().isEmpty(), endpoint);
+            return Reads.Page.of(
+                    page, !page.isLast, notices.size(), response.getNotices().size());
         });
     }
 
@@ -415,24 +421,27 @@ public final class Client implements AutoCloseable {
     }
 
     /** Reads page after page. Only a verified entry moves it on, so no node can keep it going for ever. */
-    private List<Entry> postings(Reads among, GetStatementRequest.Builder call, long from, long through) {
+    private List<Entry> postings(Reads among, GetStatementRequest call, long from, long through) {
         var entries = new ArrayList<Entry>();
         while (from <= through) {
-            List<Entry> page =
-                    postings(among, call.setFrom(from).setMinPosition(through).build());
-            if (page.isEmpty()) {
+            Postings page = postings(
+                    among,
+                    call.toBuilder().setFrom(from).setMinPosition(through).build());
+            page.entries.stream().filter(entry -> entry.position() <= through).forEach(entries::add);
+            if (!page.hasMore) {
                 break;
             }
-            page.stream().filter(entry -> entry.position() <= through).forEach(entries::add);
-            from = page.get(page.size() - 1).position() + 1;
+            from = page.entries.get(page.entries.size() - 1).position() + 1;
         }
         return entries;
     }
 
-    private List<Entry> postings(Reads among, GetStatementRequest call) {
+    private record Postings(List<Entry> entries, boolean hasMore) {}
+
+    private Postings postings(Reads among, GetStatementRequest call) {
         long account = call.getAccount();
         long from = call.getFrom();
-        return among.ask(verifier.begin(), endpoint -> {
+        return among.askForPage(verifier.begin(), endpoint -> {
             StatementResponse response = endpoint.unary().getStatement(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var postings = Borsh.decode(
@@ -446,7 +455,9 @@ public final class Client implements AutoCloseable {
                                 .anyMatch(movement -> movement.accounts().contains(account)),
                         "the entry did not move this account's money");
             }
-            return entries;
+            var page = new Postings(entries, response.getNext() != 0 && !entries.isEmpty());
+            return Reads.Page.of(
+                    page, page.hasMore, entries.size(), response.getPostings().size());
         });
     }
 

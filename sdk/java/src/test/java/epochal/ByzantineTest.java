@@ -195,8 +195,10 @@ class ByzantineTest {
                 response -> first.updateAndGet(kept -> kept == null || kept.hasProblem() ? response : kept);
         var asked = new CountDownLatch(1);
         try (var byzantine = lyingProxy(FeedResponse.class, replay);
-                var witness = lyingProxy(FeedResponse.class, response -> {
-                    asked.countDown();
+                var witness = new Proxy(net.endpoints[0], response -> {
+                    if (response instanceof FeedResponse || response instanceof BalanceResponse) {
+                        asked.countDown();
+                    }
                     return response;
                 });
                 Client both = net.through(byzantine.url, witness.url).connect()) {
@@ -225,7 +227,7 @@ class ByzantineTest {
         try (Client patient = net.through(net.endpoints).trustFile(trust).connect()) {
             patient.balance(0);
         }
-        try (var byzantine = new Proxy(net.endpoints[0], response -> response).withFeedsOfOne();
+        try (var byzantine = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();
                 Client both = net.through(byzantine.url, net.endpoints[0])
                         .trustFile(trust)
                         .connect()) {

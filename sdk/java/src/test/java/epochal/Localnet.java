@@ -35,9 +35,9 @@ final class Localnet {
 
     private final List<JsonNode> pids;
 
-    private Localnet() throws Exception {
+    private Localnet(String epochLength, int port) throws Exception {
         Process process = new ProcessBuilder(
-                        EPOCHAL, "--json", "localnet", "--epoch-length", "2s", "--listen", HOST + ":7200")
+                        EPOCHAL, "--json", "localnet", "--epoch-length", epochLength, "--listen", HOST + ":" + port)
                 .directory(folder.toFile())
                 .redirectError(folder.resolve("log").toFile())
                 .start();
@@ -54,11 +54,16 @@ final class Localnet {
 
     static synchronized Localnet get() {
         try {
-            shared = shared == null ? new Localnet() : shared;
+            shared = shared == null ? new Localnet("2s", 7200) : shared;
             return shared;
         } catch (Exception e) {
             throw new AssertionError(e);
         }
+    }
+
+    /** Starts another, whose epoch outlasts the tests, so that no close retires an old proof. */
+    static Localnet steady() throws Exception {
+        return new Localnet("1h", 7900);
     }
 
     /** Runs a program that must succeed, and returns what it printed. */

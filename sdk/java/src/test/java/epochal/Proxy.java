@@ -1,6 +1,8 @@
 package epochal;
 
+import epochal.v1.Epochal.GetAccountsRequest;
 import epochal.v1.Epochal.GetFeedRequest;
+import epochal.v1.Epochal.GetStatementRequest;
 import epochal.v1.LedgerGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -15,6 +17,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /** A Byzantine validator: it passes every call on to a real one, and changes the responses as it likes. */
@@ -25,7 +29,8 @@ final class Proxy implements AutoCloseable {
     private final UnaryOperator<Object> lie;
     private final Server server;
     private volatile boolean dropsSubmissions;
-    private volatile boolean shortensFeeds;
+    private volatile boolean shortensPages;
+    private volatile long pageDelay;
 
     Proxy(String validator, UnaryOperator<Object> lie) throws IOException {
         this.upstream = Grpc.newChannelBuilder(
@@ -44,10 +49,38 @@ final class Proxy implements AutoCloseable {
         return this;
     }
 
-    /** Makes it ask for one entry of a feed at a time. */
-    Proxy withFeedsOfOne() {
-        shortensFeeds = true;
+    /** Makes it ask for one entry of a feed, a statement or a list of accounts at a time. */
+    Proxy withPagesOfOne() {
+        shortensPages = true;
         return this;
+    }
+
+    /** Makes it take nearly as long over each of those pages as an honest validator may. */
+    Proxy withSlowPages() {
+        pageDelay = 4_000;
+        return this;
+    }
+
+    /** Returns the call to pass on. */
+    private Object alter(Object call) {
+        Object shortened = call;
+        if (call instanceof GetFeedRequest feed) {
+            shortened = feed.toBuilder().setLimit(1).build();
+        } else if (call instanceof GetStatementRequest statement) {
+            shortened = statement.toBuilder().setLimit(1).build();
+        } else if (call instanceof GetAccountsRequest accounts) {
+            shortened = accounts.toBuilder().setLimit(1).build();
+        }
+        if (shortened != call) {
+            pause(pageDelay);
+        }
+        return shortensPages ? shortened : call;
+    }
+
+    static void pause(long millis) {
+        new CompletableFuture<Void>()
+                .completeOnTimeout(null, millis, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private <Q, A> void forward(ServerServiceDefinition.Builder service, MethodDescriptor<Q, A> method) {
@@ -77,10 +110,7 @@ final class Proxy implements AutoCloseable {
                 @Override
                 @SuppressWarnings("unchecked")
                 public void onMessage(Q call) {
-                    outgoing.sendMessage(
-                            shortensFeeds && call instanceof GetFeedRequest feed
-                                    ? (Q) feed.toBuilder().setLimit(1).build()
-                                    : call);
+                    outgoing.sendMessage((Q) alter(call));
                 }
 
                 @Override

@@ -27,6 +27,10 @@ final class Limits {
     static final int MAX_RESPONSE_BYTES = 2 << 20;
     /** The same on a stream, where an honest validator closes a response at about 64 KiB. */
     static final int MAX_BATCH_RESPONSE_BYTES = 1 << 20;
+    /** The entries in a page of a statement or a feed, as an honest validator sends it unless they are large. */
+    static final int PAGE_ENTRIES = 100;
+    /** A page that an honest validator has cut short for its size has far more bytes than this. */
+    static final int SCANT_PAGE_BYTES = 32 << 10;
 
     /** How often streams are inspected. While nothing is answered, one request is sent again in this time. */
     static final long TICK = 50;

@@ -4,8 +4,6 @@ import epochal.DeclinedException;
 import epochal.OutcomeUnknownException;
 import io.grpc.Context;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,10 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,39 +49,77 @@ public final class Reads {
         this.timeout = timeout;
     }
 
-    /** Returns the same reads, put to that validator alone. */
-    public Reads only(Endpoint endpoint) {
-        return new Reads(List.of(endpoint), timeout, guard);
+    /** Returns the same reads, with only the time that is left of a call which began then, by {@link System#nanoTime}. */
+    public Reads since(long began) {
+        return new Reads(endpoints, timeout.minusNanos(System.nanoTime() - began), guard, credit);
     }
 
-    /** Returns the same reads, in an order of preference that begins after that validator. */
-    public Reads after(Endpoint endpoint) {
-        var order = new ArrayList<>(endpoints);
-        Collections.rotate(order, -order.indexOf(endpoint) - 1);
-        return new Reads(order, timeout, guard, credit);
-    }
-
-    /** Puts a call briefly to every validator but one, all at once, and returns the first result that is present. */
-    public <T> Optional<T> fromAnyOther(Endpoint source, Function<Reads, Optional<T>> call) {
-        var brief = Duration.ofMillis(Math.min(timeout.toMillis(), Limits.POLL_TIMEOUT));
-        var ended = new ExecutorCompletionService<Optional<T>>(Scheduling.WORKERS);
-        List<Endpoint> others =
-                endpoints.stream().filter(endpoint -> endpoint != source).toList();
-        others.forEach(endpoint -> ended.submit(() -> call.apply(new Reads(List.of(endpoint), brief, guard))));
-        for (int left = others.size(); left > 0; left--) {
-            try {
-                Optional<T> result = ended.take().get();
-                if (result.isPresent()) {
-                    return result;
-                }
-            } catch (ExecutionException e) {
-                guard.run();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new OutcomeUnknownException("the thread was interrupted");
-            }
+    /** Makes one attempt at every validator but one, all at once, and waits briefly for them to end. */
+    public void tryOthers(Endpoint source, Consumer<Endpoint> attempt) {
+        // Closing the context cancels the attempts that are still running.
+        try (var context = Context.ROOT.withCancellation()) {
+            var attempts = endpoints.stream()
+                    .filter(endpoint -> endpoint != source)
+                    .map(endpoint -> CompletableFuture.runAsync(
+                            context.wrap(() -> attempt.accept(endpoint)), Scheduling.WORKERS))
+                    .toArray(CompletableFuture<?>[]::new);
+            CompletableFuture.allOf(attempts)
+                    .orTimeout(Math.min(timeout.toMillis() / 2, Limits.POLL_TIMEOUT), TimeUnit.MILLISECONDS)
+                    .exceptionally(error -> null)
+                    .join();
         }
-        return Optional.empty();
+        guard.run();
+    }
+
+    /** Makes a call at each validator alone, all at once, and returns the first result, unless all throw. */
+    public <T> Optional<T> fromAny(Function<Reads, T> call) {
+        var ended = new ExecutorCompletionService<T>(Scheduling.WORKERS);
+        List<Future<T>> calls = endpoints.stream()
+                .map(endpoint -> ended.submit(() -> call.apply(new Reads(List.of(endpoint), timeout, guard))))
+                .toList();
+        try {
+            for (int left = calls.size(); left > 0; left--) {
+                try {
+                    return Optional.of(ended.take().get());
+                } catch (ExecutionException e) {
+                    guard.run();
+                }
+            }
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException("the thread was interrupted");
+        } finally {
+            calls.forEach(each -> each.cancel(true));
+        }
+    }
+
+    /** A verified page, and whether it is shorter than an honest validator with enough time would make it. */
+    public record Page<T>(T content, boolean isScant) {
+        /** Judges a page of so many entries and bytes. */
+        public static <T> Page<T> of(T content, boolean hasMore, int entries, int bytes) {
+            return new Page<>(content, hasMore && entries < Limits.PAGE_ENTRIES && bytes < Limits.SCANT_PAGE_BYTES);
+        }
+    }
+
+    /**
+     * Does as {@link #ask}, but returns a scant page only if no better one comes in time. It would otherwise win every
+     * race against an honest validator's.
+     */
+    public <T> T askForPage(long seen, Function<Endpoint, Page<T>> attempt) {
+        var scant = new AtomicReference<T>();
+        try {
+            return ask(seen, endpoint -> {
+                Page<T> page = attempt.apply(endpoint);
+                if (page.isScant && endpoints.size() > 1) {
+                    scant.set(page.content);
+                    throw AttemptError.unnamed("its page is scant", 0);
+                }
+                return page.content;
+            });
+        } catch (DeclinedException | OutcomeUnknownException e) {
+            return Optional.ofNullable(scant.get()).orElseThrow(() -> e);
+        }
     }
 
     /** Returns the first result of an attempt, which must throw unless it has verified what it returns. */

@@ -16,7 +16,7 @@ final class Scheduling {
         return thread;
     };
 
-    /** Runs whatever blocks on a validator. Its threads are never interrupted, and end when they are idle. */
+    /** Runs whatever blocks on a validator. No attempt is interrupted, and its threads end when they are idle. */
     static final Executor WORKERS = Executors.newCachedThreadPool(DAEMONS);
 
     private Scheduling() {}

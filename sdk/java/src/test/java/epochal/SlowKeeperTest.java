@@ -1,0 +1,114 @@
+package epochal;
+
+import static epochal.Localnet.PAYER;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import com.google.protobuf.ByteString;
+import epochal.codec.Borsh;
+import epochal.ledger.Transfer;
+import epochal.trust.Responses;
+import epochal.v1.Epochal.FeedResponse;
+import epochal.v1.Epochal.StatementResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A quick liar must not keep a client from the pages of an honest endpoint that is slow. */
+class SlowKeeperTest {
+    private static Localnet net;
+    private static Client honest;
+    private static Signer signer;
+    private static Proxy slow;
+
+    @BeforeAll
+    static void start() throws Exception {
+        net = Localnet.steady();
+        honest = net.connect();
+        signer = honest.signer(net.key, PAYER);
+        slow = new Proxy(net.endpoints[0], response -> response).withSlowPages();
+    }
+
+    @AfterAll
+    static void stop() {
+        slow.close();
+        honest.close();
+    }
+
+    private static long pay(long account) {
+        return honest.submit(signer.transfer(Transfer.of(0, account, 1))).position();
+    }
+
+    private static Client through(String... urls) throws Exception {
+        Client client = net.through(urls).connect();
+        client.hasSeen(honest.seen());
+        client.balance(0);
+        return client;
+    }
+
+    @Test
+    void pagesOfOneItemDoNotOvertakeIt() throws Exception {
+        long from = pay(2);
+        pay(2);
+        try (var liar = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();
+                Client both = through(liar.url, slow.url)) {
+            assertEquals(honest.feed(0, from).items(), both.feed(0, from).items());
+            assertEquals(honest.accounts(0, 0).keySet(), both.accounts(0, 0).keySet());
+        }
+    }
+
+    @Test
+    void norDoThoseOfAStatement() throws Exception {
+        for (int paid = 0; paid < 5; paid++) {
+            pay(3);
+        }
+        var isWhole = new AtomicBoolean();
+        try (var liar = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();
+                var keeper = new Proxy(slow.url, response -> {
+                    isWhole.compareAndSet(false, response instanceof StatementResponse);
+                    return response;
+                });
+                Client both = through(liar.url, keeper.url)) {
+            both.statement(3, Statement.Mark.START);
+            assertEquals(true, isWhole.get());
+        }
+    }
+
+    @Test
+    void anOldProofDoesNotHoldAFeedUp() throws Exception {
+        long from = pay(4) + 1;
+        var first = new AtomicReference<FeedResponse>();
+        try (var liar = new Proxy(
+                        net.endpoints[0],
+                        response -> response instanceof FeedResponse page
+                                ? first.updateAndGet(kept -> kept == null || kept.hasProblem() ? page : kept)
+                                : response);
+                Client captive = through(liar.url);
+                Client both = through(liar.url, slow.url)) {
+            assertEquals(List.of(), captive.feed(0, from).items());
+            long paid = pay(4);
+            assertEquals(paid + 1, both.feed(0, from).next());
+        }
+    }
+
+    @Test
+    void anEndpointThatSpoilsAStatementCannotThenKeepItFromTheOthers() throws Exception {
+        pay(5);
+        var hasLied = new AtomicBoolean();
+        ByteString none = ByteString.copyFrom(Borsh.encode(new Responses.Postings(List.of())));
+        try (var liar = new Proxy(net.endpoints[0], response -> {
+                    if (response instanceof StatementResponse page && !page.hasProblem()) {
+                        Proxy.pause(hasLied.getAndSet(true) ? 60_000 : 0);
+                        return page.toBuilder().setPostings(none).build();
+                    }
+                    return response;
+                });
+                Client both = through(liar.url, net.endpoints[0])) {
+            assertTimeoutPreemptively(Duration.ofSeconds(45), () -> both.statement(5, Statement.Mark.START));
+        }
+    }
+}
