@@ -90,7 +90,7 @@ fn one_clients_flood_at_every_node_does_not_starve_another() {
 /// Asks for balances on many streams of one connection, as fast as the node will take the calls.
 async fn flood_with_reads(endpoint: String) {
     let api = LedgerClient::connect(endpoint).await.unwrap();
-    let read_on = async |mut api: LedgerClient<_>| {
+    let read_on = |mut api: LedgerClient<_>| async move {
         let calls = (0..).map(|tag| GetBalanceRequest { account: tag % 100, min_position: 0, tag });
         let mut answers = api.balance_stream(stream::iter(calls)).await.unwrap().into_inner();
         while let Ok(Some(_)) = answers.message().await {}
