@@ -1,6 +1,6 @@
 # O5: no feed while the index lags
 
-Seen from outside, at a load average of 108 to 192 on 32 cores. It has no fix.
+Seen from outside, at a load average of 108 to 192 on 32 cores. The fix is in [517](517-an-index-that-stays-behind.md).
 
 **How it showed.** `outsider promises -script turnover -seed 2027`, at 4470b947, has two million accounts and one very large client. In the whole minute, no call of `get_feed` or `get_accounts` was answered.
 The two nodes that keep statements said `NOT_YET` 275 times, also to calls with no `min_position`, and answered 29 calls for statements. The script failed, since four of its planted faults

@@ -143,6 +143,22 @@ impl Index {
     ) -> Option<Result<(ListPage, SlotProof), CallError>> {
         let head = *slot.commit_proof.ledger_head()?;
         let list = slot.list(id, &head.state_root).ok()?;
+        if self.position()? < head.position {
+            // The list may not have changed since where the index is. The proof itself shows whether it has.
+            let proof = slot.clone();
+            let read = move |store: &IndexStore, _| {
+                Ok(store.list(id, &list, from, limit).ok().filter(|page| {
+                    page.proof(proof, page.items.len())
+                        .verify(id, from, &page.items, &head.state_root)
+                        .is_ok()
+                }))
+            };
+            match self.read(caller, Position(0), read).await? {
+                Ok((Some(page), _)) => return Some(Ok((page, slot))),
+                Ok((None, _)) => {}
+                Err(problem) => return Some(Err(problem)),
+            }
+        }
         let page =
             self.read(caller, head.position, move |store, _| store.list(id, &list, from, limit)).await?;
         Some(page.map(|(page, _)| (page, slot)))
