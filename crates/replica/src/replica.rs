@@ -42,6 +42,9 @@ use crate::{
     StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, limits,
 };
 
+/// A replica is woken more often than this, for its pings if for nothing else.
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
     /// The key by which peers know this node.
@@ -198,7 +201,7 @@ impl Replica {
         if self.has_halted {
             return;
         }
-        self.cx.now = now;
+        self.set_time(now);
         self.out.begin_event(now);
         match event {
             Event::Message { from, message } => self.on_message(from, message),
@@ -221,7 +224,7 @@ impl Replica {
     /// Does all that can now be done. The actions should be on their way before it is called again.
     pub fn advance(&mut self, now: Time) -> Vec<Action> {
         self.timing.on_delay(self.out.deadline(), now);
-        self.cx.now = now;
+        self.set_time(now);
         self.out.begin_step(now);
         if !self.has_halted
             && let Err(fatal) = self.take_steps()
@@ -247,6 +250,17 @@ impl Replica {
     /// The settings, which may be changed while the replica runs.
     pub fn tuning_mut(&mut self) -> &mut Tuning {
         &mut self.cx.tuning
+    }
+
+    /// Some waits give the others time to contradict what this node believes. A pause, or a leap of its clock, gives them none.
+    fn set_time(&mut self, now: Time) {
+        let lost = (now - self.cx.now).saturating_sub(LONGEST_SLEEP);
+        if !lost.is_zero() {
+            self.startup.postpone(lost);
+            self.hearing.postpone(lost);
+            self.strangers.postpone(lost);
+        }
+        self.cx.now = now;
     }
 
     /// Each step looks at the state and does what is due, so the order of events seldom matters. Any order of steps would
@@ -1670,7 +1684,10 @@ impl Replica {
         if is_warm && !self.epoch.handover.is_closing() && !self.safety.is_rolled_back() {
             self.startup.on_caught_up_to(committed);
         }
-        if let Some(view) = self.startup.poll_quorum(&self.cx, &mut self.safety, &self.peers, &mut self.out) {
+        let turn_ends = || self.epoch.view_timer.turn_ends(&self.cx, &self.timing);
+        if let Some(view) =
+            self.startup.poll_quorum(&self.cx, &mut self.safety, &self.peers, turn_ends, &mut self.out)
+        {
             self.safety.sit_out_through(view);
             self.time_out();
         } else if self.safety.is_sitting_out() && !self.safety.has_timed_out() {
@@ -1693,7 +1710,8 @@ impl Replica {
     }
 
     fn holds_timeout(&mut self) -> bool {
-        self.startup.holds_timeout(&self.cx, &self.safety, self.epoch.view_timer.timed_out(), &mut self.out)
+        let timed_out = self.epoch.view_timer.timed_out();
+        self.startup.holds_timeout(&self.cx, &self.safety, &self.peers, timed_out, &mut self.out)
     }
 
     fn replay(&mut self) -> Result<(), Fatal> {
@@ -2004,7 +2022,8 @@ impl Replica {
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
         }
-        self.ping(watched);
+        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now);
+        self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
         let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx), self.cx.now);
         self.timing.measure_quorum(&self.cx, &self.peers, heeds_slowest, view_timer.clock_allowance());

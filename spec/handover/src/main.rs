@@ -198,7 +198,7 @@ fn check_restart(cases: &mut Cases) {
 fn check_wait(cases: &mut Cases) {
     use wait::{CUT_SHORT, Flaw::*, Wait};
     cases.check("wait", Wait(None), None);
-    for flaw in [OldWaitIsBelieved, ReportEndsSilence] {
+    for flaw in [OldWaitIsBelieved, ReportEndsSilence, PauseCounts] {
         cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
     }
 }

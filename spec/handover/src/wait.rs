@@ -16,6 +16,8 @@ pub enum Flaw {
     OldWaitIsBelieved,
     /// A validator that has every report signs at once, although it has recorded a silence.
     ReportEndsSilence,
+    /// Time in which the validator was paused, or over which its clock has leapt, counts as part of the wait.
+    PauseCounts,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -60,13 +62,16 @@ impl Rules for Wait {
             change(&mut next);
             moves.push(Move { who: "the validator", does, fair: false, next });
         };
-        step("lets time pass", &|next| {
+        let tick = |next: &mut State, listens: bool| {
             let disks = next.snapshot.iter_mut().chain([&mut next.disk]).map(|disk| &mut disk.progress);
             disks.chain(&mut next.life).for_each(|each| each.silence = each.silence.saturating_sub(1));
             if let Some(life) = &mut next.life {
-                (life.left, next.listened) = (life.left.saturating_sub(1), WAIT.min(next.listened + 1));
+                life.left = life.left.saturating_sub(u8::from(listens || self.0 == Some(Flaw::PauseCounts)));
+                next.listened = WAIT.min(next.listened + u8::from(listens));
             }
-        });
+        };
+        step("lets time pass", &|next| tick(next, true));
+        step("is paused", &|next| tick(next, false));
         if !state.is_rolled_back {
             step("is copied", &|next| next.snapshot = Some(next.disk));
         }

@@ -53,6 +53,12 @@ impl Hearing {
         self.opens_at.is_none() && !self.is_pending()
     }
 
+    /// The node has not listened for this long.
+    pub fn postpone(&mut self, lost: Duration) {
+        let times = self.pages.values_mut().map(|page| &mut page.came_at);
+        times.chain(&mut self.opens_at).for_each(|time| *time = *time + lost);
+    }
+
     pub fn on_status(&mut self, peer: PublicKey, checkpoint: Hash) {
         self.named.insert(peer, checkpoint);
     }

@@ -173,6 +173,11 @@ impl ViewTimer {
         self.pacemaker.term_ends(self.timeouts(cx, timing))
     }
 
+    /// When the view is given up at the latest, however many have failed before it.
+    pub fn turn_ends(&self, cx: &Context, timing: &Timing) -> Time {
+        self.entered() + self.timeouts(cx, timing).ceiling
+    }
+
     /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
     pub fn is_ending(&self, cx: &Context, timing: &Timing) -> bool {
         let round_trip = cx.distance.min(MAX_ROUND_TRIP).max(cx.round_trip);

@@ -70,6 +70,11 @@ impl Strangers {
         self.hearing.take_if(|hearing| hearing.until <= now).map_or_else(Vec::new, |hearing| hearing.chain)
     }
 
+    /// The node has not listened for this long.
+    pub fn postpone(&mut self, lost: Duration) {
+        self.hearing.iter_mut().for_each(|hearing| hearing.until = hearing.until + lost);
+    }
+
     /// Any message prompts a request for checkpoints. Fails if two strangers' checkpoints conflict.
     ///
     /// `own` is the digest of the checkpoint with which the node itself has ended its epoch. No rival to that is heard.
@@ -209,6 +214,14 @@ mod tests {
             scene.show(8, 0).unwrap();
             assert_eq!(scene.followed_after(HEARING), followed);
         }
+    }
+
+    #[test]
+    fn time_in_which_nobody_could_be_heard_is_no_part_of_the_hearing() {
+        let mut scene = Scene::alone_for(PATIENCE);
+        scene.show(8, 0).unwrap();
+        scene.strangers.postpone(HEARING);
+        assert_eq!([HEARING; 2].map(|time| scene.followed_after(time)), [0, 1]);
     }
 
     #[test]

@@ -363,9 +363,14 @@ impl Peers {
         self.known.get(peer).is_some_and(|known| now < known.banned_until)
     }
 
+    /// When the last message came from the peer.
+    pub fn last_heard(&self, peer: &PublicKey) -> Option<Time> {
+        self.known.get(peer).and_then(|known| known.last_heard)
+    }
+
     /// Whether any message has come from the peer in this long.
     pub fn was_heard_within(&self, peer: &PublicKey, span: Duration, now: Time) -> bool {
-        self.known.get(peer).and_then(|known| known.last_heard).is_some_and(|at| now - at <= span)
+        self.last_heard(peer).is_some_and(|at| now - at <= span)
     }
 
     pub fn has_relayed_lately(&self, peer: &PublicKey, now: Time) -> bool {

@@ -38,7 +38,7 @@ const WAIT_FOR_OTHERS: Duration = Duration::from_secs(6);
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// How long each such record binds it to sign nothing, and so how long a restart may take. None outlasts the wait.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How long it waits for the others' timeouts, in the views that it sits out, before it signs its own all the same.
+/// In the views that it sits out, how long a seat whose timeout it waits for may go unheard, or outstay the longest turn.
 const WAIT_FOR_TIMEOUTS: Duration = Duration::from_secs(2);
 
 /// What a node may do, in rising order.
@@ -72,8 +72,10 @@ pub(crate) struct Startup {
     silent_until: Time,
     /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
     starting: BTreeSet<SeatIndex>,
-    /// When [`WAIT_FOR_TIMEOUTS`] ends.
+    /// When [`WAIT_FOR_TIMEOUTS`] ends, unless more is heard.
     times_out_at: Time,
+    /// When it ends whatever is heard, since an honest seat would have timed out by then.
+    times_out_by: Time,
 }
 
 #[derive(Debug)]
@@ -125,6 +127,7 @@ impl Startup {
             silent_until: silence.map_or(Time(0), |silence| silence.until),
             starting: BTreeSet::new(),
             times_out_at: Time(0),
+            times_out_by: Time(0),
         }
     }
 
@@ -166,6 +169,14 @@ impl Startup {
         }
     }
 
+    /// The node was paused for this long, or its clock has leapt. It has not listened meanwhile, so that is no part of any wait.
+    pub fn postpone(&mut self, lost: Duration) {
+        if let Stage::Asking { own_counts_at: Some(ends), .. } = &mut self.stage {
+            *ends = *ends + lost;
+        }
+        (self.times_out_at, self.times_out_by) = (self.times_out_at + lost, self.times_out_by + lost);
+    }
+
     /// Challenges those of `peers` whose report is still wanted.
     pub fn challenge(&self, cx: &Context, mut peers: Vec<PublicKey>, out: &mut Outbox) {
         if let Stage::Asking { nonce, reported, .. } = &self.stage {
@@ -193,10 +204,12 @@ impl Startup {
     ///
     /// A Byzantine leader may hold a vote of an earlier life, and complete a commit with it after the others have reported.
     /// A quorum of the others has an honest member in common with that commit, whose timeout brings the forgotten QC.
+    /// That member can vote for as long as its view lasts, so it is waited for while it is heard.
     pub fn holds_timeout(
-        &self,
+        &mut self,
         cx: &Context,
         safety: &Safety,
+        peers: &Peers,
         timed_out: impl Iterator<Item = SeatIndex>,
         out: &mut Outbox,
     ) -> bool {
@@ -204,13 +217,20 @@ impl Startup {
             return false;
         }
         let done: BTreeSet<_> = timed_out.chain(self.starting.iter().copied()).collect();
-        let is_awaited = |seat: SeatIndex| {
-            let peer = cx.committee[seat].node_key;
-            peer != cx.me && !done.contains(&seat) && !self.absent.contains(&peer)
+        let awaited = (cx.committee.indices().filter(|seat| !done.contains(seat)))
+            .map(|seat| cx.committee[seat].node_key)
+            .filter(|peer| *peer != cx.me && !self.absent.contains(peer));
+        let Some(heard) = awaited.map(|peer| peers.last_heard(&peer).unwrap_or_default()).max() else {
+            return false;
         };
-        cx.committee.weigh(done.iter().copied()) < cx.committee.quorum()
-            && cx.committee.indices().any(is_awaited)
-            && !out.poll(self.times_out_at)
+        self.times_out_at = self.times_out_at.max(self.times_out_by.min(heard + WAIT_FOR_TIMEOUTS));
+        cx.committee.weigh(done.iter().copied()) < cx.committee.quorum() && !out.poll(self.times_out_at)
+    }
+
+    /// Whether to ping the seats, since one that is waited for may be there and have nothing to say.
+    pub fn wants_to_hear(&self, safety: &Safety, now: Time) -> bool {
+        let is_running_out = now < self.times_out_at && self.times_out_at < now + WAIT_FOR_TIMEOUTS / 2;
+        is_running_out && safety.seat().is_some() && safety.is_sitting_out() && !safety.has_timed_out()
     }
 
     pub fn on_message(&mut self, from: &PublicKey) {
@@ -230,12 +250,14 @@ impl Startup {
         matches!(self.stage, Stage::Asking { .. }) || view <= self.earlier_life
     }
 
-    /// When a quorum has just reported, returns the last view that this node must sit out.
+    /// When a quorum has just reported, returns the last view that this node must sit out. The present view is given up by
+    /// every honest validator at `turn_ends`, if not before.
     pub fn poll_quorum(
         &mut self,
         cx: &Context,
         safety: &mut Safety,
         peers: &Peers,
+        turn_ends: impl FnOnce() -> Time,
         out: &mut Outbox,
     ) -> Option<View> {
         let Stage::Asking { reported, has_any_timed_out, next_challenge, own_counts_at, .. } =
@@ -267,6 +289,7 @@ impl Startup {
             self.earlier_life =
                 if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
             self.times_out_at = cx.now + WAIT_FOR_TIMEOUTS;
+            self.times_out_by = turn_ends() + WAIT_FOR_TIMEOUTS;
             self.stage = Stage::CatchingUp(safety.committed_height());
             self.in_doubt = Some(safety.high_qc().vote_data.block.height);
             out.reached(Milestone::Recovered);
@@ -337,7 +360,7 @@ mod tests {
 
         fn poll(&mut self) -> bool {
             let Fixture { cx, safety, peers, out, .. } = &mut self.fixture;
-            self.startup.poll_quorum(cx, safety, peers, out).is_some()
+            self.startup.poll_quorum(cx, safety, peers, || cx.now, out).is_some()
         }
 
         fn challenged(&mut self) -> (BTreeSet<PublicKey>, u64) {

@@ -30,11 +30,13 @@ impl World {
         let (certified, mut held) = (keyring.checkpoint().clone(), keyring.public_keys().collect::<Vec<_>>());
         // A retired key may wait while the checkpoint that retired it could yet prove false, and no longer.
         let trust = &self.machines[id].trust;
-        let pinned = trust.light_client().pinned().epoch();
         // The trust file is written first, so these disks may have yet to follow it.
-        if trust.latest().checkpoint != certified.checkpoint {
-            held.retain(|&key| keyring.retired_keys().all(|retired| retired != key));
-        }
+        let pinned = (trust.latest().checkpoint == certified.checkpoint)
+            .then(|| trust.light_client().pinned().epoch());
+        // One that it has signed is beyond doubt, whatever the node makes of it.
+        let signed = self.machines[id].signing_history.last_closed();
+        let pinned =
+            pinned.max(signed.filter(|&epoch| epoch <= certified.checkpoint.epoch())).unwrap_or(Epoch(0));
         let sat_in = |epoch, key| self.history.seats(epoch).iter().any(|seat| seat.voting_key == key);
         let may_wait = |key| {
             (pinned.0 + 1..=certified.checkpoint.epoch().0).any(|epoch| sat_in(Epoch(epoch), key))

@@ -57,6 +57,11 @@ pub struct SigningHistory {
 }
 
 impl SigningHistory {
+    /// The last epoch whose checkpoint was signed.
+    pub fn last_closed(&self) -> Option<Epoch> {
+        self.checkpoint.map(|(epoch, _)| epoch)
+    }
+
     /// Goes back to an older copy, and remembers how far the lost record had got. Founders do not sit out view 2, so
     /// nothing is promised of a record that got no further.
     pub fn roll_back_to(&mut self, old: Self) {
