@@ -149,6 +149,61 @@ fn a_validator_comes_back_from_a_backup_that_was_taken_under_load() {
     cluster.assert_serves(1, &saved);
 }
 
+/// Node 0 prunes meanwhile, and node 1 keeps everything.
+#[test]
+fn a_healthy_node_is_backed_up_whole_while_it_seals_prunes_and_closes_epochs() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are archived", || sealed(&cluster, "node-0/archive").len() >= 3);
+    // A start brings the state file up to date, so that the segments before it can go.
+    cluster.kill(0);
+    cluster.start(0);
+    let oldest = sealed(&cluster, "node-0/archive").remove(0);
+    until("it prunes", || !is_local(&cluster, 0, &oldest));
+    cluster.await_role(0, Role::Voting);
+    wait_until(&cluster, 0, "whole");
+    let folder = cluster.path().to_owned();
+    std::thread::scope(|scope| {
+        let closes = scope.spawn(|| (0..3).for_each(|_| cluster.close_epoch()));
+        for nth in (0..).take_while(|&nth| nth < 4 || !closes.is_finished()) {
+            let outcome = command::run(&folder, &format!("backup --home node-{} --to backup", nth % 2));
+            assert_eq!(outcome.0, 0, "{outcome:?}");
+            fs::remove_dir_all(folder.join("backup")).unwrap();
+        }
+    });
+    traffic.finish(&cluster);
+}
+
+#[test]
+fn a_node_that_lacks_a_segment_is_backed_up_only_with_gaps_allowed_or_once_it_is_whole_again() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are sealed", || sealed(&cluster, "node-1/data").len() >= 3);
+    let saved = traffic.finish(&cluster);
+    // A start brings the state file up to date, so that it needs nothing from the first segment.
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.await_role(1, Role::Voting);
+    cluster.kill(1);
+    let lost = sealed(&cluster, "node-1/data").remove(0);
+    for file in fs::read_dir(cluster.path().join("node-1/data")).unwrap() {
+        let path = file.unwrap().path();
+        if path.with_extension("").with_extension("") == lost {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    cluster.fails("backup --home node-1 --to refused", 1, "the node lacks positions 1 to");
+    cluster.succeeds("backup --home node-1 --to partial --allow-gaps");
+
+    fs::remove_dir_all(cluster.path().join("node-1/data")).unwrap();
+    cluster.fails("restore --home node-1 --from refused", 1, "backup.list");
+    cluster.succeeds("restore --home node-1 --from partial");
+    cluster.start(1);
+    wait_until(&cluster, 1, "whole");
+    cluster.succeeds("backup --home node-1 --to whole");
+    cluster.assert_serves(1, &saved);
+}
+
 #[test]
 fn a_damaged_segment_is_reported_never_served_and_repaired_from_peers() {
     let mut cluster = running();
