@@ -282,11 +282,13 @@ impl Rebuilt {
             let committee = self.seating.next_committee()?;
             // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
             let signed_head = signed_close(reports, &committee);
-            if unsigned.is_empty() && self.closing_checkpoint().is_none() {
-                self.catch_up(reports, &committee, signed_head)?;
-            }
-            if let Some(head) = signed_head.filter(|_| self.closing_checkpoint().is_none()) {
-                self.reach(reports, head)?;
+            // The close comes before each commit, since its signers' keys have retired and may have certified anything since.
+            // One report's entries can begin where another's end, so every step is followed by another try.
+            while self.closing_checkpoint().is_none() {
+                let is_closed = signed_head.map_or(Ok(false), |head| self.reach(reports, head))?;
+                if is_closed || !unsigned.is_empty() || !self.catch_up(reports, &committee)? {
+                    break;
+                }
             }
             if unsigned.is_empty() && self.closing_checkpoint().is_none() {
                 for block in branch::highest(reports, &committee, self.committed, loss)? {
@@ -362,24 +364,10 @@ impl Rebuilt {
         Ok(())
     }
 
-    /// Executes the entries of this epoch that survivors without a state have reported. They count only as far as they
-    /// lead from this ledger to a head that the committee has certified, so a false report adds nothing.
-    fn catch_up(
-        &mut self,
-        reports: &[&Report],
-        committee: &Committee,
-        close: Option<LedgerHead>,
-    ) -> Result<(), Error> {
-        let reports = reports.iter().filter(|report| !report.entries.is_empty());
-        // The close comes first, since its signers' keys have retired and may have certified anything since.
-        for report in reports.clone() {
-            if let Some(head) = close
-                && self.replay(&report.entries, head)?
-            {
-                return Ok(());
-            }
-        }
-        for report in reports {
+    /// Executes entries that a survivor without a state has reported, up to a later commit that the committee has certified.
+    /// Says whether there were such. They count only if they lead from this ledger to that head, so a false report adds nothing.
+    fn catch_up(&mut self, reports: &[&Report], committee: &Committee) -> Result<bool, Error> {
+        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
             for qc in report.certificates.iter().filter(|qc| qc.vote_data.epoch == committee.epoch()) {
                 if let Some(commit) = qc.vote_data.commits
                     && commit.block.height > self.committed.height
@@ -387,15 +375,21 @@ impl Rebuilt {
                     && self.replay(&report.entries, commit.ledger_head)?
                 {
                     self.committed = commit.block;
+                    return Ok(true);
                 }
             }
         }
-        Ok(())
+        Ok(false)
     }
 
-    /// Executes the reported blocks that lead to a signed close, if there are such. They need no QC, and no signature in
-    /// them is checked, since they count only if they give the very head that was signed.
-    fn reach(&mut self, reports: &[&Report], head: LedgerHead) -> Result<(), Error> {
+    /// Executes the reported entries or blocks that lead to a signed close, and says whether there were such. Blocks need no QC,
+    /// and no signature in them is checked, since they count only if they give the very head that was signed.
+    fn reach(&mut self, reports: &[&Report], head: LedgerHead) -> Result<bool, Error> {
+        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
+            if self.replay(&report.entries, head)? {
+                return Ok(true);
+            }
+        }
         for blocks in branch::ending_at(reports, self.committed, head) {
             let mut executions = Vec::new();
             let mut time = self.ledger.tip().ledger_head.time;
@@ -406,11 +400,11 @@ impl Rebuilt {
                 executions.push(self.ledger.execute(head.epoch, time, block.payload.requests())?);
             }
             if executions.last().is_some_and(|last| last.ledger_head == head) {
-                return executions.into_iter().try_for_each(|execution| self.keep(execution));
+                return executions.into_iter().try_for_each(|execution| self.keep(execution)).map(|()| true);
             }
             executions.iter().for_each(|_| self.ledger.roll_back());
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Brings the ledger to a certified head, if the entries that it lacks are among these. Says whether it did.
