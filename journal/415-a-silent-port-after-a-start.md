@@ -1,6 +1,6 @@
 # O4: a client port that is silent after a start
 
-Seen once from outside, at a load average of 131 to 205 on 32 cores. Its cause is not known, and it has no fix.
+Seen once from outside, at a load average of 131 to 205 on 32 cores. [552](552-rests-that-kept-sockets-unread.md) has its likely cause, and the fix.
 
 **How it showed.** `outsider promises -script chaos-seats -seed 2027`, at 4470b947, broke P37 1,241 times. A validator was restarted at the end of a storm of faults. For the next ten seconds it answered
 few calls: about 1,200 took over six seconds, and most of those, `get_status` among them, ran into the client's limit of eight. Meanwhile it voted and entered two epochs. It logged

@@ -24,6 +24,8 @@ const LONGEST_STARVED_REST: Duration = Duration::from_millis(50);
 thread_local! {
     /// The messages that this thread has read since it last ran out of work.
     static MESSAGES: Cell<u32> = const { Cell::new(0) };
+    /// How long it has rested since it last made sure that sockets and timers are polled.
+    static RESTED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Counts a message that this thread has read from a client's stream.
@@ -33,7 +35,15 @@ pub fn count_message() {
 
 /// Blocks for the rest that this thread has earned. The runtime calls it when the thread has no task left to run.
 pub fn rest(contention: &Contention) {
-    std::thread::sleep(rest_after(MESSAGES.take()).max(rest_under(contention.wait(Instant::now()))));
+    let rest = rest_after(MESSAGES.take()).max(rest_under(contention.wait(Instant::now())));
+    std::thread::sleep(rest);
+    // If another thread has woken a task meanwhile, Tokio runs that without polling sockets or timers, for up to thirty
+    // rests on end. It does poll them for a task that yields.
+    RESTED.set(RESTED.get() + rest);
+    if RESTED.get() >= LONGEST_STARVED_REST {
+        RESTED.take();
+        tokio::spawn(tokio::task::yield_now());
+    }
 }
 
 /// Half of what a job waits for a processor. A transfer meets several such waits, so this adds little to its latency.
@@ -48,6 +58,9 @@ fn rest_after(messages: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
     use super::*;
 
     /// The rest that a thread settles on after a burst, if messages go on coming at this rate.
@@ -59,6 +72,35 @@ mod tests {
     #[test]
     fn a_want_of_processors_earns_a_bounded_rest() {
         assert_eq!([3, 20, 5000].map(|ms| rest_under(Duration::from_millis(ms)).as_millis()), [0, 10, 50]);
+    }
+
+    /// The wake-ups stand for the replica's replies to an account index that is catching up.
+    #[test]
+    fn a_thread_that_is_woken_in_every_rest_still_attends_to_its_sockets_and_timers() {
+        let (wake, mut woken) = tokio::sync::mpsc::unbounded_channel();
+        let (contention, rests) = (Contention::default(), Arc::new(AtomicU32::new(0)));
+        let counted = rests.clone();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).enable_all().on_thread_park(move || {
+            // Dated ahead, so that it is not stale however long this thread waits for a processor.
+            contention.record(Duration::from_secs(10), Instant::now() + Duration::from_secs(600));
+            counted.fetch_add(1, Relaxed);
+            _ = wake.send(());
+            rest(&contention);
+        });
+        let runtime = builder.build().unwrap();
+        runtime.spawn(async move { while woken.recv().await.is_some() {} });
+        let sleeper = runtime.spawn(async move {
+            let mut most = 0;
+            for _ in 0..3 {
+                let before = rests.load(Relaxed);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                most = most.max(rests.load(Relaxed) - before);
+            }
+            most
+        });
+        let most = runtime.block_on(sleeper).unwrap();
+        assert!(most <= 2, "a timer waited for {most} rests");
     }
 
     #[test]
