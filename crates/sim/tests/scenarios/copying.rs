@@ -270,7 +270,12 @@ fn a_node_fills_its_cache_before_it_votes_unless_the_network_is_waiting_for_it()
 /// The network commits more than `far_entries` while a sync ends, so the node is always that far behind when it has.
 #[test]
 fn a_replay_that_follows_a_sync_is_not_given_up_for_another() -> Verdict {
-    let mut plan = plan();
+    // Whether anything commits in that moment depends on who leads.
+    (plan().seed..).take(6).try_for_each(syncs_only_once)
+}
+
+fn syncs_only_once(seed: u64) -> Verdict {
+    let mut plan = Plan { seed, ..plan() };
     plan.tuning.copy.far_entries = Some(1);
     let mut world = running(plan)?;
     world.delay_link(3, ms(50));
