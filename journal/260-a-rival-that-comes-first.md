@@ -12,7 +12,7 @@ After three seconds it goes on with what the most stake has named. A rival still
 And a key is erased only when the checkpoint that retired it is beyond doubt.
 
 **What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. One that was cut off
-and not restarted takes a false sequel without a wait.
+and not restarted takes a false sequel without a wait. An honest validator whose node key it does not know counts for less than any peer ([530](530-a-retired-key-that-stands-in.md)).
 
 - If it only follows their checkpoint, it serves no reads once it meets an honest peer, and a digest brings it back. It has its key then, unless it has voted in the false history.
 - If it signs their close, it erases its key, takes honest peers for rivals, and serves the false history until it is given a digest. Clients that know the true checkpoint reject that.
@@ -25,7 +25,7 @@ Waiting for a blocking stake without limit would keep it from a false sequel, bu
 A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies, and was not built.
 
 **Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.
-`nor_does_it_however_long_it_hears_only_from_the_forgers` is expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
+`nor_does_it_however_long_it_hears_only_from_the_forgers` and `nor_does_one_old_node_key` are expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
 
 **Cost.** A validator that can reach under a third of its old committee loses three seconds after a start, and for each page of checkpoints. One that did not sign a close keeps its old key until it
 signs a later one, or for a trusting period. Those that signed erase theirs at once, so no quorum's keys are left.

@@ -2050,13 +2050,14 @@ impl Replica {
                 return self.epoch.checkpoints.on_rejected(&error);
             }
         }
+        if self.strangers.let_in(self.cx.now) {
+            self.choose_peers();
+        }
     }
 
     fn on_stranger(&mut self, from: PublicKey, message: Message) {
-        if let Message::StandIn(proof) = &message
-            && self.strangers.on_stand_in(&self.cx, from, proof)
-        {
-            return self.choose_peers();
+        if let Message::StandIn(proof) = &message {
+            self.strangers.on_stand_in(&self.cx, from, proof);
         }
         let own = self.own_checkpoint();
         if self.trust.conflict().is_none()

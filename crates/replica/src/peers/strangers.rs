@@ -6,7 +6,8 @@
 //!
 //! Its peers may also have replaced their node keys within the epoch, where no checkpoint shows it. So a stranger that proves
 //! that it holds a seat's voting key is let in as an observer would be. The node catches up from it, and its ledger then says
-//! whether that key [stands in](super::stand_ins) for the seat.
+//! whether that key [stands in](super::stand_ins) for the seat. That voting key may have been retired, and a peer is believed
+//! before a stranger. So a claim too waits for a hearing, and gives way to any later checkpoint.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -38,7 +39,14 @@ pub(crate) struct Strangers {
     asked: BTreeMap<PublicKey, Asked>,
     hearing: Option<Hearing>,
     /// The keys for which each seat has signed in this epoch.
-    stand_ins: BTreeMap<SeatIndex, VecDeque<PublicKey>>,
+    stand_ins: BTreeMap<SeatIndex, VecDeque<Claim>>,
+}
+
+#[derive(Debug)]
+struct Claim {
+    node_key: PublicKey,
+    /// Until it is let in.
+    waits_until: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -58,6 +66,12 @@ struct Hearing {
     until: Time,
 }
 
+impl Claim {
+    fn is_let_in(&self) -> bool {
+        self.waits_until.is_none()
+    }
+}
+
 impl Strangers {
     /// Begins or ends listening. Returns the checkpoints to follow, once nobody has contradicted them in time.
     pub fn poll(&mut self, now: Time, is_alone: bool, out: &mut Outbox) -> Vec<Arc<CertifiedCheckpoint>> {
@@ -65,6 +79,7 @@ impl Strangers {
         let is_listening = self.alone_since.is_some_and(|since| now - since >= PATIENCE);
         if is_listening != self.is_listening {
             (self.is_listening, self.asked, self.hearing) = (is_listening, BTreeMap::new(), None);
+            self.stand_ins.values_mut().for_each(|claims| claims.retain(Claim::is_let_in));
             out.push(Action::HearStrangers(is_listening));
         }
         self.hearing.take_if(|hearing| hearing.until <= now).map_or_else(Vec::new, |hearing| hearing.chain)
@@ -104,24 +119,30 @@ impl Strangers {
         Ok(())
     }
 
-    /// Returns whether the stranger has shown that it holds a seat's voting key. It has one try each time that it is asked.
-    pub fn on_stand_in(&mut self, cx: &Context, from: PublicKey, proof: &StandIn) -> bool {
-        let holds = self.asked.get_mut(&from).is_some_and(|asked| std::mem::take(&mut asked.may_claim))
-            && proof.holds(&cx.committee, from);
-        if holds {
-            let keys = self.stand_ins.entry(proof.seat).or_default();
-            keys.retain(|key| *key != from);
-            keys.truncate(STAND_INS_PER_SEAT - 1);
-            keys.push_front(from);
+    /// Notes a stranger that shows that it holds a seat's voting key. It has one try each time that it is asked.
+    pub fn on_stand_in(&mut self, cx: &Context, from: PublicKey, proof: &StandIn) {
+        let is_known = self.stand_ins.values().flatten().any(|claim| claim.node_key == from);
+        if self.asked.get_mut(&from).is_some_and(|asked| std::mem::take(&mut asked.may_claim))
+            && !is_known
+            && proof.holds(&cx.committee, from)
+        {
+            let claims = self.stand_ins.entry(proof.seat).or_default();
+            claims.truncate(STAND_INS_PER_SEAT - 1);
+            claims.push_front(Claim { node_key: from, waits_until: Some(cx.now + HEARING) });
         }
-        holds
     }
 
-    /// Those that have shown it in this epoch.
+    /// Lets in those that have waited, unless a stranger has shown that the epoch is over. Returns whether there were any.
+    pub fn let_in(&mut self, now: Time) -> bool {
+        let claims = self.stand_ins.values_mut().flatten().filter(|_| self.hearing.is_none());
+        claims.filter_map(|claim| claim.waits_until.take_if(|until| *until <= now)).count() > 0
+    }
+
+    /// Those that have been let in during this epoch.
     pub fn stand_ins(&self, cx: &Context) -> impl Iterator<Item = Contact> {
-        self.stand_ins.iter().flat_map(|(&seat, keys)| {
+        self.stand_ins.iter().flat_map(|(&seat, claims)| {
             let (member, stake) = (cx.committee[seat].member, cx.committee[seat].stake);
-            keys.iter().map(move |&node_key| Contact {
+            claims.iter().filter(|claim| claim.is_let_in()).map(move |&Claim { node_key, .. }| Contact {
                 node_key,
                 member,
                 address: None,
@@ -231,7 +252,9 @@ mod tests {
         let mut claim = |stranger, seat, signer, named| {
             let proof = StandIn::sign(&cx.committee, SeatIndex(seat), &voting_key(signer), node(named));
             strangers.on_message(cx, (&trust, None), (node(stranger), Message::StandIn(proof)), out).unwrap();
-            strangers.on_stand_in(cx, node(stranger), &proof)
+            strangers.on_stand_in(cx, node(stranger), &proof);
+            assert!(!strangers.let_in(cx.now + HEARING / 2));
+            strangers.let_in(cx.now + HEARING)
         };
         assert!(!claim(7, 1, 2, 7) && !claim(8, 1, 1, 7) && !claim(9, 99, 1, 9));
         assert!(!claim(7, 1, 1, 7), "it has had its try");
