@@ -66,7 +66,7 @@ pub enum Command {
     },
     /// Approve a plan, offline. Do so only once your own validator has reported or is lost, and for one plan only
     ///
-    /// It refuses a plan that knows nothing of a close that your trust file holds, or that an endpoint can prove.
+    /// It refuses a plan that leaves out a close that your trust file holds, or that an endpoint can prove.
     #[command(
         mut_arg("digest", |arg| arg.required(true).help(PLAN_DIGEST_HELP)),
         mut_arg("timeout", |arg| arg.default_value("2s"))
@@ -79,7 +79,7 @@ pub enum Command {
         /// Where to write the approval
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// Sign although the plan knows nothing of this later checkpoint, because the members that it seated sign too
+        /// Sign although the plan leaves out this later checkpoint, because the members that it seated sign too
         #[arg(long, value_name = "DIGEST")]
         give_up: Option<Hash>,
         #[command(flatten)]
@@ -240,7 +240,7 @@ async fn latest_known(network: &NetworkArgs) -> Result<Option<Checkpoint>> {
 fn check_is_not_overlooked(plan: &Plan, known: &Checkpoint, given_up: Option<Hash>) -> Result<()> {
     ensure!(
         !plan.overlooks(known) || given_up == Some(known.digest()),
-        "the plan knows nothing of this checkpoint, whose committee may be going on with the log:\n{}\n\
+        "the plan leaves out this checkpoint, whose committee may be going on with the log:\n{}\n\
          Have its members report. If none can, and they sign this plan too, give --give-up with that digest",
         describe(known)
     );

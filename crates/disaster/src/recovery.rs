@@ -32,13 +32,15 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Whether this checkpoint ends the epoch that the plan closes, or a later one, and no report knows of it. The committee
-    /// that it seated is then not asked to approve, and may be going on with the log.
+    /// Whether this checkpoint is seen to be no part of the plan's log. The committee that it seated may be going on with its own.
+    ///
+    /// It goes by the plan's checkpoint alone. The digest does not cover the reports, so a signer's copy may hold any.
     pub fn overlooks(&self, known: &Checkpoint) -> bool {
-        let reported = self.reports.iter().map(|signed| &signed.report.checkpoint.checkpoint);
-        known.network == self.checkpoint.network
-            && known.epoch() >= self.checkpoint.epoch()
-            && reported.chain([&self.checkpoint]).all(|checkpoint| checkpoint != known)
+        let plan = &self.checkpoint;
+        known.network == plan.network
+            && known.epoch().next() >= plan.epoch()
+            && known != plan
+            && !plan.recovers_from(known.digest())
     }
 }
 

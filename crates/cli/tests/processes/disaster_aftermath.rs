@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use epochal_client::trust_file;
+use epochal_disaster::Plan;
 use epochal_node::{Config, History, Home, Statements};
-use epochal_protocol::Epoch;
+use epochal_protocol::{Epoch, codec};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
@@ -173,6 +175,15 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     ] {
         cluster.fails(&format!("{sign} {options}"), 1, seated);
     }
+    // Whoever carries the plan can change its reports, which the digest does not cover.
+    let bytes = fs::read(cluster.path().join("plan")).unwrap();
+    let (magic, plan) = bytes.split_at(b"epochal plan 1\n".len());
+    let mut plan: Plan = codec::decode(plan).unwrap();
+    let trust = trust_file::load(&cluster.path().join("epochal.trust")).unwrap();
+    plan.reports[0].report.checkpoint.checkpoint = trust.latest().clone();
+    fs::write(cluster.path().join("padded"), [magic, &codec::encode(&plan)].concat()).unwrap();
+    cluster.fails(&sign.replace("sign plan", "sign padded"), 1, seated);
+
     assert!(!cluster.path().join("ok").exists());
     cluster.succeeds(&format!("{sign} --give-up {seated}"));
 }
