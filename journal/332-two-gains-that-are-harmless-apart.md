@@ -15,5 +15,4 @@ Both checkers follow the rule.
 
 **Cost.** After such a close, an absent member also holds up gains under older ceilings, until it answers or is cancelled. No record changes its layout.
 
-**What no rule can do.** If the governors cancel a newcomer and admit another in its place, a ceiling that counted on the first does not count on the second. The ledger sees the same when Byzantine members take turns to ask and
-stay away, which must hold nobody up. The governors make it count by setting that ceiling again, as [the runbook](../docs/runbooks.md) now says.
+**What is left to the governors.** If they cancel a newcomer and admit another in its place, a ceiling that counted on the first does not count on the second. [532](532-a-newcomer-in-place-of-another.md) says why.

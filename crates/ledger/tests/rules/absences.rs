@@ -46,6 +46,59 @@ fn a_harmless_join_makes_nobody_wait_for_stake_on_which_it_did_not_count() {
     assert_eq!(net.seats()[4..], [(small, 10), (large, 50)]);
 }
 
+/// Member 0 has 25 of 100. A newcomer's 20 are allowed it because an honest 50 are coming, and those are kept out.
+fn while_an_honest_newcomer_is_missing() -> (Net, [u32; 2]) {
+    let mut net = founded(&[25; 4]);
+    let [byzantine, honest] = [20, 50].map(|stake| net.newcomer(stake));
+    net.hand_over_without(&[honest]);
+    assert_eq!(net.seats().len(), 4);
+    (net, [byzantine, honest])
+}
+
+/// It is the motion that gives them 45 of 120, and no absence. Admitting another is no part of it, since that one may never ask.
+#[test]
+fn cancelling_a_newcomer_lets_in_those_that_counted_on_it_whether_or_not_another_is_admitted() {
+    for has_successor in [false, true] {
+        let (mut net, [byzantine, honest]) = while_an_honest_newcomer_is_missing();
+        let absent = Vec::from_iter(has_successor.then(|| net.newcomer(50)));
+        net.enact(Motion::CancelJoin { member: MemberId(honest) });
+        net.hand_over_without(&absent);
+        assert_eq!(net.seats()[4..], [(byzantine, 20)]);
+    }
+}
+
+/// The runbook's steps, with a roll call opening before any one of them, and ending after any later one.
+#[test]
+fn governors_that_replace_a_newcomer_as_the_runbook_says_let_nobody_in_without_its_successor() {
+    for (opens, closes) in (0..5).flat_map(|opens| (opens..5).map(move |closes| (opens, closes))) {
+        let (mut net, [byzantine, honest]) = while_an_honest_newcomer_is_missing();
+        let mut absent = vec![honest];
+        for step in 0..5 {
+            if step == opens {
+                net.open_roll_call();
+            }
+            match step {
+                0 => _ = net.enact(Motion::CancelJoin { member: MemberId(byzantine) }),
+                1 => _ = net.enact(Motion::CancelJoin { member: MemberId(honest) }),
+                2 => absent.push(net.newcomer(50)),
+                3 => set_ceiling(&mut net, byzantine, 20),
+                _ => {
+                    let account = Game::account(4, byzantine);
+                    net.does(client(0), pay(0, account, 20));
+                    net.does(operator(byzantine), set_stake(20, account));
+                }
+            }
+            if step == closes {
+                net.close_without(&absent);
+            }
+        }
+        net.hand_over_without(&absent);
+        assert_eq!(net.seats().len(), 4, "from step {opens} to {closes}");
+        net.hand_over_without(&[honest]);
+        assert_eq!(net.seats()[4..], [(byzantine, 20), (absent[1], 50)]);
+    }
+}
+
 /// One history. Members that have no seat at first are admitted, with a ceiling of 0.
 struct Game {
     net: Net,

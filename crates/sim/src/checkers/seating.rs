@@ -20,6 +20,10 @@ pub struct Seating {
     node_keys: BTreeMap<MemberId, PublicKey>,
     /// Those whose join or rise the governors have cancelled, and that may ask for no more than they have.
     capped: BTreeSet<MemberId>,
+    /// For each seated member, how many ordinary roll calls in a row it has missed.
+    absences: BTreeMap<MemberId, u32>,
+    /// The seated members that the governors have decided to remove, and how many ordinary roll calls had opened by then.
+    removals: BTreeMap<MemberId, u64>,
     /// How many ordinary roll calls have opened.
     roll_calls: u64,
     /// The first of them after the governors last set each ceiling. Those of genesis are older than any.
@@ -93,10 +97,16 @@ impl Seating {
                     self.awaited_since.entry(lost.member).or_insert(u64::MAX);
                 }
                 self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
+                self.count_absences(next, |member| stake_of(next, member) > 0);
             }
             Content::Close { next, .. } => {
                 let call =
                     self.open.take().ok_or_else(|| broken!(Committees, "epoch {epoch} had no roll call"))?;
+                let answered = |member| call.answers.contains_key(&member);
+                let is_due =
+                    |&(&member, &decided): &(&MemberId, &u64)| decided < self.roll_calls && !answered(member);
+                let removed = self.removals.iter().filter(is_due).map(|(member, _)| member);
+                let evicted = &BTreeSet::from_iter(evicted.iter().chain(removed).copied());
                 if let Some(flaw) =
                     call.flaw(sitting, next, evicted).or(self.hasty_gain(&call, sitting, next, evicted))
                 {
@@ -105,6 +115,7 @@ impl Seating {
                 if std::mem::take(&mut self.rekeys_only) {
                     return Ok(());
                 }
+                self.count_absences(next, answered);
                 self.awaited_since.retain(|&member, _| stake_of(next, member) <= stake_of(sitting, member));
                 // Every ceiling counts on the stake that a harmless gain did not wait for.
                 let gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
@@ -123,6 +134,16 @@ impl Seating {
             }
         }
         Ok(())
+    }
+
+    /// A removal ends with the run of absences, or with the seat, and then takes with it whatever the member has asked for.
+    fn count_absences(&mut self, next: &[Seat], attended: impl Fn(MemberId) -> bool) {
+        let absent = next.iter().map(|seat| seat.member).filter(|&member| !attended(member));
+        self.absences = absent.map(|member| (member, self.absences.get(&member).unwrap_or(&0) + 1)).collect();
+        self.asked.retain(|&member, _| {
+            !self.removals.contains_key(&member) || attended(member) || stake_of(next, member) > 0
+        });
+        self.removals.retain(|member, _| self.absences.contains_key(member));
     }
 
     /// Finds a gain that was made without stake on which its ceiling may have counted.
@@ -178,7 +199,12 @@ impl Seating {
                     call.voided.insert(member);
                 }
             }
-            (_, Operation::Approve(Motion::CancelJoin { member }), open) => {
+            (_, Operation::Approve(Motion::Remove { member }), _) if stake_of(sitting, member) > 0 => {
+                let is_absent = self.absences.get(&member) >= Some(&Rules::default().absences_to_remove);
+                ensure!(is_absent, Committees, "member {member} is removed, though it has not been absent");
+                self.removals.insert(member, self.roll_calls);
+            }
+            (_, Operation::Approve(Motion::CancelJoin { member } | Motion::Remove { member }), open) => {
                 self.capped.insert(member);
                 for wishes in open.iter_mut().map(|call| &mut call.frozen).chain([&mut self.asked]) {
                     wishes.retain(|&of, stake| of != member || *stake <= stake_of(sitting, member));
@@ -229,7 +255,7 @@ impl RollCall {
             if evicted.contains(&member) {
                 match after {
                     0 => continue,
-                    _ => return Some(format!("seats member {member}, which signed twice")),
+                    _ => return Some(format!("seats member {member}, which was evicted or removed")),
                 }
             }
             if after < before && answered(member) {
