@@ -167,11 +167,14 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     let [digest, seated] = [&digest, &seated].map(|it| it.as_str().unwrap());
     let sign = format!("disaster sign plan --digest {digest} --key operator-0.key --out ok");
     let by_endpoint = format!("--endpoint {} --timeout 60s", cluster.endpoint(4));
+    let dead_endpoints = [0, 1, 2, 3].map(|node| format!("--endpoint {}", cluster.endpoint(node))).join(" ");
     for options in [
         String::new(),
         format!("--give-up {digest}"),
         format!("--trust-file stale.trust {by_endpoint}"),
         format!("--trust-file missing.trust {by_endpoint}"),
+        format!("--trust-file stale.trust {dead_endpoints} {by_endpoint}"),
+        format!("--trust-file missing.trust {dead_endpoints} {by_endpoint}"),
     ] {
         cluster.fails(&format!("{sign} {options}"), 1, seated);
     }
