@@ -12,5 +12,6 @@ Verifying them would not help: a true report can be added as well. And only chec
 
 **Tests.** `an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_plan_that_overlooks_them` now also signs such a copy, on real processes.
 `a_plan_overlooks_a_close_that_it_gives_up_and_a_rival_of_one_that_it_keeps` is in `sim/tests/scenarios/disaster.rs`.
+`newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_accepting_loss` gives up a close that its signers know of, and that lies in the survivor's archive.
 
 **Cost.** Whenever a plan gives up a close, each signer that knows of it must name it with `--give-up`.
