@@ -237,3 +237,42 @@ fn terms_grow_where_processors_are_scarce() -> Verdict {
     assert!(report.timeouts == 0 && report.whole.max_ms < 750.0, "{report}");
     Ok(())
 }
+
+/// The longest wait in ms, where ten validators are short of processors and three of them make these attacks.
+fn longest_wait_on_a_slow_host(attacks: &[&str]) -> Verdict<f64> {
+    let host =
+        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 800 --tune direct_bytes=1048576";
+    let lies = attacks.iter().flat_map(|attack| [1, 2, 3].map(|id| format!(" --event 0,lie,{id},{attack}")));
+    Ok(run(&format!("{host} --rate 2000 --seconds 6{}", String::from_iter(lies)))?.whole.max_ms)
+}
+
+/// The limit of `bench/liars/run`.
+const LONGEST_WAIT_MS: f64 = 5000.0;
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn censors_hold_no_transfer_for_five_seconds_where_processors_are_scarce() -> Verdict {
+    let wait = longest_wait_on_a_slow_host(&["censor"])?;
+    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
+    Ok(())
+}
+
+/// A leader reads all that is forwarded to it, and only then drops what is beyond a member's share.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
+    let wait = longest_wait_on_a_slow_host(&["stuff", "censor"])?;
+    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
+    Ok(())
+}
+
+/// The servers' rates are in bytes, whatever the processors have to spare.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn nor_does_a_crowd_of_observers() -> Verdict {
+    let wait = longest_wait_on_a_slow_host(&["crowd"])?;
+    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
+    Ok(())
+}
