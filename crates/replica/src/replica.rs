@@ -33,8 +33,8 @@ use crate::peers::{
 use crate::queries::{Balances, Gate, GateInputs, GateKeeper, OpenCall, Reads, Routed};
 use crate::status_sources::StatusSources;
 use crate::sync::{
-    Backfill, HistoryRequest, HistoryServer, Readiness, Repairs, Replay, Startup, StateSyncClient,
-    StateSyncServer,
+    Asker, Backfill, DeferredFetches, HistoryRequest, HistoryServer, Readiness, Repairs, Replay, Startup,
+    StateSyncClient, StateSyncServer,
 };
 use crate::{
     Action, CallError, CallId, Command, Committed, ConnectionId, Event, JobResult, Message, Milestone, Peer,
@@ -94,6 +94,7 @@ pub struct Replica {
     backfill: Backfill,
     /// The last vote on the signing record at the start. The disk may have lost any block that it voted for until then.
     vote_before_start: Option<VoteData>,
+    deferred: DeferredFetches,
     block_server: BlockServer,
     history_server: HistoryServer,
     state_server: StateSyncServer,
@@ -167,6 +168,7 @@ impl Replica {
             participation: Participation::default(),
             backfill: Backfill::new(gaps, checkpoints, latest.clone()),
             vote_before_start: safety.last_vote(),
+            deferred: DeferredFetches::default(),
             block_server: BlockServer::default(),
             history_server: HistoryServer::default(),
             state_server: StateSyncServer::new(&cx.tuning.copy),
@@ -296,6 +298,7 @@ impl Replica {
         self.confirm();
         self.fetch_blocks();
         self.epoch.checkpoints.poll(&self.cx, &mut self.out);
+        self.release_fetches();
         self.serve_blocks();
         self.history_server.poll(self.cx.now, &mut self.out);
         // Requests and reads. What is forwarded now can share a packet with the vote above.
@@ -323,6 +326,7 @@ impl Replica {
     /// A node that is too old for its epoch takes no part in it. But it may be the only one with the checkpoint that began
     /// it, or with some of the history, so it goes on serving what it has.
     fn serve_only(&mut self) {
+        self.release_fetches();
         self.serve_blocks();
         self.history_server.poll(self.cx.now, &mut self.out);
         self.serve_new_calls();
@@ -388,11 +392,46 @@ impl Replica {
             }
             _ if message.can_be_false() && self.peers.is_banned(&from, self.cx.now) => {}
             _ => {
-                if let Err(invalid) = self.dispatch(from, message) {
+                if let Err(invalid) = self.dispatch_or_defer(from, message) {
                     self.ban(from, invalid);
                 }
             }
         }
+    }
+
+    fn dispatch_or_defer(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+        message.check_length()?;
+        let Some(asker) = self.patient_asker(&from, &message) else { return self.dispatch(from, message) };
+        let (waited, flow) = (self.timing.processor_wait(self.cx.now), self.peers.flow(&from));
+        let kept = self.deferred.defer(self.cx.now, waited, asker, flow, from, message);
+        kept.map_or(Ok(()), |message| self.dispatch(from, message))
+    }
+
+    /// Who is asking, if this is a fetch that can wait for a processor.
+    fn patient_asker(&self, peer: &PublicKey, message: &Message) -> Option<Asker> {
+        let seat_can_wait = match message {
+            Message::FetchCheckpoints { .. } => false,
+            Message::FetchBlocks { newest, count, .. } => self.block_server.has_sent(peer, *newest, *count),
+            Message::FetchEntries { .. } | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
+            _ => return None,
+        };
+        match self.cx.committee.seat_of(peer) {
+            Some(_) => seat_can_wait.then_some(Asker::Seat),
+            None => self.deferred.is_observer(peer).then_some(Asker::Observer),
+        }
+    }
+
+    fn release_fetches(&mut self) {
+        let waited = self.timing.processor_wait(self.cx.now);
+        self.deferred.observe(self.cx.now, self.mode.position());
+        while let Some((from, fetch)) = self.deferred.release(self.cx.now, waited) {
+            if fetch.epoch().is_none_or(|epoch| epoch == self.cx.epoch())
+                && let Err(invalid) = self.dispatch(from, fetch)
+            {
+                self.ban(from, invalid);
+            }
+        }
+        self.out.wake_at(self.deferred.deadline(self.cx.now, waited));
     }
 
     fn ban(&mut self, peer: PublicKey, invalid: Invalid) {
@@ -404,7 +443,6 @@ impl Replica {
     }
 
     fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
-        message.check_length()?;
         let flow = || self.peers.flow(&from);
         match message {
             Message::Forward { requests, light } => {
@@ -1955,6 +1993,8 @@ impl Replica {
     // ---- Peers ----
 
     fn choose_peers(&mut self) {
+        let members = self.mode.executor().map(|executor| executor.committed().members());
+        self.deferred.set_observers(members.into_iter().flatten().flat_map(|member| member.observers));
         let contacts = self.mode.executor().map(|executor| executor.committed().contacts());
         let mut contacts = contacts.unwrap_or_else(|| epoch::leavers(&self.cx, &self.trust));
         // Nobody dials a waiting key, so two stand-ins would never meet.

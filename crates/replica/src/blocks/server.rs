@@ -148,6 +148,14 @@ impl BlockServer {
         }
     }
 
+    /// Whether a seat has lately been sent, at its own request, any of the `count` blocks that end with `newest`.
+    pub fn has_sent(&self, peer: &PublicKey, newest: BlockRef, count: u64) -> bool {
+        let is_among = |sent: &BlockRef| {
+            *sent == newest || (sent.height < newest.height && newest.height.0 - sent.height.0 < count)
+        };
+        self.seats.get(peer).is_some_and(|served| served.blocks.iter().any(is_among))
+    }
+
     /// Like [`Self::ask`], for `count` blocks. A seat that may lack the newest can be served out of turn.
     pub fn ask_for_blocks(
         &mut self,

@@ -9,6 +9,7 @@
 //! After a state sync, `backfill` fetches the entries from before it. None of these takes a retired committee's word.
 
 mod backfill;
+mod deferred;
 mod gap_fill;
 mod headroom;
 mod history_server;
@@ -18,6 +19,7 @@ mod startup;
 pub(crate) mod state;
 
 pub(crate) use backfill::{Backfill, Vouchable};
+pub(crate) use deferred::{Asker, DeferredFetches};
 pub(crate) use history_server::{HistoryRequest, HistoryServer};
 pub(crate) use replay::Replay;
 pub(crate) use startup::{Readiness, Startup};

@@ -31,6 +31,7 @@ pub(crate) struct Timing {
     health: LeaderHealth,
     delay: LocalDelay,
     check_delay: LocalDelay,
+    last_checked: Time,
     usual_round: UsualRound,
     backlogs: Backlogs,
     own_delay: OwnDelay,
@@ -68,6 +69,7 @@ impl Timing {
     /// Checking a block's signatures had to wait this long for a processor.
     pub fn on_block_checked(&mut self, waited: Duration, now: Time) {
         self.check_delay.note(waited, now);
+        self.last_checked = now;
         self.pacer.on_block_checked(waited);
     }
 
@@ -139,6 +141,11 @@ impl Timing {
     /// The longest that checking a block has lately had to wait for a processor.
     pub fn check_delay(&self, now: Time) -> Duration {
         self.check_delay.at(now)
+    }
+
+    /// The mean of those waits. It is nothing while no blocks come, since there is then no ordering to give way to.
+    pub fn processor_wait(&self, now: Time) -> Duration {
+        if now - self.last_checked < 2 * LONGEST_ROUND { self.pacer.starved() } else { Duration::ZERO }
     }
 
     /// The recent mean time from a block's header to its QC.

@@ -68,6 +68,10 @@ impl Pacer {
         WAITS_APART * self.starved <= 2 * least + round_trip && self.qc_latency >= 3 * least / 2
     }
 
+    pub fn starved(&self) -> Duration {
+        self.starved
+    }
+
     pub fn qc_latency(&self) -> Duration {
         self.qc_latency
     }

@@ -13,7 +13,7 @@ mod check;
 mod chunk_request;
 mod client;
 mod effects_tail;
-mod limits;
+pub(super) mod limits;
 mod message;
 mod pace;
 mod plan;
