@@ -238,23 +238,27 @@ fn terms_grow_where_processors_are_scarce() -> Verdict {
     Ok(())
 }
 
-/// The longest wait in ms, where ten validators are short of processors and three of them make these attacks.
-fn longest_wait_on_a_slow_host(attacks: &[&str]) -> Verdict<f64> {
-    let host =
-        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 800 --tune direct_bytes=1048576";
+/// Ten validators share four cores of this slowness, and three of them attack. The limit is that of `bench/liars/run`.
+fn is_prompt_on_a_slow_host(cpu_percent: u16, attacks: &[&str]) -> Verdict {
+    let host = format!("--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent {cpu_percent}");
     let lies = attacks.iter().flat_map(|attack| [1, 2, 3].map(|id| format!(" --event 0,lie,{id},{attack}")));
-    Ok(run(&format!("{host} --rate 2000 --seconds 6{}", String::from_iter(lies)))?.whole.max_ms)
+    let lies = String::from_iter(lies);
+    let report = run(&format!("{host} --tune direct_bytes=1048576 --rate 2000 --seconds 6{lies}"))?;
+    assert!(report.whole.max_ms < 5000.0, "{report}");
+    Ok(())
 }
-
-/// The limit of `bench/liars/run`.
-const LONGEST_WAIT_MS: f64 = 5000.0;
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn censors_hold_no_transfer_for_five_seconds_where_processors_are_scarce() -> Verdict {
-    let wait = longest_wait_on_a_slow_host(&["censor"])?;
-    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
-    Ok(())
+fn a_crowd_gives_way_where_processors_are_scarce() -> Verdict {
+    is_prompt_on_a_slow_host(500, &["crowd"])
+}
+
+/// So the two tests below fail by their floods, and not by the host alone.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn censors_hold_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
+    is_prompt_on_a_slow_host(800, &["censor"])
 }
 
 /// A leader reads all that is forwarded to it, and only then drops what is beyond a member's share.
@@ -262,17 +266,13 @@ fn censors_hold_no_transfer_for_five_seconds_where_processors_are_scarce() -> Ve
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K20")]
 fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
-    let wait = longest_wait_on_a_slow_host(&["stuff", "censor"])?;
-    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
-    Ok(())
+    is_prompt_on_a_slow_host(800, &["stuff", "censor"])
 }
 
-/// The servers' rates are in bytes, whatever the processors have to spare.
+/// Every fetch is still read, and a seat's are served at the full rate whenever the log stands still.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K20")]
-fn nor_does_a_crowd_of_observers() -> Verdict {
-    let wait = longest_wait_on_a_slow_host(&["crowd"])?;
-    assert!(wait < LONGEST_WAIT_MS, "a transfer took {wait} ms");
-    Ok(())
+fn nor_does_a_crowd() -> Verdict {
+    is_prompt_on_a_slow_host(800, &["crowd"])
 }
