@@ -248,7 +248,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 196 | [D10: one block can have more effects than any message holds](196-d10-oversized-effects.md) | |
 | 197 | [M16: a key that started alike kept a client's requests out](197-names-hold-the-whole-key.md) | |
 | 198 | [L4: fetching the old checkpoints costs the square of their number](198-l4-old-checkpoints.md) | |
-| 199 | [K20: a crowd of observers holds a transfer for longer than the limit](199-a-crowd-on-eight-cores.md) | A known issue |
+| 199 | [K20: floods hold a transfer for longer than the limit where processors are short](199-a-crowd-on-eight-cores.md) | A known issue |
 | 200 | [F2: a stranger ran a validator out of file descriptors](200-sockets-count-until-closed.md) | |
 | 201 | [F1: a stranger's 22 MiB made a node hold 1.8 GB](201-one-refusal-for-a-stranger.md) | |
 | 202 | [F7: a node aborted when it could not write a log line](202-a-log-that-cannot-stop-a-node.md) | |
