@@ -2,7 +2,7 @@
 
 It was found by attacking the fix of [S7](333-a-validator-that-knows-none-of-its-peers.md).
 
-**How it showed.** A validator had missed a close, and knew the node key of nobody in the new committee. Forgers with the retired voting keys, and no node key, found it a second before an honest validator did. It entered their epoch,
+**How it showed.** A validator had missed a close, and knew the node key of nobody in the new committee. Forgers with the retired voting keys, and no node key, found it under three seconds before an honest validator did. It entered their epoch,
 and reported no trouble. Before S7's fix the two checkpoints would have put it in doubt.
 
 **Cause.** A stranger was let in at once on the signature of a seat's voting key, which a node that lags cannot know to be retired. A peer's checkpoint is followed before a stranger's, and a peer's blocks are executed.
