@@ -11,3 +11,6 @@ have needed no motion, but would have given up checkpoints that nobody had lost.
 **Tests.** `a_checkpoint_that_all_have_lost_is_waived_and_every_entry_is_still_held` and `checkpoints_are_waived_with_no_entry_and_whatever_ranges_lie_round_them`.
 
 **Cost.** One more motion, in all three SDKs. The checkpoints before the lost one are waived with it, since no digest leads to them. Nodes keep those that they have.
+
+**A fault in the test.** `a_checkpoint_that_all_have_lost_is_waived_and_no_entry_is_lost` failed once on a loaded machine. Too little had been logged for the checkpoint's segment to be sealed, so two nodes found
+it there again and rightly served it to the rest. The test now waits for that segment to be sealed before it deletes the file. Its demands are the same.

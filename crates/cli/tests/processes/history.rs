@@ -37,6 +37,18 @@ fn sealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
     segments
 }
 
+/// The segments of the log in a folder that have been written to and have no index yet, oldest first.
+fn unsealed(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+    let sealed = sealed(cluster, folder);
+    let files = fs::read_dir(cluster.path().join(folder)).unwrap().map(|file| file.unwrap().path());
+    let is_log = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("log-");
+    let mut segments: Vec<_> =
+        files.filter(|path| is_log(path) && path.extension().is_none() && !sealed.contains(path)).collect();
+    segments.retain(|path| fs::metadata(path).is_ok_and(|file| file.len() > 0));
+    segments.sort();
+    segments
+}
+
 /// Whether a node still has on its disk the segment that an object of its archive is a copy of.
 fn is_local(cluster: &Cluster, node: usize, object: &Path) -> bool {
     let (name, _digest) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
@@ -469,6 +481,13 @@ fn a_checkpoint_that_all_have_lost_is_waived_and_no_entry_is_lost() {
     for _ in 0..4 {
         traffic.flows();
         cluster.close_epoch();
+    }
+    // A start finds a checkpoint again in the segment that logged it, until that is sealed.
+    for node in 0..4 {
+        let data = format!("node-{node}/data");
+        until("it is filed", || cluster.path().join(&data).join("checkpoint-0000000002").exists());
+        let logged = command::eventually("a segment is open", || unsealed(&cluster, &data).pop());
+        until("its segment is sealed", || unsealed(&cluster, &data).first() > Some(&logged));
     }
     let saved = traffic.finish(&cluster);
     let next = cluster.runtime.block_on(cluster.client([0]).checkpoints(Epoch(3), command::DEADLINE));
