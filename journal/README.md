@@ -223,7 +223,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 171 | [A5: a node that has not caught up says that a closed epoch has not closed](171-a5-not-closed.md) | |
 | 172 | [G9: two containers kept two payments in one file](172-a-file-for-each-request.md) | |
 | 173 | [B9: a node that is cut off denies saved transfers for as long as that lasts](173-b9-a-node-that-is-cut-off.md) | |
-| 174 | [G11: one endpoint hid a payment from a feed, and denied every statement](174-ask-the-other-endpoints.md) | A known issue |
+| 174 | [G11: one endpoint hid a payment from a feed, and denied every statement](174-ask-the-other-endpoints.md) | |
 | 175 | [G13: a running client undid a renewal or a conflict, and `--digest` was ignored](175-a-shared-trust-file.md) | |
 | 176 | [M9: an idempotency key paid twice after a kill and a power loss](176-sync-before-a-resend.md) | |
 | 177 | [E9: reads that report no epoch or position](177-e9-epoch-and-position.md) | |
@@ -235,7 +235,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 183 | [H2: a validator that was down while its peers were replaced refused the new committee](183-a-sleeper-refuses-the-new-committee.md) | |
 | 184 | [C2: one small message in each term starved a distant member](184-overdue-lists.md) | |
 | 185 | [C5: a validator whose link turned slow never had a request placed](185-a-link-that-turns-slow.md) | |
-| 186 | [C6: a healthy but slow network halted for good](186-timeouts-without-limit.md) | A known issue |
+| 186 | [C6: a healthy but slow network halted for good](186-timeouts-without-limit.md) | |
 | 187 | [C8: a member could still be starved through each leader's term](187-starvation-through-a-term.md) | |
 | 188 | [D4: late but truthful servers keep a state sync from ever ending](188-d4-dawdling-servers.md) | |
 | 189 | [L1: one lookup reads the index of every segment](189-l1-one-lookup.md) | |
@@ -287,11 +287,11 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 241 | [R2: a recovery gave up a close that a survivor held, or kept its rival](241-a-signed-close-decides-its-blocks.md) | |
 | 242 | [R3: the assembler of a genesis could set rules that no bank was shown](242-the-summary-shows-every-rule.md) | |
 | 250 | [S1: a newcomer is kept too far behind to answer a summons](250-a-newcomer-is-kept-far-behind.md) | A known issue |
-| 251 | [S2: a Byzantine join is taken while an honest one is kept out](251-a-join-is-taken-while-another-is-missing.md) | A known issue |
+| 251 | [S2: a Byzantine join was taken while an honest one was kept out](251-a-join-is-taken-while-another-is-missing.md) | |
 | 252 | [S3: a validator that lacked some history could not replace its node key](252-a-node-key-is-replaced-in-place.md) | |
-| 253 | [S4: commits stop if a third of the stake replaces its node keys in place at once](253-a-third-replaces-node-keys-at-once.md) | A known issue |
+| 253 | [S4: commits stopped if a third of the stake replaced its node keys in place at once](253-a-third-replaces-node-keys-at-once.md) | |
 | 254 | [S5: the checker called three right closes wrong](254-the-checker-named-right-closes.md) | |
-| 260 | [T1: a validator that missed a close follows a rival that comes first](260-a-rival-that-comes-first.md) | A known issue |
+| 260 | [T1: a validator that missed a close followed a rival that came first (narrowed, and open)](260-a-rival-that-comes-first.md) | A known issue |
 | 261 | [O1: `trust renew --home` aborted on a node that has an archive](261-a-renewal-with-an-archive.md) | |
 | 262 | [T3: strangers made a validator doubt the checkpoint that it had signed](262-strangers-and-a-signed-checkpoint.md) | |
 | 263 | [T4: one forged checkpoint erased a voting key](263-one-message-erased-a-key.md) | |
@@ -306,13 +306,13 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 281 | [V2: two of the Python examples paid twice when two ran at once](281-two-runs-of-an-example.md) | |
 | 282 | [V3: a command that was given a digest read from before a receipt](282-a-digest-keeps-the-position.md) | |
 | 283 | [V4: a rerun that could not find its profile called a settled payment failed](283-a-key-without-its-profile.md) | |
-| 284 | [V5: small false hints added up to a sequence beyond the window](284-small-lies-add-up.md) | A known issue |
+| 284 | [V5: small false hints added up to a sequence beyond the window](284-small-lies-add-up.md) | |
 | 285 | [V6: a Python outbox paid again if it could not look at a stored request](285-an-unreadable-request.md) | |
 | 286 | [V7: a forged receipt was verified while the only node had not caught up](286-a-receipt-judged-by-a-node-behind.md) | |
 | 290 | [W1: a validator that could not vote hid a slow one, and stopped the log](290-a-seat-that-cannot-vote.md) | |
 | 291 | [C9: Byzantine validators could hide a slow clock](291-a-slow-clock-that-is-hidden.md) | |
 | 292 | [C5: a node whose links had turned slow placed eight requests a second](292-a-distance-that-follows-the-link.md) | |
-| 293 | [W2: many small Byzantine seats still keep a needed validator short of blocks](293-kept-behind-by-many-seats.md) | A known issue |
+| 293 | [W2: many small Byzantine seats still keep a needed validator short of blocks](293-kept-behind-by-many-seats.md) | |
 | 300 | [X1: an unreadable end of the log passed for a torn tail](300-an-unreadable-end-of-the-log.md) | |
 | 301 | [X2: an unreadable sector was archived as wrong bytes](301-no-wrong-bytes-in-an-archive.md) | |
 | 302 | [X3: an outage of the disk deleted short files of the history](302-short-files-in-an-outage.md) | |
@@ -324,10 +324,103 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 308 | [X9: a node with a silent archive exited when its clock was set back](308-a-silent-archive-and-a-clock-set-back.md) | |
 | 310 | [Y1: a public archive's folder was made anew while its disk was not mounted](310-a-public-folder-made-anew.md) | |
 | 311 | [Y2: one output of JSON replaced another, the genesis included](311-json-of-another-kind.md) | |
-| 312 | [Y3: root kept its rights in a home that another user had swapped for a link](312-a-home-swapped-for-a-link.md) | A known issue |
+| 312 | [Y3 and Y7: root kept its rights in a home that another user had swapped for a link](312-a-home-swapped-for-a-link.md) | |
 | 313 | [Y4: after a waiver, a liar that answered first planted false signatures](313-a-liar-that-answers-first.md) | |
-| 314 | [Y5 and Y6: a public archive's request index can rot unnoticed, or make a search dear](314-indexes-that-rot-or-lie.md) | A known issue |
+| 314 | [Y5 and Y6: a public archive's request index could rot unnoticed, or make a search dear](314-indexes-that-rot-or-lie.md) | |
 | 320 | [O2: survivors without a quorum stayed at different positions](320-survivors-that-never-agree.md) | |
+| 332 | [S6: a harmless join and an old ceiling together passed a third](332-two-gains-that-are-harmless-apart.md) | |
+| 333 | [S7: a validator that had missed its peers' new node keys could link to none of them](333-a-validator-that-knows-none-of-its-peers.md) | |
+| 334 | [S8: a member that had left could never be shut out](334-a-member-that-has-left.md) | |
+| 335 | [What was argued about keys and admissions, and what held](335-arguments-about-keys-and-admissions.md) | |
+| 340 | [T8: retired keys stopped a seated validator that had lost its voting key](340-a-validator-without-its-key-was-stopped.md) | |
+| 341 | [T9: a third of the stake that is rolled back at once stays silent (open)](341-a-third-is-rolled-back-at-once.md) | A known issue |
+| 342 | [T10: a validator that had forgotten a QC helped to bypass its block](342-a-forgotten-qc.md) | |
+| 343 | [T11: a founder that was rolled back to genesis proposed twice](343-a-founder-in-the-second-view.md) | |
+| 344 | [T12: `credential --revoke` succeeded while the node still took the credential](344-a-revocation-that-was-not-applied.md) | |
+| 345 | [T13: the runbook's `set-quota` reset a member's quota of holds](345-a-quota-that-was-reset.md) | |
+| 346 | [T14: a huge `clock_drift_ms` made a validator panic](346-a-huge-clock-drift.md) | |
+| 347 | [Suspicions about trust and the handover that need no further fix](347-suspicions-that-are-settled.md) | |
+| 348 | [T15: without the overdue lists, only luck placed a transfer under a trickle of commits](348-a-siege-that-passed-by-luck.md) | |
+| 349 | [O3: each restart began a bare quorum's wait anew (narrowed, and open)](349-a-wait-that-began-anew.md) | A known issue |
+| 350 | [G11: a feed could skip a payment, and either of two endpoints could hold it up](350-a-feed-is-proved.md) | |
+| 351 | [G6: a false sequence from a client's only endpoint left a gap](351-a-window-is-proved.md) | |
+| 352 | [G16: an endpoint that served one entry at a time kept a feed behind](352-a-feed-that-is-kept-behind.md) | |
+| 360 | [V8: retired keys were believed while the honest endpoints were paused](360-enough-endpoints-must-vouch.md) | A known issue |
+| 361 | [V9: a forged receipt was verified on the forger's word that it had caught up](361-a-forger-that-has-caught-up.md) | |
+| 362 | [V10: a read was older than a receipt whose position could not be saved](362-a-note-of-the-position.md) | |
+| 363 | [V11: one failed read of the position let a stale balance through](363-a-position-that-was-not-read.md) | |
+| 364 | [V12: an idempotency key paid twice through a link to the profile](364-a-link-to-a-profile.md) | |
+| 365 | [V13: a rerun paid again, or said that it had failed, while a volume was not mounted](365-a-broken-link-is-not-absent.md) | |
+| 366 | [V14: a trust file that could not be looked at was taken for none](366-a-trust-file-that-cannot-be-seen.md) | |
+| 367 | [V15: two examples sent a request that a power loss could still forget](367-examples-sync-before-they-send.md) | |
+| 368 | [K31: two like requests from a hardware module differed by only 16 bits](368-a-nonce-after-the-deadline.md) | |
+| 369 | [V16: an audit under a recent pin took quadratic time](369-old-checkpoints-are-walked-once.md) | |
+| 370 | [V17: a damaged index of statements waited for an operator](370-a-damaged-index-is-built-again.md) | |
+| 371 | [Argued faults of clients that are no longer bugs](371-argued-faults-of-clients.md) | |
+| 372 | [V20: a forger that rejected the token got its receipt believed](372-a-forger-that-rejects-the-token.md) | |
+| 373 | [V21: one slow endpoint held up every poll](373-a-poll-waits-for-no-dawdler.md) | |
+| 374 | [V22: a page with many certificates outlasted a Python call's deadline](374-a-page-of-many-certificates.md) | |
+| 375 | [W3: attackers kept timeouts short by closing one epoch after another](375-a-close-resets-long-timeouts.md) | |
+| 376 | [W4: rotating observers could grow the queue of claims to a checkpoint](376-claims-without-limit.md) | |
+| 377 | [W5: a low `far_entries` led from one state sync to the next](377-one-state-sync-after-another.md) | |
+| 378 | [K19, K30 and others: what had been argued about progress, and what came of it](378-delays-that-were-argued.md) | |
+| 379 | [W6: attackers kept timeouts short by changing a stake at every close](379-a-change-of-stake-resets-long-timeouts.md) | |
+| 380 | [W7: a slow validator that was always an epoch behind was never waited for](380-a-validator-that-is-always-an-epoch-behind.md) | |
+| 381 | [Four planted bugs that their tests no longer caught](381-four-planted-bugs-that-were-missed.md) | |
+| 385 | [X10: two committees could each adopt a plan](385-a-close-that-no-survivor-saw.md) | |
+| 386 | [X11: a plan from a ledger that lacks even the requests to join can fork the log](386-requests-that-no-survivor-saw.md) | A known issue |
+| 387 | [X12: a mount point was taken for a new archive](387-a-mount-point-at-a-first-start.md) | |
+| 388 | [X13: a lost checkpoint could be waived only with every entry before it](388-a-checkpoint-waived-alone.md) | |
+| 389 | [X14: an outage of the disk still deleted checkpoints](389-a-witness-in-the-page-cache.md) | |
+| 390 | [X15: under full load the scrub never came round again](390-a-scrub-that-never-came-round.md) | |
+| 391 | [X16: a sync of over 2.7 TB could panic at its end](391-effects-beyond-a-frame.md) | |
+| 392 | [X17: an intact checkpoint that could not be decoded was deleted](392-a-checkpoint-that-is-not-understood.md) | |
+| 393 | [Arguments about history and storage that needed no new fix](393-arguments-about-history.md) | |
+| 394 | [X20: a plan with accepted loss counted signers that an unseen close had left out](394-signers-that-a-close-leaves-out.md) | |
+| 395 | [X21: an outage that ended at the wrong moment still deleted a checkpoint](395-an-outage-that-ends.md) | |
+| 396 | [X22: once old checkpoints were waived, nobody could start from a digest](396-a-digest-beyond-a-waiver.md) | |
+| 400 | [U5: a clock that is behind the log's kept the read gate open](400-u5-a-clock-behind-the-log.md) | |
+| 401 | [U6: a flood from more addresses than places kept honest callers out](401-u6-a-flood-from-many-addresses.md) | |
+| 402 | [U7: refusals that the caller never read were charged to nobody](402-u7-unread-refusals.md) | |
+| 403 | [U8: a node that was starting again lost a SIGTERM](403-u8-a-signal-between-two-runs.md) | |
+| 404 | [U9: slow peers took a state sync's whole window](404-u9-slow-peers-take-the-window.md) | |
+| 405 | [U10: a waived checkpoint was kept with 4 MiB of signatures](405-u10-padded-signatures.md) | |
+| 406 | [U11: a link behind a proxy could be dead for good](406-u11-a-dead-link-behind-a-proxy.md) | |
+| 407 | [U12: the config and the statements could be read by any user](407-u12-a-config-that-all-could-read.md) | |
+| 408 | [K28: the admin port took a token in the clear from any machine](408-k28-tokens-on-the-admin-port.md) | |
+| 409 | [K18, K27 and other doubts: no further bug](409-what-was-argued-and-what-held.md) | |
+| 410 | [U13: a resumed sync waited for a commit that nobody knew](410-u13-a-resumed-sync-and-a-lost-certificate.md) | |
+| 411 | [U14: a node that knew the view, and not the commits, served stale reads](411-u14-a-view-without-its-commits.md) | |
+| 412 | [U15: root kept its rights in a home of its own to which others could write](412-u15-a-home-that-root-has-lent.md) | |
+| 413 | [U16: the console's look-ups could not be had through a tunnel](413-u16-a-tunnel-to-the-ports-own-address.md) | |
+| 415 | [O4: a client port that is silent after a start](415-a-silent-port-after-a-start.md) | |
+| 416 | [O5: no feed while the index lags](416-no-feed-while-the-index-lags.md) | |
+| 465 | [V23: rot that a compaction met stopped the index of statements for good](465-rot-that-a-compaction-meets.md) | |
+| 466 | [Attacks on the clients that held](466-attacks-on-clients-that-held.md) | |
+| 480 | [T30: a view that outlasted a start's wait for timeouts forked the log](480-a-view-that-outlasts-the-wait.md) | |
+| 481 | [T31: a pause or a leap of the clock ended a start's waits](481-a-pause-is-no-wait.md) | |
+| 490 | [W20: attackers kept timeouts short by helping only the terms that placed nothing](490-only-empty-terms-are-helped.md) | |
+| 491 | [W21: a validator returned in doubt, and Byzantine leaders had turns of minutes](491-a-validator-returns-in-doubt.md) | A known issue |
+| 492 | [W22: a voting key from a backup outlived the checkpoint that retired it](492-a-key-from-a-backup.md) | |
+| 493 | [W23: a seed stopped an evicted validator on which it had counted](493-a-seed-that-asked-too-much.md) | |
+| 500 | [Z1: a disaster dropped saved transfers if the one survivor with a state had missed two closes](500-a-laggard-several-closes-behind.md) | |
+| 501 | [Z2: retired keys put a false history into a disaster plan](501-a-report-signed-with-retired-keys.md) | |
+| 502 | [Z3: the backup of a node that lacked history passed as whole](502-a-backup-of-a-node-with-gaps.md) | |
+| 503 | [Z4: the search of a public archive gave up on a sender whose sequences were scattered](503-a-search-that-gives-up.md) | |
+| 504 | [The last doubts that had been written down, and the checks that are still loose](504-what-the-audit-left.md) | |
+| 515 | [V40: true pages of one item overtook an honest endpoint](515-a-scant-page-wins-no-race.md) | |
+| 516 | [V41: an old proof held a feed up while its honest keeper was slow](516-an-old-proof-and-a-slow-keeper.md) | |
+| 517 | [V42: a load that kept the index behind stopped every feed](517-an-index-that-stays-behind.md) | |
+| 518 | [V43: a liar can keep a follower of the log behind (open)](518-a-follower-that-is-kept-behind.md) | A known issue |
+| 530 | [S20: a retired voting key made a forger a peer, ahead of honest strangers](530-a-retired-key-that-stands-in.md) | |
+| 531 | [S21: whoever carried a plan could switch off the signers' check for a later close](531-a-report-that-only-the-signers-see.md) | |
+| 532 | [A newcomer in place of another](532-a-newcomer-in-place-of-another.md) | |
+| 540 | [Every lie once more, and what an overload's ratio measures](540-every-lie-and-an-overload.md) | |
+| 550 | [Z10: a disaster plan dropped saved transfers whose entries were spread over two reports](550-entries-in-two-reports.md) | |
+| 551 | [Z11: commits forged with retired keys displaced the blocks of a signed close](551-forged-commits-before-true-blocks.md) | |
+| 552 | [O4: on a starved machine, the clients' thread rested for seconds without polling its sockets](552-rests-that-kept-sockets-unread.md) | |
+| 553 | [Z12: forged commits are kept if the close that retired their keys is given up](553-forged-commits-and-a-close-given-up.md) | A known issue |
+| 560 | [V50: after a restart, an SDK read from before its own receipt](560-the-sdks-keep-their-position.md) | |
 
 ## Where the replaced designs are
 

@@ -196,11 +196,10 @@ def test_a_false_sequence_is_not_taken(localnet: Localnet, client: Client, serve
         with Client(dataclasses.replace(localnet.profile, endpoints=endpoints)) as both:
             both.seen = client.seen
             assert both.sequences(sender) == truth
-    with (
-        Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive,
-        pytest.raises(epochal.OutcomeUnknown),
-    ):
-        captive.sequences(sender, deadline=2)
+    with Client(dataclasses.replace(localnet.profile, endpoints=[liar])) as captive:
+        captive.balance(0)
+        with pytest.raises(epochal.OutcomeUnknown, match="state root"):
+            captive.sequences(sender, deadline=2)
 
 
 def test_an_old_proof_of_nothing_new_does_not_hold_a_feed_up(
