@@ -415,6 +415,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 530 | [S20: a retired voting key made a forger a peer, ahead of honest strangers](530-a-retired-key-that-stands-in.md) | |
 | 531 | [S21: whoever carried a plan could switch off the signers' check for a later close](531-a-report-that-only-the-signers-see.md) | |
 | 532 | [A newcomer in place of another](532-a-newcomer-in-place-of-another.md) | |
+| 533 | [S22: after a disaster, a minority that returns first can pass a third](533-a-minority-that-returns-first.md) | A known issue |
 | 540 | [Every lie once more, and what an overload's ratio measures](540-every-lie-and-an-overload.md) | |
 | 550 | [Z10: a disaster plan dropped saved transfers whose entries were spread over two reports](550-entries-in-two-reports.md) | |
 | 551 | [Z11: commits forged with retired keys displaced the blocks of a signed close](551-forged-commits-before-true-blocks.md) | |

@@ -41,6 +41,34 @@ fn a_member_that_stays_lost_holds_up_no_join_and_no_return() {
     assert_eq!(net.seats(), [(0, 10), (1, 20), (3, 5), (newcomer, 30)]);
 }
 
+/// Members 0, 5 and 6 are Byzantine, with 30 of 100. Members 7 to 9 lose their keys, and 5 and 6 say that they have too, which
+/// leaves the attackers 10 of 50. Then all five ask to return. Gives the Byzantine stake and the total after the next close.
+fn stakes_after_a_return_without(absent: &[u32]) -> (u64, u64) {
+    let weigh = |net: &Net| {
+        let seats = net.seats();
+        let byzantine = seats.iter().filter(|(id, _)| [0, 5, 6].contains(id));
+        (byzantine.map(|(_, stake)| stake).sum(), seats.iter().map(|(_, stake)| stake).sum())
+    };
+    let mut net = Net::new(&[10; 10]);
+    assert_eq!(weigh(&net), (30, 100));
+    recover(&mut net, &[0, 1, 2, 3, 4]);
+    assert_eq!(weigh(&net), (10, 50));
+    net.hand_over_without(absent);
+    weigh(&net)
+}
+
+#[test]
+fn members_that_return_together_have_their_old_shares() {
+    assert_eq!(stakes_after_a_return_without(&[]), (30, 100));
+}
+
+#[test]
+#[epochal_known_bug::known_bug("S22")]
+fn a_minority_that_returns_first_stays_under_a_third() {
+    let (byzantine, total) = stakes_after_a_return_without(&[7, 8, 9]);
+    assert!(3 * byzantine < total, "Byzantine members have {byzantine} of {total}");
+}
+
 #[test]
 fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
     let mut net = Net::new(&[10, 20, 30, 40]);
