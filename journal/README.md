@@ -422,6 +422,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 552 | [O4: on a starved machine, the clients' thread rested for seconds without polling its sockets](552-rests-that-kept-sockets-unread.md) | |
 | 553 | [Z12: forged commits are kept if the close that retired their keys is given up](553-forged-commits-and-a-close-given-up.md) | A known issue |
 | 560 | [V50: after a restart, an SDK read from before its own receipt](560-the-sdks-keep-their-position.md) | |
+| 561 | [V51: a payment failed on a deadlock that was none](561-a-deadlock-that-was-none.md) | |
 
 ## Where the replaced designs are
 

@@ -49,6 +49,8 @@ mod outbox;
 #[cfg(feature = "transport")]
 mod paging;
 #[cfg(feature = "transport")]
+mod record_lock;
+#[cfg(feature = "transport")]
 mod sequences;
 #[cfg(feature = "transport")]
 mod signer;

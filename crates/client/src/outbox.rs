@@ -14,9 +14,8 @@ use ed25519_dalek::{Digest, Sha512};
 use epochal_protocol::codec::Malformed;
 use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequence, Time};
 use parking_lot::Mutex;
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::retry_on_intr;
 
+use crate::record_lock::lock_exclusively;
 use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
@@ -200,7 +199,7 @@ impl Outbox {
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock();
         let lock = File::create(lock)?;
-        retry_on_intr(|| fcntl_lock(&lock, FlockOperation::LockExclusive)).map_err(io::Error::from)?;
+        lock_exclusively(&lock)?;
         work()
     }
 

@@ -12,8 +12,8 @@ use std::path::Path;
 
 use epochal_protocol::{Hash, LightClient, TrustError, codec};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{FlockOperation, fcntl_lock};
 
+use crate::record_lock::lock_exclusively;
 use crate::trust::network::now;
 
 const MAGIC: &[u8] = b"epochal trust 1\n";
@@ -97,7 +97,7 @@ pub(super) fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
     static TURN: Mutex<()> = Mutex::new(());
     let turn = TURN.lock();
     let file = File::options().append(true).create(true).open(path.with_added_extension("lock"))?;
-    fcntl_lock(&file, FlockOperation::LockExclusive)?;
+    lock_exclusively(&file)?;
     Ok((file, turn))
 }
 

@@ -5,7 +5,6 @@ key is used again. `docs/formats.md` gives the files, which the command and the 
 """
 
 import contextlib
-import fcntl
 import hashlib
 import itertools
 import os
@@ -18,6 +17,7 @@ from pathlib import Path
 from .codec import require
 from .errors import KeyReused
 from .operations import Operation
+from .record_lock import lock_exclusively
 from .request import Request, SecretKey, Sender, Signer
 
 MAX_KEY_BYTES = 100
@@ -97,7 +97,7 @@ class Outbox:
     @contextlib.contextmanager
     def _locked(self) -> Iterator[None]:
         with _TURN, (self._folder / "lock").open("w") as lock:
-            fcntl.lockf(lock, fcntl.LOCK_EX)
+            lock_exclusively(lock)
             yield
 
     def _write(self, path: Path, data: bytes) -> None:

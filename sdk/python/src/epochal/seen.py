@@ -1,7 +1,6 @@
 """The highest position that the programs with one trust file have verified. See `docs/formats.md`."""
 
 import asyncio
-import fcntl
 import json
 import os
 import re
@@ -12,6 +11,7 @@ from typing import NamedTuple
 from .endpoint import Problem
 from .errors import OutcomeUnknown
 from .outbox import sync_folder
+from .record_lock import lock_exclusively
 
 # A POSIX record lock belongs to the whole process, so threads take turns.
 _TURN = threading.Lock()
@@ -72,7 +72,7 @@ class SeenFile:
 
     def _raise(self, seen: Seen) -> None:
         with _TURN, self._path.with_suffix(".seen.lock").open("a") as lock:
-            fcntl.lockf(lock, fcntl.LOCK_EX)
+            lock_exclusively(lock)
             saved, notes = self._read_with_notes()
             if seen <= saved:
                 sync_folder(self._path.parent)  # Its writer may have been killed first.

@@ -1,7 +1,6 @@
 """The light client, which starts from a checkpoint given out of band, and only moves forward."""
 
 import contextlib
-import fcntl
 import os
 import tempfile
 import threading
@@ -15,6 +14,7 @@ from .codec import U64, Hash, decode, encode, require
 from .domains import hash_as
 from .errors import EpochalError, Invalid, Malformed
 from .proofs import CommitProof, Receipt
+from .record_lock import lock_exclusively
 
 _MAGIC = b"epochal trust 1\n"
 _REMEMBERED_QCS = 512
@@ -94,7 +94,7 @@ class _Saved:
 @contextlib.contextmanager
 def _locked(path: Path) -> Iterator[None]:
     with _FILE_TURN, path.with_name(path.name + ".lock").open("ab") as file:
-        fcntl.lockf(file, fcntl.LOCK_EX)
+        lock_exclusively(file)
         yield
 
 

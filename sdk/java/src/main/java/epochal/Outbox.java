@@ -8,6 +8,7 @@ import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import epochal.transport.DurableFiles;
+import epochal.transport.RecordLocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -150,7 +151,7 @@ public final class Outbox {
         synchronized (MONITORS.computeIfAbsent(folder, unused -> new Object())) {
             try (var lock =
                     FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                lock.lock();
+                RecordLocks.lock(lock);
                 return work.run();
             }
         }

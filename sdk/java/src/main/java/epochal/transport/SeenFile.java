@@ -83,7 +83,7 @@ final class SeenFile {
     private void raise(Seen seen) throws IOException {
         synchronized (TURN) {
             try (var channel = TrustFiles.openLock(file)) {
-                channel.lock();
+                RecordLocks.lock(channel);
                 Map<Path, Seen> notes = notes();
                 if (!seen.isBeyond(readAfter(notes))) {
                     // Its writer may have been killed first.

@@ -23,7 +23,7 @@ public final class TrustFiles {
             return lightClient;
         }
         try (var channel = openLock(file)) {
-            channel.lock();
+            RecordLocks.lock(channel);
             lightClient = read(file);
             lightClient.obey(digest);
             DurableFiles.replace(file, lightClient.toBytes());
@@ -46,7 +46,7 @@ public final class TrustFiles {
      */
     public static synchronized void merge(LightClient lightClient, Path file) throws IOException {
         try (var channel = openLock(file)) {
-            channel.lock();
+            RecordLocks.lock(channel);
             try {
                 lightClient.merge(Files.readAllBytes(file));
             } catch (NoSuchFileException | MalformedException | VerificationException e) {
