@@ -395,6 +395,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 413 | [U16: the console's look-ups could not be had through a tunnel](413-u16-a-tunnel-to-the-ports-own-address.md) | |
 | 415 | [O4: a client port that is silent after a start](415-a-silent-port-after-a-start.md) | |
 | 416 | [O5: no feed while the index lags](416-no-feed-while-the-index-lags.md) | |
+| 417 | [O7: a payment that lost every race for a sequence gave no reason](417-a-lost-race-without-a-reason.md) | |
 | 465 | [V23: rot that a compaction met stopped the index of statements for good](465-rot-that-a-compaction-meets.md) | |
 | 466 | [Attacks on the clients that held](466-attacks-on-clients-that-held.md) | |
 | 480 | [T30: a view that outlasted a start's wait for timeouts forked the log](480-a-view-that-outlasts-the-wait.md) | |

@@ -176,20 +176,22 @@ impl Draft {
 
     /// Signs again only when a receipt shows that the sequence went to something else, and not to a void.
     pub async fn settle(&self, session: &Session) -> Result<Settled> {
-        let mut lost = None;
-        for _ in 0..MAX_RACES {
+        let (mut lost, mut races) = (None, 0);
+        loop {
             let request = self.sign_next(session, lost.as_ref()).await?;
             match keep_and_submit(session, &request).await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {
-                    lost = Some(request);
+                    (lost, races) = (Some(request), races + 1);
+                    if races == MAX_RACES {
+                        return Err(error.context(format!(
+                            "each of {MAX_RACES} sequences of {} had gone to another request; nothing was done",
+                            self.sender
+                        )));
+                    }
                 }
                 result => return result,
             }
         }
-        bail!(
-            "each of {MAX_RACES} sequences of {} had gone to another request; nothing was done",
-            self.sender
-        )
     }
 
     /// Signs under a sequence that nodes say is unused, and that is above that of the `lost` request. They may be lying,
