@@ -55,7 +55,7 @@ impl Args {
                     let (status, detail) = understood
                         .context("cannot understand the node's status; is it of another version?")?;
                     if self.wait_until.is_none_or(|condition| condition.holds(&status)) {
-                        let text = describe(&status, &detail["builds"], &endpoint);
+                        let text = describe(&status, &detail, &endpoint);
                         return output.show(detail, text);
                     }
                 }
@@ -70,8 +70,10 @@ impl Args {
     }
 }
 
-/// `builds` says, by member, what each validator ran when it last connected.
-fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
+/// `detail` also has what only the node's shell knows.
+fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
+    // By member, what each validator ran when it last connected.
+    let builds = &detail["builds"];
     let Status { network, epoch, checkpoint, view, leader, position, role, quorum, committee, .. } = status;
     let who =
         status.member.map_or("an observer".into(), |id| format!("{} (member {id})", status.name_of(id)));
@@ -141,6 +143,9 @@ fn describe(status: &Status, builds: &Value, endpoint: &str) -> String {
         ));
     }
     lines.extend(status.trouble.iter().map(|trouble| format!("TROUBLE     {trouble}")));
+    lines.extend(
+        detail["statements_trouble"].as_str().map(|why| format!("TROUBLE     no account statements: {why}")),
+    );
 
     let name_width = status.members.iter().map(|member| member.name.chars().count()).fold(4, usize::max);
     lines.push(format!(

@@ -125,6 +125,10 @@ pub const HELD_PROOFS: usize = 1_024;
 pub const HELD_PROOF_LIFE: Duration = Duration::from_secs(5);
 /// How often the index polls at the head of the log. The pause lets it take several blocks at a time.
 pub const STATEMENT_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// How long an index that has failed waits before it tries again. The pause doubles with each failure.
+pub const STATEMENT_FIRST_PAUSE: Duration = Duration::from_secs(2);
+/// The longest such pause.
+pub const STATEMENT_LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// The page cache of the index's ledger. Its key-value store gets as much again.
 pub const STATEMENT_CACHE_BYTES: usize = 128 << 20;
 

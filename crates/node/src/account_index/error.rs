@@ -5,20 +5,20 @@ use epochal_protocol::Position;
 
 use crate::Error;
 
-/// A failure of the index. It stops the index, and never the node.
+/// A failure of the index. It stops the index, at least for a while, and never the node.
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     /// The configured genesis files are of another network.
     #[error("the files named under `[statements]` are not those that this network was founded from")]
     OtherGenesis,
     /// Executing the log again gave another result.
-    #[error("the index and the log differ at position {0} or later; delete the folder")]
+    #[error("the index and the log differ at position {0} or later")]
     Diverges(Position),
     /// The store holds something that cannot be decoded.
-    #[error("the index is damaged, or of another version; delete the folder")]
+    #[error("the index is damaged, or of another version")]
     Unreadable,
     /// A page of the index's state is corrupt.
-    #[error("{0}; delete the folder")]
+    #[error(transparent)]
     Damage(#[from] Damage),
     /// The genesis file is invalid.
     #[error(transparent)]
@@ -35,7 +35,8 @@ pub enum IndexError {
 }
 
 impl IndexError {
-    /// Whether building the index again could cure it. A want of descriptors, space or rights is no damage.
+    /// Whether building the index again could cure it. A want of descriptors, space or rights is no damage. The key-value store
+    /// gives `EINVAL` for a file that is too short, and `EEXIST` if it has lost its version file.
     pub fn may_be_damage(&self) -> bool {
         use rustix::io::Errno;
         match self {
@@ -44,7 +45,7 @@ impl IndexError {
             Self::Disk(error) => {
                 std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
                     .filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
-                    .all(|errno| matches!(errno, Errno::IO | Errno::NOENT))
+                    .all(|errno| matches!(errno, Errno::IO | Errno::NOENT | Errno::INVAL | Errno::EXIST))
             }
             Self::OtherGenesis | Self::Genesis(_) | Self::File(_) | Self::Thread(_) => false,
         }

@@ -16,27 +16,36 @@ use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
 impl Index {
-    /// Runs for as long as the node does, unless it fails. After what may be damage the store is opened again. If that
-    /// recurs it is built again from the log, once.
+    /// Runs for as long as the node does, unless its genesis is wrong. After what may be damage the store is opened again, and
+    /// every second time it is built again from the log. Any other failure of the disk, and damage after a rebuild, first stops it
+    /// for a while.
     pub async fn run(self: Arc<Self>, network: NetworkId, caller: Caller) {
-        let (folder, mut failures) = (self.folder.display(), 0);
-        let error = loop {
-            let Err(error) = self.clone().follow(network, &caller, failures == 2).await;
-            failures += 1;
-            if failures > 2 || !error.may_be_damage() {
-                break error;
-            }
-            tracing::warn!(%folder, %error, rebuilds = failures == 2, "the index starts again");
+        let (folder, mut pause) = (self.folder.display(), limits::STATEMENT_FIRST_PAUSE);
+        let (mut damages, mut is_afresh) = (0, false);
+        loop {
+            let Err(error) = self.clone().follow(network, &caller, is_afresh).await;
+            let is_damage = error.may_be_damage();
+            damages += u64::from(is_damage);
+            is_afresh = is_damage && damages.is_multiple_of(2);
+            *self.trouble.lock() = Some(error.to_string());
             let old = self.store.lock().take();
             while old.as_ref().is_some_and(|old| Arc::strong_count(old) > 1) {
                 tokio::time::sleep(limits::STATEMENT_POLL_PERIOD).await;
             }
-            self.reached.send_replace(Some(Position(0)));
+            let stops = !is_damage || damages > 2;
+            self.reached.send_replace((!stops).then_some(Position(0)));
             // Closing it blocks.
             _ = spawn_blocking(move || drop(old)).await;
-        };
-        self.reached.send_replace(None);
-        tracing::error!(%folder, %error, "no more account statements until a restart");
+            if !is_damage && !matches!(error, IndexError::Disk(_)) {
+                return tracing::error!(%folder, %error, "no more account statements until a restart");
+            } else if stops {
+                tracing::error!(%folder, %error, "no account statements for {pause:?}");
+                tokio::time::sleep(pause).await;
+                pause = limits::STATEMENT_LONGEST_PAUSE.min(2 * pause);
+                self.reached.send_replace(Some(Position(0)));
+            }
+            tracing::warn!(%folder, %error, rebuilds = is_afresh, "the index starts again");
+        }
     }
 
     async fn follow(
@@ -50,13 +59,28 @@ impl Index {
             let store =
                 Arc::new(if is_afresh { IndexStore::open_afresh } else { IndexStore::open }(&this.folder)?);
             let indexer = Indexer::open(store.clone(), network, &this.genesis, this.accounts_csv.as_deref())?;
-            // No sooner, since a store with half of genesis in it would pass for one at position 0.
-            *this.store.lock() = Some(store);
-            Ok::<_, IndexError>(indexer)
+            Ok::<_, IndexError>((store, indexer))
         };
-        let mut indexer = spawn_blocking(open).await??;
+        let (store, mut indexer) = spawn_blocking(open).await??;
+        // The folder may have outlived a log that was given up. The entry after its last shows that as well as the last does.
+        while indexer.position() > Position(0) {
+            let ask = async |from| caller.ask(Call::Log { from, limit: 1 }).await.answer;
+            if let Ok(Response::Log(page)) = ask(indexer.position()).await {
+                indexer.confirm(page)?;
+                break;
+            } else if let Ok(Response::Log(page)) = ask(indexer.wanted()).await {
+                indexer = spawn_blocking(move || indexer.take(page).map(|()| indexer)).await??;
+                break;
+            }
+            tokio::time::sleep(limits::STATEMENT_POLL_PERIOD).await;
+        }
+        // What a query found before now was in another store.
+        _ = self.damaged.notified().now_or_never();
+        // No sooner, since a store with half of genesis in it would pass for one at position 0.
+        *self.store.lock() = Some(store);
+        self.trouble.lock().take();
         loop {
-            if self.damaged.notified().now_or_never().is_some() && !is_afresh {
+            if self.damaged.notified().now_or_never().is_some() {
                 return Err(IndexError::Unreadable);
             }
             self.reached.send_replace(Some(indexer.position()));

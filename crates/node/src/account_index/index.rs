@@ -20,12 +20,14 @@ pub struct Index {
     pub(super) genesis: Genesis,
     /// The opening balances, if any.
     pub(super) accounts_csv: Option<PathBuf>,
-    /// Set once the store has been opened, and holds all of genesis.
+    /// Set once the store holds all of genesis, and is known to be of this log.
     pub(super) store: Mutex<Option<Arc<IndexStore>>>,
     /// Told when a query finds the store damaged.
     pub(super) damaged: Notify,
-    /// How far it has indexed the log, or `None` once it has failed.
+    /// How far it has indexed the log, or `None` while it is stopped by a failure.
     pub(super) reached: watch::Sender<Option<Position>>,
+    /// Why it last failed, until it works again.
+    pub(super) trouble: Mutex<Option<String>>,
     /// Proofs of lists that it had not reached in time.
     pub(super) held_proofs: Mutex<HeldProofs<SlotProof>>,
     /// Bounds the threads that read the store.
@@ -46,12 +48,18 @@ impl Index {
             store: Mutex::default(),
             damaged: Notify::new(),
             reached: watch::Sender::new(Some(Position(0))),
+            trouble: Mutex::default(),
             held_proofs: Mutex::default(),
             readers: Arc::new(Semaphore::new(limits::STATEMENT_READERS)),
         }))
     }
 
-    /// How far it has indexed the log, or `None` once it has failed.
+    /// Why it has failed, if it has and does not work again yet.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
+    }
+
+    /// How far it has indexed the log, or `None` while it is stopped by a failure.
     pub fn position(&self) -> Option<Position> {
         *self.reached.borrow()
     }

@@ -65,6 +65,13 @@ impl Indexer {
         self.unfinished.last().map_or(self.position(), |entry| entry.position).next()
     }
 
+    /// Fails unless the log, through the one entry of this page, is the one that has been indexed.
+    pub fn confirm(&self, LogPage { proved, .. }: LogPage) -> Result<(), IndexError> {
+        let mut theirs = Frontier::new(self.position().0 - 1, proved.proof.before).unwrap_or_default();
+        proved.entries.iter().for_each(|entry| theirs.push(entry.hash(), |_, _| ()));
+        if theirs == self.ledger.tip().frontier { Ok(()) } else { Err(IndexError::Diverges(Position(1))) }
+    }
+
     /// Indexes the page of the log that begins at [`Self::wanted`]. It fails if execution differs from the log.
     pub fn take(&mut self, LogPage { proved, commit_proof }: LogPage) -> Result<(), IndexError> {
         let diverges = IndexError::Diverges(self.position().next());

@@ -4,6 +4,8 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use epochal_ledger::{
     Damage, Effects, PAGE_BYTES, Page, PageIndex, PageSource, RECORDS_PER_PAGE, Tip, page_hash,
@@ -14,14 +16,18 @@ use epochal_protocol::{
     SlotProof, codec,
 };
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::error::IndexError;
 use crate::limits;
 
 /// Its name changes with the layout, so that an index of another layout is refused.
-const TIP: &str = "tip 4";
-/// Under this key, which sorts after all others, every keyspace repeats the tip. The key-value store makes a keyspace anew
-/// if it has lost a file, and an index with one empty keyspace would otherwise answer wrongly and say nothing.
+const TIP: &str = "tip 5";
+/// Each batch repeats its tip in every keyspace, under this prefix and its own number, and deletes the mark of the batch before.
+/// The first leaves mark 0 instead. So a keyspace that has lost any batch has other marks than that one and the last.
+///
+/// The key-value store says nothing of such a loss. It makes a keyspace anew if a file is gone, and passes over the rest of
+/// a damaged journal although it replays the next. Marks sort after all other keys.
 const MARK: &[u8] = &[0xff; 128];
 
 /// An entry that moved an account's money, and the balance on either side of it.
@@ -48,6 +54,8 @@ pub struct IndexStore {
     items: Keyspace,
     /// For a client's list, a level and an index, that link of its chains.
     links: Keyspace,
+    /// How many batches have been written.
+    batches: AtomicU64,
 }
 
 /// Changes that are written atomically. No key is in it twice.
@@ -99,11 +107,12 @@ impl Batch {
 }
 
 impl IndexStore {
-    /// Opens the store, or creates it. One whose keyspaces do not agree is emptied, to be worked out again from the log.
+    /// Opens the store, or creates it. One that has lost anything is emptied, to be worked out again from the log.
     pub fn open(folder: &Path) -> Result<Self, IndexError> {
+        check_manifests(folder)?;
         let store = Self::open_as_found(folder)?;
-        if store.is_whole()? {
-            return Ok(store);
+        if let Some(batches) = store.batches_if_whole()? {
+            return Ok(Self { batches: batches.into(), ..store });
         }
         tracing::warn!(folder = %folder.display(), "a part of the index is missing, so it is built again");
         drop(store);
@@ -112,23 +121,33 @@ impl IndexStore {
 
     /// Deletes whatever the folder holds, and creates the store.
     pub fn open_afresh(folder: &Path) -> Result<Self, IndexError> {
-        // The folder itself may be a mount point.
+        // The folder itself may be a mount point, and only root can enter its `lost+found`.
         for found in std::fs::read_dir(folder).map_err(fjall::Error::from)? {
             let path = found.map_err(fjall::Error::from)?.path();
+            if path.ends_with("lost+found") {
+                continue;
+            }
             if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }
                 .map_err(fjall::Error::from)?;
         }
         Self::open_as_found(folder)
     }
 
-    fn is_whole(&self) -> Result<bool, IndexError> {
+    fn batches_if_whole(&self) -> Result<Option<u64>, IndexError> {
+        let marks = |keyspace: &Keyspace| {
+            keyspace.range(MARK..).take(3).map(fjall::Guard::into_inner).collect::<Result<Vec<_>, _>>()
+        };
+        let all = self.marked().into_iter().map(marks).collect::<Result<Vec<_>, _>>()?;
         let tip = self.head.get(TIP)?;
-        for keyspace in self.marked() {
-            if keyspace.get(MARK)? != tip {
-                return Ok(false);
+        Ok(match &all[0][..] {
+            _ if all.iter().any(|other| *other != all[0]) => None,
+            [] => tip.is_none().then_some(0),
+            [(first, _), (last, value)] if *first == mark(0) => {
+                let number = last.last_chunk().map(|bytes| u64::from_be_bytes(*bytes));
+                number.filter(|_| **value == *tip.as_deref().unwrap_or_default())
             }
-        }
-        Ok(true)
+            _ => None,
+        })
     }
 
     fn marked(&self) -> [&Keyspace; 6] {
@@ -148,6 +167,7 @@ impl IndexStore {
             items: keyspace("items")?,
             links: keyspace("links")?,
             database,
+            batches: AtomicU64::new(0),
         })
     }
 
@@ -172,14 +192,25 @@ impl IndexStore {
         }
         let mut batch = self.stage(changes);
         batch.insert(&self.genesis, index.0.to_be_bytes(), &page[..]);
-        Ok(batch.commit()?)
+        self.commit(batch, &[])
     }
 
     /// Writes a batch together with the tip that it leads to.
     pub fn write(&self, changes: Batch, tip: &Tip) -> Result<(), IndexError> {
         let (mut batch, tip) = (self.stage(changes), codec::encode(tip));
-        self.marked().into_iter().for_each(|keyspace| batch.insert(keyspace, MARK, &tip[..]));
-        batch.insert(&self.head, TIP, tip);
+        batch.insert(&self.head, TIP, &tip[..]);
+        self.commit(batch, &tip)
+    }
+
+    fn commit(&self, mut batch: fjall::OwnedWriteBatch, tip: &[u8]) -> Result<(), IndexError> {
+        let before = self.batches.fetch_add(1, Relaxed);
+        for keyspace in self.marked() {
+            batch.insert(keyspace, mark(before + 1), tip);
+            match before {
+                0 => batch.insert(keyspace, mark(0), []),
+                _ => batch.remove(keyspace, mark(before)),
+            }
+        }
         batch.commit().map_err(|error| self.cause_of(error).into())
     }
 
@@ -291,6 +322,26 @@ impl PageSource for IndexStore {
     }
 }
 
+/// Holds each keyspace's list of tables against the checksum that the key-value store saves beside it, and never checks. One bad
+/// bit there can hide a table, or make the store panic.
+fn check_manifests(folder: &Path) -> Result<(), IndexError> {
+    let read = |path| std::fs::read(path).map_err(fjall::Error::from);
+    // What is missing shows when the store is opened.
+    let keyspaces = std::fs::read_dir(folder.join("keyspaces")).into_iter().flatten().flatten();
+    for current in keyspaces.map(|keyspace| keyspace.path().join("current")).filter(|path| path.exists()) {
+        let (version, checksum, _): (u64, u128, u8) =
+            codec::decode(&read(current.clone())?).or(Err(IndexError::Unreadable))?;
+        if xxh3_128(&read(current.with_file_name(format!("v{version}")))?) != checksum {
+            return Err(IndexError::Unreadable);
+        }
+    }
+    Ok(())
+}
+
+fn mark(batch: u64) -> Vec<u8> {
+    [MARK, &batch.to_be_bytes()].concat()
+}
+
 fn list_key(id: ListId, level: u8, number: u64) -> Vec<u8> {
     let (kind, client) = match id {
         ListId::Feed(client) => (0, client),
@@ -306,6 +357,9 @@ fn key(account: AccountId, reference: Option<Reference>, position: Position) -> 
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::PathBuf;
+
     use epochal_protocol::log_tree::Frontier;
     use epochal_protocol::{ClientId, Epoch, LedgerHead, Time};
     use tempfile::TempDir;
@@ -375,6 +429,27 @@ mod tests {
     }
 
     #[test]
+    fn so_it_is_while_the_genesis_state_is_written() {
+        let folder = TempDir::new().unwrap();
+        let store = IndexStore::open(folder.path()).unwrap();
+        let write_page = || store.put_genesis(PageIndex(0), &[0; PAGE_BYTES], &mut []);
+        write_page().unwrap();
+        store.genesis.rotate_memtable_and_wait().unwrap();
+        let table = fs::read_dir(store.genesis.path().join("tables")).unwrap().next().unwrap();
+        let table = fs::File::options().write(true).open(table.unwrap().path()).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&table, &[0x55; 16], 40).unwrap();
+
+        let error = (0..3_000).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            if store.genesis.sealed_memtable_count() == 0 {
+                store.genesis.rotate_memtable().unwrap();
+            }
+            write_page().err()
+        });
+        assert!(error.as_ref().is_some_and(IndexError::may_be_damage), "{error:?}");
+    }
+
+    #[test]
     fn a_store_that_has_lost_any_keyspace_starts_again_and_a_whole_one_does_not() {
         for lost in 0..=7 {
             let folder = TempDir::new().unwrap();
@@ -388,5 +463,101 @@ mod tests {
             let expected = if lost == 0 { (true, 1) } else { (false, 0) };
             assert_eq!((store.tip().unwrap().is_some(), listed), expected, "without keyspace {lost}");
         }
+    }
+
+    /// Opens the store as the node does, which builds it again after damage, and gives how many accounts it lists. They must be
+    /// all those up to its tip.
+    fn accounts_after_a_start(folder: &Path) -> Result<u64, String> {
+        let listed = || -> Result<_, IndexError> {
+            let (store, mut list) = (IndexStore::open(folder)?, List::default());
+            let tip = store.tip()?.map_or(0, |tip| tip.ledger_head.position.0);
+            (1..=tip).for_each(|number| list.push(&Item::account(AccountId(number)), |_, _, _| ()));
+            Ok((tip, store.list(OWNED, &list, 0, 10)?.items.len() as u64))
+        };
+        match listed() {
+            Ok((tip, listed)) if tip == listed => Ok(tip),
+            Ok((tip, listed)) => Err(format!("it lists {listed} accounts of {tip}")),
+            Err(error) if error.may_be_damage() => Ok(0),
+            Err(error) => Err(format!("it is never built again: {error}")),
+        }
+    }
+
+    fn files_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+        let within = |path: PathBuf| match fs::read(&path) {
+            Ok(bytes) => vec![(path, bytes)],
+            Err(_) => files_in(&path),
+        };
+        fs::read_dir(folder).unwrap().flat_map(|found| within(found.unwrap().path())).collect()
+    }
+
+    /// The key-value store begins another journal after 64 MB, and keeps the one before until all of it is in tables.
+    #[test]
+    fn a_store_that_has_lost_the_end_of_an_earlier_journal_starts_again_and_a_whole_one_does_not() {
+        for kept in 0..=3 {
+            let (folder, mut list) = (TempDir::new().unwrap(), List::default());
+            let (journal, mut ends) = (folder.path().join("0.jnl"), vec![0]);
+            for number in 1..=4 {
+                open_account(&IndexStore::open(folder.path()).unwrap(), &mut list, number);
+                // A start cuts the journal to what it holds.
+                drop(IndexStore::open(folder.path()).unwrap());
+                ends.push(journal.metadata().unwrap().len() as usize);
+            }
+            let bytes = fs::read(&journal).unwrap();
+            fs::write(&journal, &bytes[..ends[kept]]).unwrap();
+            fs::write(folder.path().join("1.jnl"), &bytes[ends[3]..]).unwrap();
+            assert_eq!(accounts_after_a_start(folder.path()), Ok(if kept == 3 { 4 } else { 0 }), "{kept}");
+        }
+    }
+
+    #[test]
+    fn no_file_that_is_lost_or_cut_and_no_bad_bit_in_a_manifest_leaves_a_wrong_store_or_none() {
+        let (folder, mut list) = (TempDir::new().unwrap(), List::default());
+        let store = IndexStore::open(folder.path()).unwrap();
+        for number in 1..=3 {
+            open_account(&store, &mut list, number);
+            if number < 3 {
+                store.items.rotate_memtable_and_wait().unwrap();
+            }
+        }
+        let items = store.items.path().to_owned();
+        drop(store);
+        assert_eq!(accounts_after_a_start(folder.path()), Ok(3));
+
+        let (files, mut failures) = (files_in(folder.path()), Vec::new());
+        let is_tried = |path: &Path| path.starts_with(&items) || path.parent() == Some(folder.path());
+        for (damaged, bytes) in files.iter().filter(|(path, _)| is_tried(path)) {
+            let mut damages = vec![("lost".into(), None), ("cut".into(), Some(Vec::new()))];
+            if damaged.parent() == Some(&items) && !damaged.ends_with("current") {
+                // Its settings, and the beginning of its list of tables.
+                damages.extend((8..16).chain(38..56).map(|at| {
+                    let mut bytes = bytes.clone();
+                    bytes[at] ^= 2;
+                    (format!("flipped at {at}"), Some(bytes))
+                }));
+            }
+            for (how, left) in damages {
+                let copy = TempDir::new().unwrap();
+                for (path, bytes) in &files {
+                    let to = copy.path().join(path.strip_prefix(folder.path()).unwrap());
+                    fs::create_dir_all(to.parent().unwrap()).unwrap();
+                    let bytes = if path == damaged { left.as_ref() } else { Some(bytes) };
+                    bytes.into_iter().for_each(|bytes| fs::write(&to, bytes).unwrap());
+                }
+                // A release build aborts on a panic.
+                let outcome = std::panic::catch_unwind(|| accounts_after_a_start(copy.path()));
+                let failure = outcome.unwrap_or(Err("it ends the node".into())).err();
+                failures.extend(failure.map(|failure| format!("{damaged:?}, {how}: {failure}")));
+            }
+        }
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
+
+    /// Only root may enter it, so to try to delete it would fail.
+    #[test]
+    fn a_store_on_a_disk_of_its_own_is_built_again_beside_lost_and_found() {
+        let folder = TempDir::new().unwrap();
+        fs::create_dir(folder.path().join("lost+found")).unwrap();
+        IndexStore::open_afresh(folder.path()).unwrap();
+        assert!(folder.path().join("lost+found").exists());
     }
 }

@@ -60,6 +60,9 @@ pub struct Detail<'a> {
     builds: BTreeMap<MemberId, Build>,
     /// How far account statements reach, if it keeps them.
     statements: Option<Position>,
+    /// Why their index has failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    statements_trouble: Option<String>,
 }
 
 impl Dispatcher {
@@ -105,6 +108,7 @@ impl Dispatcher {
             wire: WIRE_VERSION,
             builds,
             statements,
+            statements_trouble: self.statements.as_ref().and_then(|index| index.trouble()),
         }
     }
 

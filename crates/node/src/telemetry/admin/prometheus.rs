@@ -93,7 +93,7 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
         let help = "When the first of the tokens that are still valid expires";
         registry.register("credential_expiry_timestamp_seconds", help, ConstGauge::new(expiry.as_secs_f64()));
     }
-    if let Some(position) = dispatcher.statements.as_ref().and_then(|index| index.position()) {
+    if let Some(position) = dispatcher.statements.as_ref().map(|index| index.position().unwrap_or_default()) {
         let lag = ConstGauge::new(status.position.0.saturating_sub(position.0) as i64);
         registry.register("statements_lag_entries", "Entries that account statements have yet to reach", lag);
     }
