@@ -254,12 +254,11 @@ impl Store {
             Some(archiver) => archiver,
             none => none.insert(Archiver::new(&self.dir, archive)?),
         };
-        let archive = &**archive;
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
         sender_ranges::summarise(&self.dir)?;
-        let pruned = self.prune(archiver, archive)?;
-        let searched = archiver.search(&self.dir, archive)?;
-        let uploaded = archiver.upload(&self.dir, archive)?;
+        let pruned = self.prune(archiver, &**archive)?;
+        let searched = archiver.search(&self.dir, &**archive)?;
+        let uploaded = archiver.upload(&self.dir, &**archive)?;
         let is_busy = pruned || searched || uploaded;
         // Only the scrub shows that old objects can be read. It stays at one that cannot.
         if is_busy && self.public.lock().is_own_within_reach {

@@ -84,6 +84,15 @@ pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdi
             audit.verdict.problems.push(format!("{name} is damaged"));
         }
     }
+    let held = merge(audit.runs.iter().map(|run| run.leaves.clone()));
+    for (segment, leaves) in names.iter().filter_map(|name| SegmentName::parse_beside(name, INDEX)) {
+        let has = |name| names.binary_search(&name).is_ok();
+        // A power loss can leave the index of a segment that others have replaced.
+        let is_replaced = held.iter().any(|held| held.start.0 <= leaves.start + 1 && leaves.end < held.end.0);
+        if !has(segment.to_string()) && !has(segment.beside(&leaves, MANIFEST)) && !is_replaced {
+            audit.verdict.problems.push(format!("{segment} is missing"));
+        }
+    }
     match state_file::read_redo_from(data)?.zip(audit.head.take()) {
         Some((redo_from, head)) => audit.state(data, redo_from, &head)?,
         None => audit.verdict.problems.push(StoreError::NoState.to_string()),
@@ -110,6 +119,13 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
             problems.push(format!("the archive lacks positions {next} to {}", range.start.0 - 1));
         }
         next = next.max(range.end);
+    }
+    let mut next = Epoch(0);
+    for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| checkpoints::epoch_of(name))) {
+        if next < epoch {
+            problems.push(format!("the archive lacks the checkpoints of epochs {next} to {}", epoch.0 - 1));
+        }
+        next = Epoch(epoch.0.saturating_add(1));
     }
     Ok(audit.verdict)
 }

@@ -18,6 +18,8 @@ use crate::{Archive, Disk, StoreError, checkpoints};
 
 /// After this many scrubs, which is about ten minutes, lost segments are looked for again.
 const SCRUBS_PER_SEARCH: u64 = 600;
+/// Far more than the largest committee's.
+const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
 
 /// What the archive is known to hold, and how far the scrub has got. Each method does one unit of work.
 pub struct Archiver {
@@ -107,7 +109,7 @@ impl Archiver {
 
     /// Checks that the next archived segment and the next checkpoint are still there, going round them all in
     /// turn. True if either was not, since losses come in runs.
-    pub fn scrub(&mut self, dir: &DataDir, archive: &dyn Archive) -> Result<bool> {
+    pub fn scrub(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
         self.scrubs += 1;
         if self.scrubs.is_multiple_of(SCRUBS_PER_SEARCH) {
             dir.catalog().lost().search_again();
@@ -117,11 +119,11 @@ impl Archiver {
         if let Some(segment) = segment {
             // After an error it is this one again, whatever has been uploaded meanwhile.
             self.next_leaf = segment.leaves.start;
-            found_loss |= !check_segment(dir, archive, &segment, Check::Sizes)?;
+            found_loss |= !check_segment(dir, &**archive, &segment, Check::Sizes)?;
             self.next_leaf = segment.leaves.start + 1;
         }
         if let Some(&epoch) = self.checkpoints.range(self.next_epoch..).next().or(self.checkpoints.first()) {
-            if archive.size_of(&checkpoints::file_name(epoch)).map_err(StoreError::Archive)?.is_none() {
+            if !holds_checkpoint(archive, epoch)? {
                 self.checkpoints.remove(&epoch);
                 found_loss = true;
             }
@@ -141,6 +143,18 @@ fn check_network(dir: &DataDir, archive: &Arc<dyn Archive>, listed: &BTreeMap<St
         }
         Err(error @ StoreError::Archive(_)) => Err(error),
         _ => Ok(()),
+    }
+}
+
+/// Whether the archive has an intact checkpoint of this epoch. It need not be this node's, whose signatures may be others.
+fn holds_checkpoint(archive: &Arc<dyn Archive>, epoch: Epoch) -> Result<bool> {
+    let name = checkpoints::file_name(epoch);
+    let size = archive.size_of(&name).map_err(StoreError::Archive)?;
+    let Some(size) = size.filter(|&size| size <= MAX_CHECKPOINT_BYTES) else { return Ok(false) };
+    match frame::is_whole(&Remote::unchecked(archive.clone(), name, size)) {
+        Err(error @ StoreError::Archive(_)) => Err(error),
+        // What is not understood is not damage.
+        is_whole => Ok(is_whole.unwrap_or(true)),
     }
 }
 

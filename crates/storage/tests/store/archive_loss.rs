@@ -369,3 +369,23 @@ fn a_power_loss_at_any_write_while_a_loss_is_repaired_leaves_what_can_still_be_r
         }
     }
 }
+
+/// An audit needs every checkpoint, and the archive may outlive the node.
+#[test]
+fn a_checkpoint_that_is_damaged_in_the_archive_is_uploaded_again_and_an_intact_one_is_not() {
+    let (disk, whole) = pruned();
+    let name = "checkpoint-0000000002";
+    for cut_to in [None, Some(0), Some(50)] {
+        let archive = whole.copy(0);
+        match cut_to {
+            None => assert!(archive.corrupt(name, 100)),
+            Some(size) => archive.open(name).unwrap().unwrap().set_size(size).unwrap(),
+        }
+        let mut node = Node::open_with(&disk.copy(0), pruning(&archive)).unwrap();
+        (0..10).for_each(|_| maintain(&mut node));
+        assert!(contents(&archive) == contents(&whole), "{cut_to:?}");
+        let changes = archive.changes();
+        (0..10).for_each(|_| maintain(&mut node));
+        assert_eq!(archive.changes(), changes);
+    }
+}

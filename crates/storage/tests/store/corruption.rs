@@ -1,5 +1,8 @@
 //! Damage is never served, never stops a start, and mends once peers supply what was lost.
 
+use std::collections::BTreeSet;
+
+use epochal_protocol::AccountId;
 use epochal_protocol::state_tree::FIRST_ACCOUNT;
 use epochal_storage::{Disk, FaultyDisk, Lane, Options, StoreError, Task};
 
@@ -163,4 +166,64 @@ fn a_checkpoint_that_is_intact_but_not_understood_stops_the_node_and_is_kept() {
     let opened = Node::open(&disk).map(drop);
     assert!(matches!(&opened, Err(StoreError::Foreign(it)) if *it == name), "{opened:?}");
     assert!(disk.open(&name).unwrap().is_some());
+}
+
+/// The node stops with every kind of file in its folder, and one of them is then lost, cut short or put back as it was before.
+#[test]
+fn no_file_that_is_lost_cut_or_older_stops_a_start_or_gives_a_wrong_answer() {
+    let options = Options { segment_bytes: 1000, ..crate::node::hasty() };
+    let (start, mut earlier) = (founded(0), Vec::new());
+    for height in [5, 11, 19] {
+        let mut node = Node::open_with(&start, options.clone()).unwrap();
+        node.run_to(height - 1).unwrap();
+        earlier.push(start.copy(0));
+        node.run_to(height).unwrap();
+    }
+    let mut node = Node::open_with(&start, options.clone()).unwrap();
+    node.run_to(BLOCKS - 1).unwrap();
+    earlier.push(start.copy(0));
+    node.run_to(BLOCKS).unwrap();
+
+    let bytes_of = |disk: &FaultyDisk, name: &str| {
+        let file = disk.open(name).unwrap()?;
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        Some(bytes)
+    };
+    for name in start.list().unwrap() {
+        let whole = bytes_of(&start, &name).unwrap();
+        let cut = [0, 1, 2, 3].map(|quarters| Some(whole[..whole.len() * quarters / 4].to_vec()));
+        let older = earlier.iter().map(|disk| bytes_of(disk, &name));
+        let damages = BTreeSet::from_iter(cut.into_iter().chain(older).chain([None]));
+        for left in damages.into_iter().filter(|left| left.as_ref() != Some(&whole)) {
+            println!("{name}, with {:?} of {} bytes", left.as_ref().map(Vec::len), whole.len());
+            let disk = start.copy(0);
+            disk.remove(&name).unwrap();
+            left.inspect(|bytes| disk.create(&name).unwrap().write_at(0, bytes).unwrap());
+            let mut node = Node::open_with(&disk, options.clone()).unwrap();
+            let height = node.committed;
+            if let Some(ledger) = &mut node.ledger {
+                // A page that is not the ledger's gives an error, and is then repaired from peers.
+                let mut true_ledger = Node::open(&founded(0)).unwrap();
+                true_ledger.run_to(height).unwrap();
+                for id in (0..ledger.accounts()).step_by(7).map(AccountId) {
+                    let expected = true_ledger.ledger.as_mut().unwrap().account(id).unwrap();
+                    assert!(ledger.account(id).ok().is_none_or(|account| account == expected));
+                }
+                mend(&mut node, height);
+            }
+        }
+    }
+}
+
+#[test]
+fn spare_segments_that_were_never_written_are_deleted_at_the_next_start() {
+    let disk = finished();
+    let is_spare =
+        |name: &&String| name.starts_with("log-") && disk.open(name).unwrap().unwrap().size().unwrap() == 0;
+    for salt in 0..4 {
+        Node::open_with(&disk, Options { salt, ..options() }).unwrap();
+        assert_eq!(disk.list().unwrap().iter().filter(is_spare).count(), 1);
+        disk.lose_power();
+    }
 }
