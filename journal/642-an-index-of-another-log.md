@@ -1,7 +1,7 @@
 # 642. U19: the index of a log that was given up was served
 
 **How it showed.** A node had the `statements/` of another, longer log. So it has if `data/` is replaced by hand after a disaster that gave up the end of the log.
-It answered for a statement as of a position that its log had not reached, with that other log's rows.
+It gave a statement with no lines for an account that had been paid, as of a position that its log had not reached.
 
 **Cause.** The index was served as soon as it was opened, and compared with the log only when the log had grown beyond it. Only a renewal of trust that sets the data aside deletes the folder.
 

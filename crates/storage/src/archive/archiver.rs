@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
 use super::Remote;
-use super::manifest::{Check, Digest, Manifest};
+use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest};
 use crate::data_dir::DataDir;
 use crate::disk::frame;
 use crate::error::Result;
@@ -18,6 +18,8 @@ use crate::{Archive, Disk, StoreError, checkpoints};
 
 /// After this many scrubs, which is about ten minutes, lost segments are looked for again.
 const SCRUBS_PER_SEARCH: u64 = 600;
+/// A segment that the disk still holds is read back after a scrub for each chunk that it may have, and at least so many.
+const MIN_SCRUBS_PER_READ: u64 = 16;
 /// Far more than the largest committee's.
 const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
 
@@ -30,6 +32,8 @@ pub struct Archiver {
     /// The scrub goes on from this leaf and from this checkpoint.
     next_leaf: u64,
     next_epoch: Epoch,
+    /// Reading back goes on from this leaf. It begins at random, so that frequent restarts neglect no part of the log.
+    next_read: u64,
     scrubs: u64,
 }
 
@@ -56,6 +60,7 @@ impl Archiver {
             uploaded,
             next_leaf: 0,
             next_epoch: Epoch(0),
+            next_read: dir.options().salt % dir.catalog().written().0.max(1),
             scrubs: 0,
         })
     }
@@ -121,6 +126,14 @@ impl Archiver {
             self.next_leaf = segment.leaves.start;
             found_loss |= !check_segment(dir, &**archive, &segment, Check::Sizes)?;
             self.next_leaf = segment.leaves.start + 1;
+        }
+        // The history's own scrub reads only the local copy of such a segment.
+        if self.scrubs.is_multiple_of(MIN_SCRUBS_PER_READ.max(dir.options().segment_bytes / CHUNK_BYTES)) {
+            let segment = dir.catalog().next_archived(self.next_read);
+            if let Some(segment) = segment {
+                self.next_read = segment.leaves.start + 1;
+                found_loss |= !self.confirm(dir, &**archive, &segment)?;
+            }
         }
         if let Some(&epoch) = self.checkpoints.range(self.next_epoch..).next().or(self.checkpoints.first()) {
             if !holds_checkpoint(archive, epoch)? {

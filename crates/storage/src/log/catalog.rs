@@ -317,6 +317,11 @@ impl Catalog {
         Some(segment.clone())
     }
 
+    /// The first segment from `leaf` on that is both here and in the archive, wrapping round to the oldest.
+    pub fn next_archived(&self, leaf: u64) -> Option<Segment> {
+        self.segments.get(self.archived.range(leaf..).next().or(self.archived.first())?).cloned()
+    }
+
     /// The pruned segments that the archive no longer produces.
     pub fn lost(&mut self) -> &mut LostSegments {
         &mut self.lost

@@ -389,3 +389,16 @@ fn a_checkpoint_that_is_damaged_in_the_archive_is_uploaded_again_and_an_intact_o
         assert_eq!(archive.changes(), changes);
     }
 }
+
+/// No client reads such an object, and nothing is pruned that would have it read back.
+#[test]
+fn so_is_a_segment_that_the_disk_still_holds() {
+    let (disk, whole) = (founded(0), FaultyDisk::new(0));
+    let keeping = |archive| Options { keep_segments: None, ..pruning(archive) };
+    archived(&disk, keeping(&whole)).unwrap();
+    let archive = whole.copy(0);
+    assert!(archive.corrupt(&segment(&archive, 1), 100) && archive.corrupt(&indexes(&archive)[3], 100));
+    let mut node = Node::open_with(&disk, keeping(&archive)).unwrap();
+    (0..200).for_each(|_| maintain(&mut node));
+    assert!(contents(&archive) == contents(&whole));
+}
