@@ -39,6 +39,8 @@ pub(crate) struct Members {
     roll_calls: u64,
     /// The first of those after a motion last set each ceiling.
     ceiling_dates: BTreeMap<MemberId, u64>,
+    /// The first of those after the last recovery. No ceiling is older.
+    recovery_date: u64,
     /// The first of those to freeze each join or rise that has yet to be made.
     awaited_since: BTreeMap<MemberId, u64>,
 }
@@ -90,8 +92,8 @@ impl Members {
         }
     }
 
-    /// A gain that is made is no longer awaited, and the return of a member that a recovery unseats never is. Stake that a
-    /// gain did not wait for, though its ceiling may count on it, is awaited by every ceiling.
+    /// A gain that is made is no longer awaited. Stake that a gain did not wait for, though its ceiling may count on it, is
+    /// awaited by every ceiling. A recovery dates all ceilings anew, and lifts the caps of those that it unseats.
     fn settle_gains(&mut self, next: &[Seat]) {
         for seat in next {
             if seat.stake > self.stake(seat.member) {
@@ -101,8 +103,9 @@ impl Members {
             }
         }
         if std::mem::take(&mut self.is_recovering) {
-            for &lost in self.seats.keys().filter(|&&member| next.iter().all(|seat| seat.member != member)) {
-                self.awaited_since.entry(lost).or_insert(u64::MAX);
+            self.recovery_date = self.roll_calls + 1;
+            for lost in self.seats.keys().filter(|&&member| next.iter().all(|seat| seat.member != member)) {
+                self.capped.remove(lost);
             }
         }
     }
@@ -243,7 +246,7 @@ impl Members {
     }
 
     fn ceiling_date(&self, member: MemberId) -> u64 {
-        self.ceiling_dates.get(&member).copied().unwrap_or(0)
+        self.ceiling_dates.get(&member).copied().unwrap_or(0).max(self.recovery_date)
     }
 
     /// The stake of the largest seats, taking as many as could hold under a third.

@@ -17,7 +17,7 @@ pub struct Member {
     pub ceiling: Stake,
     /// How often the ceiling has been set, by a motion or a removal. Approvals are for one revision.
     pub ceiling_revision: u64,
-    /// The epoch of the first ordinary roll call after the governors last set its ceiling, once that has opened.
+    /// The epoch of the first ordinary roll call after the governors last set its ceiling, or after a later recovery, once that has opened.
     pub ceiling_dates_from: Option<Epoch>,
     /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
     /// It is 0 once a gain has been made whose ceiling may count on it.

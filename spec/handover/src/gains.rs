@@ -7,6 +7,9 @@
 //! A close may also make all the gains that were answered if the Byzantine members then stay under a third. That covers any
 //! test of harmless gains that is sound for one close.
 //!
+//! Any number of disasters may unseat any of the four, if the Byzantine members are then still under a third. They ask for their
+//! seats back, but for an honest one that was about to leave, having counted on the stake that the other had asked for.
+//!
 //! The flaws `NeverWait` and `WaitForAll` are the two rules that need no record of the past. One breaks the bound, and
 //! the other lets each Byzantine member in turn keep a bank out.
 
@@ -36,6 +39,10 @@ pub enum Flaw {
     OnlyUnansweredIsMissing,
     /// After a harmless gain, an older ceiling can still be used without the stake that the gain did not wait for.
     HarmlessGainsAreForgotten,
+    /// A recovery leaves the dates of the ceilings as they are.
+    RecoveryKeepsDates,
+    /// The same, but every ceiling counts on the stake that it unseats.
+    OnlyReturnsAreAwaited,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -47,7 +54,7 @@ struct Member {
     ceiling_dates_from: Option<usize>,
     /// The first roll call of those that have frozen its gain.
     awaited_since: Option<usize>,
-    /// For the promises only: it has asked for its gain ever since the first roll call after any ceiling was last raised.
+    /// For the promises only: it has asked for its gain ever since the first roll call after the last raised ceiling or recovery.
     is_early: bool,
 }
 
@@ -66,7 +73,7 @@ impl State {
     }
 
     /// Only the order of roll calls matters, so they are numbered from zero with no gaps. The date of a ceiling that is
-    /// used up does not matter at all.
+    /// used up does not matter, since a recovery dates it anew.
     fn renumber(&mut self) {
         for member in self.members.iter_mut().filter(|member| member.stake == member.ceiling) {
             member.ceiling_dates_from = Some(0);
@@ -99,6 +106,20 @@ impl Gains {
             let since = member.awaited_since.filter(|_| !self.has(Flaw::WaitOnce));
             member.awaited_since = gains.then(|| since.unwrap_or(now));
             member.is_early = gains && (is_first || member.is_early);
+        }
+    }
+
+    fn recover(&self, state: &mut State, lost: [bool; MEMBERS]) {
+        for (member, is_lost) in state.members.iter_mut().zip(lost) {
+            if is_lost && member.stake > 0 {
+                member.stake = 0;
+                if self.has(Flaw::OnlyReturnsAreAwaited) {
+                    (member.awaited_since, member.is_early) = (Some(0), true);
+                }
+            }
+            if !self.has(Flaw::RecoveryKeepsDates) && !self.has(Flaw::OnlyReturnsAreAwaited) {
+                member.ceiling_dates_from = None;
+            }
         }
     }
 
@@ -167,6 +188,23 @@ impl Rules for Gains {
             step(who, "asks for all that it may", with(Member { wants: member.ceiling, ..member }));
             if BYZANTINE.contains(&m) {
                 step(who, "takes its request back", with(Member { wants: member.stake, ..member }));
+            }
+        }
+        for lost in 1..1 << MEMBERS {
+            let lost = std::array::from_fn(|m| lost >> m & 1 == 1);
+            let mut next = *state;
+            self.recover(&mut next, lost);
+            let sits = |m: usize| state.members[m].stake > 0;
+            if (0..MEMBERS).any(|m| lost[m] && !sits(m)) || !next.is_sound(|it| it.stake, |it| it.stake) {
+                continue;
+            }
+            step("a disaster", "unseats some", next);
+            for leaver in HONEST.into_iter().filter(|&m| lost[m]) {
+                let mut next = next;
+                next.members[leaver].wants = 0;
+                if next.is_sound(|member| member.wants, |member| member.ceiling) {
+                    step("a disaster", "unseats some, and one had asked to leave", next);
+                }
             }
         }
         for absent in 0..1 << MEMBERS {

@@ -103,6 +103,8 @@ fn check_gains(cases: &mut Cases) {
         (WaitOnce, THIRD),
         (OnlyUnansweredIsMissing, THIRD),
         (HarmlessGainsAreForgotten, THIRD),
+        (RecoveryKeepsDates, THIRD),
+        (OnlyReturnsAreAwaited, THIRD),
     ] {
         cases.check(&format!("gains/{flaw:?}"), Gains(Some(flaw)), Some(failure));
     }

@@ -107,6 +107,16 @@ fn a_capped_member_that_a_disaster_unseated_may_return() {
 }
 
 #[test]
+fn a_return_while_another_is_missing_is_named() {
+    let close =
+        |last: Option<Seat>| Content::Close { next: (0..2).map(seat).chain(last).collect(), next_version: 1 };
+    let returned = Seat { voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let lost = [Content::DisasterRecovery, close(None)];
+    let count = |last| complaints(&[&lost[..], &[Content::RollCall, answer(3), close(last)]].concat()).len();
+    assert_eq!([count(None), count(Some(returned))], [0, 1].map(|more| complaints(&lost).len() + more));
+}
+
+#[test]
 fn a_leave_outlasts_the_cancellation_of_a_rise_that_was_asked_for_in_its_roll_call() {
     let rise = operator(3, SetStake { stake: Stake(11), account: AccountId(0) });
     let cancel = governors(Motion::CancelJoin { member: MemberId(3) });

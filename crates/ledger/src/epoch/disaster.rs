@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
 
 use crate::context::ExecutionContext;
-use crate::epoch::{history, roll_call, seating};
-use crate::member::{Departure, Member, MembershipRequest, Tenure};
+use crate::epoch::{history, roll_call};
+use crate::member::{Departure, Member, MembershipRequest, Sanction, Tenure};
 use crate::registry::Registry;
 use crate::state::Damage;
 
@@ -58,10 +58,19 @@ pub fn close(
         }
         member.settle_bond(unbonded_at);
     }
+    date_ceilings_anew(registry);
     // A member may be seated again without its data.
     history::forget_claims(registry);
     let version = registry.header.version;
     roll_call::open_next_epoch(context, position, version, false)
+}
+
+/// Any ceiling may have counted on stake that no longer sits, or on the stake that was to replace it. So each now waits, as a
+/// new one does, for all that has been asked for by the next roll call. Otherwise a minority could return first, and pass a third.
+fn date_ceilings_anew(registry: &mut Registry) {
+    for id in registry.select(|member| member.ceiling_dates_from.is_some()) {
+        registry[id].ceiling_dates_from = None;
+    }
 }
 
 /// Whether those that keep their seats hold a third of the sitting stake or less. Only then may anyone gain weight.
@@ -86,14 +95,14 @@ fn seat_newcomer(member: &mut Member, key: VotingKey) {
     }
 }
 
-/// A member that was only lost is taken to ask for its seat back, and gets it at the first roll call that it answers.
-/// It may be lost for good, so it holds up none of the joins that repair the committee.
+/// A member that was only lost is taken to ask for its seat back, as a newcomer would.
 fn unseat(member: &mut Member, stake: Stake, departure: Departure) {
     (member.seat, member.left, member.holds) = (None, Some(departure), Position(0));
     if member.removal.is_some() {
         member.remove();
     } else if !member.evicted {
         member.asked.get_or_insert(MembershipRequest::new(stake));
-        member.awaited_since.get_or_insert(seating::NEVER);
+        // A cap would drop that request at the first close that it missed, and nobody would wait for it any more.
+        member.sanction.take_if(|sanction| *sanction == Sanction::Capped);
     }
 }

@@ -24,7 +24,7 @@ pub struct Candidate {
     pub expelled: bool,
     /// At how many closes its leave or cut has waited for absent members.
     pub waited_for_members: u32,
-    /// The first roll call after its ceiling was set.
+    /// The first roll call after its ceiling was set, or after a later recovery.
     pub ceiling_dates_from: Epoch,
     /// The first roll call that froze its join or rise.
     pub awaited_since: Epoch,

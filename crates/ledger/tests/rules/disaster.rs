@@ -32,41 +32,122 @@ fn a_lost_member_keeps_its_bond_and_gets_its_seat_back_when_it_answers() {
     assert_eq!(net.seats(), [(0, 10), (1, 20), (2, 30)]);
 }
 
+/// The governors need not know who will come back: one round of cancellations ends the wait for good.
 #[test]
-fn a_member_that_stays_lost_holds_up_no_join_and_no_return() {
-    let mut net = Net::new(&[10, 20, 30, 5]);
-    recover(&mut net, &[0, 1]);
-    let newcomer = net.newcomer(30);
-    net.hand_over_without(&[2]);
-    assert_eq!(net.seats(), [(0, 10), (1, 20), (3, 5), (newcomer, 30)]);
+fn a_member_that_stays_lost_holds_up_joins_and_returns_only_until_it_is_cancelled_or_leaves() {
+    for is_cancelled in [true, false] {
+        let mut net = Net::new(&[10, 20, 30, 5]);
+        recover(&mut net, &[0, 1]);
+        let newcomer = net.newcomer(30);
+        net.hand_over_without(&[2]);
+        assert_eq!(net.seats(), [(0, 10), (1, 20)]);
+        assert_eq!([3, newcomer].map(|id| net.member(id).waits_for), [Some(Wait::AbsentNewcomers); 2]);
+        if is_cancelled {
+            net.enact(Motion::CancelJoin { member: MemberId(2) });
+            net.refuses(operator(2), set_stake(30, 2), Refusal::StakeAboveCeiling);
+        } else {
+            net.does(operator(2), Operation::Leave);
+        }
+        net.hand_over_without(&[2]);
+        assert_eq!(net.seats(), [(0, 10), (1, 20), (3, 5), (newcomer, 30)]);
+    }
 }
 
-/// Members 0, 5 and 6 are Byzantine, with 30 of 100. Members 7 to 9 lose their keys, and 5 and 6 say that they have too, which
-/// leaves the attackers 10 of 50. Then all five ask to return. Gives the Byzantine stake and the total after the next close.
-fn stakes_after_a_return_without(absent: &[u32]) -> (u64, u64) {
-    let weigh = |net: &Net| {
-        let seats = net.seats();
-        let byzantine = seats.iter().filter(|(id, _)| [0, 5, 6].contains(id));
-        (byzantine.map(|(_, stake)| stake).sum(), seats.iter().map(|(_, stake)| stake).sum())
-    };
-    let mut net = Net::new(&[10; 10]);
-    assert_eq!(weigh(&net), (30, 100));
-    recover(&mut net, &[0, 1, 2, 3, 4]);
-    assert_eq!(weigh(&net), (10, 50));
-    net.hand_over_without(absent);
-    weigh(&net)
+/// Ten members have 10 each, and 0, 5 and 6 are Byzantine. Gives their stake and the total.
+fn weigh(net: &Net) -> (u64, u64) {
+    let seats = net.seats();
+    let byzantine = seats.iter().filter(|(id, _)| [0, 5, 6].contains(id));
+    (byzantine.map(|(_, stake)| stake).sum(), seats.iter().map(|(_, stake)| stake).sum())
+}
+
+/// Members 7 to 9 lose their keys, and 5 and 6 say that they have too. Then all five ask to return.
+fn lose_five(net: &mut Net) {
+    assert_eq!(weigh(net), (30, 100));
+    recover(net, &[0, 1, 2, 3, 4]);
+    assert_eq!(weigh(net), (10, 50));
+}
+
+/// The attackers gain nothing while these are absent, and have their old share once nobody is.
+#[track_caller]
+fn assert_waits_for(net: &mut Net, absent: &[u32]) {
+    for _ in 0..3 {
+        net.hand_over_without(absent);
+        let (byzantine, total) = weigh(net);
+        assert!(3 * byzantine < total, "Byzantine members have {byzantine} of {total}");
+    }
+    net.hand_over_without(&[]);
+    assert_eq!(weigh(net), (30, 100));
 }
 
 #[test]
 fn members_that_return_together_have_their_old_shares() {
-    assert_eq!(stakes_after_a_return_without(&[]), (30, 100));
+    let mut net = Net::new(&[10; 10]);
+    lose_five(&mut net);
+    net.hand_over_without(&[]);
+    assert_eq!(weigh(&net), (30, 100));
 }
 
 #[test]
-#[epochal_known_bug::known_bug("S22")]
 fn a_minority_that_returns_first_stays_under_a_third() {
-    let (byzantine, total) = stakes_after_a_return_without(&[7, 8, 9]);
-    assert!(3 * byzantine < total, "Byzantine members have {byzantine} of {total}");
+    let mut net = Net::new(&[10; 10]);
+    lose_five(&mut net);
+    assert_waits_for(&mut net, &[7, 8, 9]);
+}
+
+/// The lost members were about to leave, and so do not ask to return. The disaster strikes before a roll call, in it or after it.
+#[test]
+fn a_return_waits_for_the_successors_of_lost_leavers() {
+    for steps in 0..3 {
+        let mut net = Net::new(&[10; 10]);
+        let successors = [10; 3].map(|stake| net.newcomer(stake));
+        (7..10).for_each(|id| net.does(operator(id), Operation::Leave));
+        (steps > 0).then(|| net.open_roll_call());
+        (steps > 1).then(|| net.close_without(&successors));
+        lose_five(&mut net);
+        assert_waits_for(&mut net, &successors);
+    }
+}
+
+#[test]
+fn a_return_waits_for_those_that_another_recovery_unseated() {
+    for (first, second) in [([7, 8, 9], [5, 6, 6]), ([5, 6, 6], [7, 8, 9])] {
+        for has_roll_call_between in [false, true] {
+            let mut net = Net::new(&[10; 10]);
+            let mut survivors = Vec::from_iter((0..10).filter(|id| !first.contains(id)));
+            // Member 0 is unseated too, or the attackers would have a third between the two.
+            survivors.remove(0);
+            recover(&mut net, &survivors);
+            has_roll_call_between.then(|| net.hand_over_without(&[&first[..], &[0]].concat()));
+            survivors.retain(|id| !second.contains(id));
+            recover(&mut net, &survivors);
+            assert_waits_for(&mut net, &[7, 8, 9]);
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_rise_was_once_cancelled_is_awaited_like_the_others() {
+    let mut net = Net::new(&[10; 10]);
+    (7..10).for_each(|id| _ = net.enact(Motion::CancelJoin { member: MemberId(id) }));
+    lose_five(&mut net);
+    assert_waits_for(&mut net, &[7, 8, 9]);
+}
+
+/// The runbook's steps, with a roll call after each, from which the successors are kept out.
+#[test]
+fn a_recovered_committee_replaces_members_that_are_lost_for_good() {
+    let mut net = Net::new(&[10; 10]);
+    lose_five(&mut net);
+    let mut absent = vec![7, 8, 9];
+    net.hand_over_without(&absent);
+    absent.extend([10; 3].map(|stake| net.newcomer(stake)));
+    net.hand_over_without(&absent);
+    for id in [0, 5, 6] {
+        net.enact(Motion::SetCeiling { member: MemberId(id), ceiling: Stake(11) });
+        net.hand_over_without(&absent);
+    }
+    (7..10).for_each(|id| _ = net.enact(Motion::CancelJoin { member: MemberId(id) }));
+    assert_waits_for(&mut net, &absent);
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Seating {
     roll_calls: u64,
     /// The first of them after the governors last set each ceiling. Those of genesis are older than any.
     allowed_at: BTreeMap<MemberId, u64>,
+    /// The first of them after the last recovery, from which every older ceiling dates too.
+    recovered_at: u64,
     /// The first of them to freeze each join or rise that has yet to be made.
     awaited_since: BTreeMap<MemberId, u64>,
     open: Option<RollCall>,
@@ -94,8 +96,9 @@ impl Seating {
                 }
                 for lost in sitting.iter().filter(|seat| stake_of(next, seat.member) == 0) {
                     self.asked.entry(lost.member).or_insert(lost.stake.0);
-                    self.awaited_since.entry(lost.member).or_insert(u64::MAX);
+                    self.capped.remove(&lost.member);
                 }
+                self.recovered_at = self.roll_calls + 1;
                 self.asked.retain(|&member, stake| stake_of(next, member) != *stake);
                 self.count_absences(next, |member| stake_of(next, member) > 0);
             }
@@ -119,10 +122,10 @@ impl Seating {
                 self.awaited_since.retain(|&member, _| stake_of(next, member) <= stake_of(sitting, member));
                 // Every ceiling counts on the stake that a harmless gain did not wait for.
                 let gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
-                let newest = gains.filter_map(|seat| self.allowed_at.get(&seat.member)).max();
+                let newest = gains.map(|seat| self.ceiling_date(seat.member)).max();
                 self.awaited_since
                     .values_mut()
-                    .filter(|since| Some(&**since) <= newest)
+                    .filter(|since| Some(**since) <= newest)
                     .for_each(|it| *it = 0);
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
                 self.put_off =
@@ -134,6 +137,10 @@ impl Seating {
             }
         }
         Ok(())
+    }
+
+    fn ceiling_date(&self, member: MemberId) -> u64 {
+        self.recovered_at.max(self.allowed_at.get(&member).copied().unwrap_or(0))
     }
 
     /// A removal ends with the run of absences, or with the seat, and then takes with it whatever the member has asked for.
@@ -161,8 +168,7 @@ impl Seating {
         let missing = self.awaited_since.iter().filter(|(member, _)| is_missing(member));
         let (absentee, since) = missing.min_by_key(|&(_, since)| since)?;
         let mut gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
-        let Seat { member, .. } =
-            gains.find(|seat| self.allowed_at.get(&seat.member).unwrap_or(&0) >= since)?;
+        let Seat { member, .. } = gains.find(|seat| self.ceiling_date(seat.member) >= *since)?;
 
         let mut stakes: Vec<_> = sitting.iter().map(|seat| seat.stake.0).collect();
         stakes.sort();
