@@ -23,6 +23,7 @@ The model `gains.rs` now has any number of recoveries, and shows the first of th
 `a_recovered_committee_replaces_members_that_are_lost_for_good` follows [the runbook](../docs/disaster.md#a-member-that-is-lost-for-good). They show the seats, and not a fork. Both checkers follow the rule.
 
 `a_member_that_stays_lost_holds_up_no_join_and_no_return` demanded the bug. Its successor demands the same seats once that member is cancelled or has left, and none before.
+The simulator's `a_disaster_at_any_step_of_a_handover_loses_nothing` had one member return while three stayed lost, and its governors now cancel those first.
 
 **Cost.** Availability: the committee stays small until the last lost member is back. One that is lost for good, or pretends to be, holds up the other returns and every join until its operator leaves or the governors cancel it.
 They can cancel all of those at once. Formats: no layout changes, but the state root after a recovery does, and so its digest. All survivors must run the same release.

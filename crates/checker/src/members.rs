@@ -33,6 +33,8 @@ pub(crate) struct Members {
     capped: BTreeSet<MemberId>,
     /// Those that the governors have decided to remove, and that have not answered since.
     being_removed: BTreeSet<MemberId>,
+    /// Those of them whose removal was decided before the open roll call, if that is an ordinary one.
+    removals_due: BTreeSet<MemberId>,
     /// The ceilings that the log has set. The history does not give those of genesis.
     ceilings: BTreeMap<MemberId, Stake>,
     /// How many roll calls have opened that could change a stake.
@@ -43,6 +45,8 @@ pub(crate) struct Members {
     recovery_date: u64,
     /// The first of those to freeze each join or rise that has yet to be made.
     awaited_since: BTreeMap<MemberId, u64>,
+    /// The same for those that have then asked for less, until a close at which no stake is missing.
+    withdrawn: BTreeMap<MemberId, u64>,
 }
 
 struct Answer {
@@ -64,6 +68,7 @@ impl Members {
                 if !self.rekeys_only {
                     self.frozen = self.asked.clone();
                     self.roll_calls += 1;
+                    self.removals_due = self.being_removed.clone();
                     let since = |member| *self.awaited_since.get(&member).unwrap_or(&self.roll_calls);
                     self.awaited_since = self.gains().map(|member| (member, since(member))).collect();
                 }
@@ -95,15 +100,26 @@ impl Members {
     /// A gain that is made is no longer awaited. Stake that a gain did not wait for, though its ceiling may count on it, is
     /// awaited by every ceiling. A recovery dates all ceilings anew, and lifts the caps of those that it unseats.
     fn settle_gains(&mut self, next: &[Seat]) {
+        if !self.rekeys_only && !self.is_recovering && self.missing().is_empty() {
+            for member in std::mem::take(&mut self.withdrawn).keys() {
+                self.awaited_since.remove(member);
+            }
+        }
         for seat in next {
             if seat.stake > self.stake(seat.member) {
                 self.awaited_since.remove(&seat.member);
+                if self.is_recovering {
+                    self.withdrawn.remove(&seat.member);
+                }
                 let date = if self.is_recovering { 0 } else { self.ceiling_date(seat.member) };
-                self.awaited_since.values_mut().filter(|since| **since <= date).for_each(|since| *since = 0);
+                let dates = self.awaited_since.values_mut().chain(self.withdrawn.values_mut());
+                dates.filter(|since| **since <= date).for_each(|since| *since = 0);
             }
         }
         if std::mem::take(&mut self.is_recovering) {
             self.recovery_date = self.roll_calls + 1;
+            // Whoever reported is no longer being removed.
+            next.iter().for_each(|seat| _ = self.being_removed.remove(&seat.member));
             for lost in self.seats.keys().filter(|&&member| next.iter().all(|seat| seat.member != member)) {
                 self.capped.remove(lost);
             }
@@ -122,14 +138,31 @@ impl Members {
             } else {
                 self.ceilings.insert(member, Stake(0));
                 self.asked.remove(&member);
+                self.forget_withdrawal(member);
             }
         }
+        self.removals_due.clear();
         self.frozen.clear();
         self.answers.clear();
         (&self.capped & &self.called).into_iter().for_each(|member| self.cap(member));
     }
 
+    fn forget_withdrawal(&mut self, member: MemberId) {
+        if self.withdrawn.remove(&member).is_some() {
+            self.awaited_since.remove(&member);
+        }
+    }
+
+    fn ask(&mut self, member: MemberId, stake: Stake) {
+        if self.asked.insert(member, stake) > Some(stake.max(self.stake(member)))
+            && let Some(&since) = self.awaited_since.get(&member)
+        {
+            self.withdrawn.entry(member).or_insert(since);
+        }
+    }
+
     fn cap(&mut self, member: MemberId) {
+        self.forget_withdrawal(member);
         let stake = self.stake(member);
         for wishes in [&mut self.asked, &mut self.frozen] {
             wishes.retain(|&of, wish| of != member || *wish <= stake);
@@ -153,10 +186,8 @@ impl Members {
 
     fn grant(&mut self, sender: Sender, signer: PublicKey, operation: Operation) {
         match (sender, operation) {
-            (Sender::Operator(member), Operation::SetStake { stake, .. }) => {
-                _ = self.asked.insert(member, stake)
-            }
-            (Sender::Operator(member), Operation::Leave) => _ = self.asked.insert(member, Stake(0)),
+            (Sender::Operator(member), Operation::SetStake { stake, .. }) => self.ask(member, stake),
+            (Sender::Operator(member), Operation::Leave) => self.ask(member, Stake(0)),
             (Sender::Node(member), Operation::Answer { key, .. })
                 if self.node_keys.get(&member).is_none_or(|&named| named == signer) =>
             {
@@ -216,14 +247,12 @@ impl Members {
         self.frozen.iter().filter(|&(&member, &wish)| wish > self.stake(member)).map(|(&member, _)| member)
     }
 
-    /// The joins and rises that must wait: those that are unanswered, and those whose ceilings may count on one that waits,
-    /// unless all that were answered could give no minority a third.
-    fn missing(&self, next: &BTreeMap<MemberId, &Seat>) -> BTreeSet<MemberId> {
+    /// The joins and rises that must wait: those that are unanswered, and those whose ceilings may count on one that waits
+    /// or was withdrawn, unless all that were answered could give no minority a third.
+    fn missing(&self) -> BTreeSet<MemberId> {
         let is_expelled = |member: &MemberId| {
             self.evicted.contains(member)
-                || self.being_removed.contains(member)
-                    && !self.answers.contains_key(member)
-                    && !next.contains_key(member)
+                || self.removals_due.contains(member) && !self.answers.contains_key(member)
         };
         let gains = || self.gains().filter(|member| !is_expelled(member));
         let mut missing: BTreeSet<_> = gains().filter(|member| !self.answers.contains_key(member)).collect();
@@ -231,12 +260,15 @@ impl Members {
         let answered = gains().filter(|member| !missing.contains(member));
         let gained: u128 =
             answered.map(|member| weigh(self.frozen[&member]) - weigh(self.stake(member))).sum();
-        let kept = self.seats.values().filter(|seat| !is_expelled(&seat.member));
+        let kept = self.seats.values().filter(|seat| !self.evicted.contains(&seat.member));
         if 3 * (self.largest_minority() + gained) < kept.map(|seat| weigh(seat.stake)).sum::<u128>() + gained
         {
             return missing;
         }
-        while let Some(since) = missing.iter().filter_map(|member| self.awaited_since.get(member)).min()
+        let withdrawn = self.withdrawn.iter().filter(|(member, _)| !self.evicted.contains(member));
+        let withdrawn = withdrawn.map(|(_, since)| since).min().filter(|_| !missing.is_empty());
+        while let Some(since) =
+            missing.iter().filter_map(|member| self.awaited_since.get(member)).chain(withdrawn).min()
             && let Some(member) =
                 gains().find(|member| !missing.contains(member) && self.ceiling_date(*member) >= *since)
         {
@@ -266,7 +298,7 @@ impl Members {
     /// postponed, so this checks that it was requested and not made too soon, but not that it was made in time.
     pub fn judge(&self, next: &[Seat], mut wrong: impl FnMut(MemberId, &str)) {
         let next: BTreeMap<_, _> = next.iter().map(|seat| (seat.member, seat)).collect();
-        let missing = self.missing(&next);
+        let missing = self.missing();
         let everyone: BTreeSet<_> = self.seats.keys().chain(next.keys()).chain(self.frozen.keys()).collect();
         for &member in everyone.into_iter().filter(|member| !self.evicted.contains(member)) {
             let (before, after) = (self.stake(member), next.get(&member).map_or(Stake(0), |seat| seat.stake));
@@ -290,7 +322,7 @@ impl Members {
                 wrong(member, "was seated with a voting key other than its latest");
             } else if next.get(&member).is_some_and(|seat| Some(seat.node_key) != node_key) {
                 wrong(member, "was seated with a node key other than that of the node with its voting key");
-            } else if after < before && !is_removed && !missing.is_empty() {
+            } else if after < before && !missing.is_empty() {
                 wrong(member, "gave up stake while stake that was asked for was missing");
             }
         }

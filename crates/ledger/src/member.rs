@@ -19,9 +19,7 @@ pub struct Member {
     pub ceiling_revision: u64,
     /// The epoch of the first ordinary roll call after the governors last set its ceiling, or after a later recovery, once that has opened.
     pub ceiling_dates_from: Option<Epoch>,
-    /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
-    /// It is 0 once a gain has been made whose ceiling may count on it.
-    pub awaited_since: Option<Epoch>,
+    pub awaited: Awaited,
     /// What the governors have done to its ceiling since they last set it.
     pub sanction: Option<Sanction>,
     pub quota: Quota,
@@ -68,6 +66,38 @@ pub struct Member {
     pub call: Option<Call>,
 }
 
+/// Since when other members' ceilings may have counted on more stake of this one's than it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Awaited {
+    Not,
+    /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
+    /// It is 0 once a gain has been made whose ceiling may count on it.
+    Since(Epoch),
+    /// The same, but it has since asked for less, perhaps because another was coming in its place. This lasts until an
+    /// ordinary close at which no stake is missing.
+    Withdrawn(Epoch),
+}
+
+impl Awaited {
+    pub fn since(self) -> Option<Epoch> {
+        match self {
+            Self::Not => None,
+            Self::Since(epoch) | Self::Withdrawn(epoch) => Some(epoch),
+        }
+    }
+
+    pub fn is_withdrawn(self) -> bool {
+        matches!(self, Self::Withdrawn(_))
+    }
+
+    /// Has the ceilings go on without stake that was withdrawn.
+    pub fn forget_withdrawal(&mut self) {
+        if self.is_withdrawn() {
+            *self = Self::Not;
+        }
+    }
+}
+
 /// A member's seat in the current committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tenure {
@@ -89,7 +119,7 @@ pub struct Departure {
 pub enum Removal {
     /// The governors have decided, and no roll call has opened since.
     Decided,
-    /// A roll call has opened since, and is its last chance to answer.
+    /// A roll call has opened since. That is its last chance to answer, unless stake is missing at the close.
     Due,
 }
 
@@ -162,7 +192,7 @@ impl Member {
             ceiling,
             ceiling_revision: 0,
             ceiling_dates_from: None,
-            awaited_since: None,
+            awaited: Awaited::Not,
             sanction: None,
             quota: Quota::default(),
             quota_revision: 0,
@@ -237,6 +267,7 @@ impl Member {
     pub fn remove(&mut self) {
         self.set_ceiling(Stake(0));
         (self.asked, self.sanction) = (None, Some(Sanction::Removed));
+        self.awaited.forget_withdrawal();
     }
 
     /// Drops any request for more stake than it has, and lowers its ceiling to that stake.

@@ -456,7 +456,7 @@ mod tests {
             key_changes: vec![change; 2],
             asked_rekey_at: Some(Time(1)),
             ceiling_dates_from: Some(Epoch(1)),
-            awaited_since: Some(Epoch(1)),
+            awaited: crate::member::Awaited::Since(Epoch(1)),
             next_node_key: Some(PublicKey::ZERO),
             next_address: Some(address.clone()),
             observers: vec![PublicKey::ZERO; MAX_OBSERVERS],

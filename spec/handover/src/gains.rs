@@ -1,8 +1,9 @@
 //! Joins and rises that count on one another, over any number of roll calls.
 //!
 //! A Byzantine member has 30 of 100. Two honest members ask for stake at any time, one of them twice, and so do two
-//! Byzantine ones, which may also take their requests back. Any of them may miss any roll call. The governors raise
-//! ceilings at any time, and count on all the honest stake that has been asked for, whether or not it sits.
+//! Byzantine ones. Any of them may miss any roll call. The governors raise ceilings at any time, and count on all the
+//! honest stake that has been asked for, whether or not it sits. Each member may take its request back, but an honest one
+//! only if the other has asked for enough.
 //!
 //! A close may also make all the gains that were answered if the Byzantine members then stay under a third. That covers any
 //! test of harmless gains that is sound for one close.
@@ -39,6 +40,8 @@ pub enum Flaw {
     OnlyUnansweredIsMissing,
     /// After a harmless gain, an older ceiling can still be used without the stake that the gain did not wait for.
     HarmlessGainsAreForgotten,
+    /// Stake is no longer awaited once its request has been taken back.
+    WithdrawalsAreForgotten,
     /// A recovery leaves the dates of the ceilings as they are.
     RecoveryKeepsDates,
     /// The same, but every ceiling counts on the stake that it unseats.
@@ -54,6 +57,8 @@ struct Member {
     ceiling_dates_from: Option<usize>,
     /// The first roll call of those that have frozen its gain.
     awaited_since: Option<usize>,
+    /// It has taken back a gain that was awaited, and stake has been missing at every close since.
+    withdrew: bool,
     /// For the promises only: it has asked for its gain ever since the first roll call after the last raised ceiling or recovery.
     is_early: bool,
 }
@@ -72,20 +77,18 @@ impl State {
         2 * (FOUNDERS.1 + weigh(BYZANTINE, byzantine).iter().sum::<u32>()) < honest
     }
 
-    /// Only the order of roll calls matters, so they are numbered from zero with no gaps. The date of a ceiling that is
-    /// used up does not matter, since a recovery dates it anew.
+    /// All that matters of the dates is which ceilings count on which stake, so each ceiling is dated by how many members it
+    /// counts on. The date of one that is used up does not matter, since a recovery dates it anew.
     fn renumber(&mut self) {
-        for member in self.members.iter_mut().filter(|member| member.stake == member.ceiling) {
-            member.ceiling_dates_from = Some(0);
-        }
-        let dates = |member: &Member| [member.ceiling_dates_from, member.awaited_since];
-        let mut used: Vec<_> = self.members.iter().flat_map(dates).flatten().collect();
-        used.sort();
-        used.dedup();
+        let old = self.members;
+        let rank = |date| old.iter().filter(|it| it.awaited_since.is_some_and(|since| since <= date)).count();
+        let usable = || old.iter().filter(|it| it.stake < it.ceiling).filter_map(|it| it.ceiling_dates_from);
         for member in &mut self.members {
-            for date in [&mut member.ceiling_dates_from, &mut member.awaited_since].into_iter().flatten() {
-                *date = used.binary_search(date).expect("it is in use");
-            }
+            let is_used_up = member.stake == member.ceiling;
+            member.ceiling_dates_from =
+                if is_used_up { Some(0) } else { member.ceiling_dates_from.map(rank) };
+            let first_to_count = |since| usable().filter(|&date| date >= since).min().map_or(MEMBERS, rank);
+            member.awaited_since = member.awaited_since.map(first_to_count);
         }
     }
 }
@@ -103,6 +106,10 @@ impl Gains {
         for member in &mut state.members {
             let gains = member.wants > member.stake;
             member.ceiling_dates_from.get_or_insert(now);
+            if member.withdrew {
+                member.is_early |= is_first;
+                continue;
+            }
             let since = member.awaited_since.filter(|_| !self.has(Flaw::WaitOnce));
             member.awaited_since = gains.then(|| since.unwrap_or(now));
             member.is_early = gains && (is_first || member.is_early);
@@ -125,7 +132,11 @@ impl Gains {
 
     fn close(&self, state: &mut State, answered: [bool; MEMBERS], are_harmless: bool) {
         let members = state.members;
-        let is_absent = |m: usize| members[m].awaited_since.is_some() && !answered[m];
+        let gains = |m: usize| members[m].wants > members[m].stake;
+        let lacks_stake = (0..MEMBERS).any(|m| gains(m) && !answered[m]);
+        // Any stake that is missing may be meant to replace what was taken back.
+        let is_replaced = |m: usize| members[m].withdrew && lacks_stake;
+        let is_absent = |m: usize| gains(m) && !answered[m];
         let counts_on = |m: usize, other: usize| match self.0 {
             Some(Flaw::NeverWait) => false,
             Some(Flaw::WaitForAll) => true,
@@ -135,20 +146,23 @@ impl Gains {
         let rounds = if self.has(Flaw::OnlyUnansweredIsMissing) { 1 } else { MEMBERS };
         for _ in 0..if are_harmless { 0 } else { rounds } {
             waits = std::array::from_fn(|m| {
-                let is_held = (0..MEMBERS).any(|other| waits[other] && counts_on(m, other));
-                waits[m] || members[m].awaited_since.is_some() && is_held
+                let is_held =
+                    (0..MEMBERS).any(|other| (waits[other] || is_replaced(other)) && counts_on(m, other));
+                waits[m] || gains(m) && is_held
             });
         }
-        let is_early_absent = (0..MEMBERS).any(|m| is_absent(m) && members[m].is_early);
+        let is_early_absent = (0..MEMBERS).any(|m| (is_absent(m) || is_replaced(m)) && members[m].is_early);
         for (m, member) in state.members.iter_mut().enumerate() {
             if !waits[m] {
-                (member.stake, member.awaited_since, member.is_early) = (member.wants, None, false);
+                member.stake = member.wants;
             } else if answered[m] && !is_early_absent {
                 state.broken = Some(BARRED);
+            }
+            if !waits[m] && !is_replaced(m) {
+                (member.awaited_since, member.withdrew, member.is_early) = (None, false, false);
             } else if are_harmless
                 && !self.has(Flaw::HarmlessGainsAreForgotten)
-                && (0..MEMBERS)
-                    .any(|made| !waits[made] && members[made].awaited_since.is_some() && counts_on(made, m))
+                && (0..MEMBERS).any(|made| !waits[made] && gains(made) && counts_on(made, m))
             {
                 member.awaited_since = Some(0);
             }
@@ -186,8 +200,10 @@ impl Rules for Gains {
                 }
             }
             step(who, "asks for all that it may", with(Member { wants: member.ceiling, ..member }));
-            if BYZANTINE.contains(&m) {
-                step(who, "takes its request back", with(Member { wants: member.stake, ..member }));
+            let withdrew = member.awaited_since.is_some() && !self.has(Flaw::WithdrawalsAreForgotten);
+            let next = with(Member { wants: member.stake, withdrew, ..member });
+            if member.wants > member.stake && next.is_sound(|member| member.wants, |member| member.ceiling) {
+                step(who, "takes its request back", next);
             }
         }
         for lost in 1..1 << MEMBERS {

@@ -69,6 +69,7 @@ fn check_seating(cases: &mut Cases) {
         (RemovalKeepsCeiling, TAKEOVER),
         (RemovalKeepsRequest, TAKEOVER),
         (LeaveDodgesRemoval, TAKEOVER),
+        (RemovalDoesNotWait, UNREPLACED),
         (RisesIgnored, UNREPLACED),
         (WaitForRisesOnce, SHRUNK),
         (SmallRisesIgnored, UNREPLACED),
@@ -103,6 +104,7 @@ fn check_gains(cases: &mut Cases) {
         (WaitOnce, THIRD),
         (OnlyUnansweredIsMissing, THIRD),
         (HarmlessGainsAreForgotten, THIRD),
+        (WithdrawalsAreForgotten, THIRD),
         (RecoveryKeepsDates, THIRD),
         (OnlyReturnsAreAwaited, THIRD),
     ] {

@@ -42,6 +42,8 @@ pub enum Flaw {
     RemovalKeepsRequest,
     /// A member that leaves just before its removal is due keeps its ceiling.
     LeaveDodgesRemoval,
+    /// A removed member loses its seat although stake is missing.
+    RemovalDoesNotWait,
     /// Only absent newcomers hold back a leave, and not absent rises.
     RisesIgnored,
     /// A leave waits for absent newcomers and rises only once.
@@ -176,9 +178,14 @@ impl Seating {
     /// The rules. `late` is what the Byzantine member asked for while the roll call was open.
     fn close(&self, before: &State, answered: Answers, late: Option<Wish>) -> State {
         let mut next = *before;
+        let removal_waits = before.sanction != Sanction::Evicted
+            && before.missing(answered, |_| true) > 0
+            && !self.has(Flaw::RemovalDoesNotWait);
         for member in 0..MEMBERS {
             if before.is_expelled(member, answered) {
-                (next.stakes[member], next.wishes[member]) = (0, None);
+                if !removal_waits {
+                    (next.stakes[member], next.wishes[member]) = (0, None);
+                }
             } else if answered[member] && before.wants(member) > before.stakes[member] {
                 (next.stakes[member], next.wishes[member]) = (before.wants(member), None);
             }
@@ -270,9 +277,13 @@ fn judge(before: &State, answered: Answers, late: Option<Wish>, next: &mut State
     let mut demand = |holds: bool, promise| broken.extend((!holds).then_some(promise));
     demand(next.stakes[BYZANTINE] <= next.allowed, TAKEOVER);
     demand(before.sanction != Sanction::Evicted || next.stakes[BYZANTINE] == 0, HELD);
-    demand(!before.is_last_chance || answered[BYZANTINE] || next.stakes[BYZANTINE] == 0, UNREMOVED);
-    next.is_last_chance = next.sanction == Sanction::RemovalDue;
     let lacks_stake = before.missing(answered, |_| true) > 0;
+    if before.is_last_chance && !answered[BYZANTINE] && before.sanction != Sanction::Evicted {
+        // The ledger cannot tell that it is not an honest member that was kept out.
+        demand(!lacks_stake || next.stakes[BYZANTINE] == before.stakes[BYZANTINE], UNREPLACED);
+        demand(lacks_stake || next.stakes[BYZANTINE] == 0, UNREMOVED);
+    }
+    next.is_last_chance = next.sanction == Sanction::RemovalDue;
     demand(!before.is_capped || before.missing(answered, |member| member == BYZANTINE) == 0, RETRAPPED);
     // By induction, the honest stake never falls below the least that it was or was asked to be.
     let honest =

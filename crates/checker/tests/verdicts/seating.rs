@@ -117,6 +117,28 @@ fn a_return_while_another_is_missing_is_named() {
 }
 
 #[test]
+fn a_removal_while_a_rise_is_unanswered_is_named() {
+    let removal = governors(Motion::Remove { member: MemberId(3) });
+    let rise = operator(0, SetStake { stake: Stake(11), account: AccountId(0) });
+    assert!(allows(&[removal.clone(), Content::RollCall], None));
+    assert!(!allows(&[removal, rise, Content::RollCall], None));
+}
+
+/// Member 3's ceiling may count on the rise of member 0, in whose place member 1 asks a roll call later.
+#[test]
+fn a_rise_without_the_stake_that_replaces_a_withdrawn_one_is_named() {
+    let ask = |member, stake| operator(member, SetStake { stake: Stake(stake), account: AccountId(0) });
+    let raise = governors(Motion::SetCeiling { member: MemberId(3), ceiling: Stake(20) });
+    let first = [ask(0, 50), raise, Content::RollCall, close(Some(seat(3))), ask(1, 50)];
+    let risen =
+        Seat { stake: Stake(20), voting_key: seat(9).voting_key, node_key: key(3).public(), ..seat(3) };
+    let second = [ask(3, 20), Content::RollCall, answer(3), close(Some(risen))];
+    let count = |end: Content| complaints(&[&first[..], &[end], &second].concat()).len();
+    assert_eq!(count(ask(0, seat(0).stake.0)), 1);
+    assert_eq!(count(governors(Motion::CancelJoin { member: MemberId(0) })), 0);
+}
+
+#[test]
 fn a_leave_outlasts_the_cancellation_of_a_rise_that_was_asked_for_in_its_roll_call() {
     let rise = operator(3, SetStake { stake: Stake(11), account: AccountId(0) });
     let cancel = governors(Motion::CancelJoin { member: MemberId(3) });

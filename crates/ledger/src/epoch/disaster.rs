@@ -9,7 +9,7 @@ use epochal_protocol::{Content, Entry, MemberId, Position, Stake, VotingKey};
 
 use crate::context::ExecutionContext;
 use crate::epoch::{history, roll_call};
-use crate::member::{Departure, Member, MembershipRequest, Sanction, Tenure};
+use crate::member::{Awaited, Departure, Member, MembershipRequest, Sanction, Tenure};
 use crate::registry::Registry;
 use crate::state::Damage;
 
@@ -91,7 +91,7 @@ fn is_committee_lost(registry: &Registry, keys: &FreshKeys) -> bool {
 fn seat_newcomer(member: &mut Member, key: VotingKey) {
     if let Some(request) = member.asked.take_if(|request| request.stake > Stake(0)) {
         (member.seat, member.left) = (Some(Tenure { stake: request.stake, key }), None);
-        member.awaited_since = None;
+        member.awaited = Awaited::Not;
     }
 }
 

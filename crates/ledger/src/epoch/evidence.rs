@@ -115,6 +115,7 @@ pub fn convict(registry: &mut Registry, id: MemberId) {
     let member = &mut registry[id];
     (member.evicted, member.accused, member.bond, member.asked) = (true, false, 0, None);
     member.unbonding.clear();
+    member.awaited.forget_withdrawal();
     member.call.iter_mut().for_each(|call| call.frozen = None);
 }
 

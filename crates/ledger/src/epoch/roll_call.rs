@@ -17,7 +17,7 @@ use crate::RollCall;
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::seating::{self, Candidate, Decision, NEVER};
 use crate::epoch::{evidence, history};
-use crate::member::{Call, Departure, Member, Offer, Removal, Sanction, Tenure};
+use crate::member::{Awaited, Call, Departure, Member, Offer, Removal, Sanction, Tenure};
 use crate::registry::{Phase, Registry};
 use crate::state::Damage;
 
@@ -87,8 +87,9 @@ fn date_gains(registry: &mut Registry) {
         registry[id].ceiling_dates_from = Some(epoch);
     }
     let gains = |member: &Member| member.frozen().is_some_and(|request| request.stake > member.stake());
-    for id in registry.select(|member| gains(member) != member.awaited_since.is_some()) {
-        registry[id].awaited_since = gains(&registry[id]).then_some(epoch);
+    let changes = |member: &Member| gains(member) != member.awaited.since().is_some();
+    for id in registry.select(|member| changes(member) && !member.awaited.is_withdrawn()) {
+        registry[id].awaited = if gains(&registry[id]) { Awaited::Since(epoch) } else { Awaited::Not };
     }
 }
 
@@ -155,13 +156,21 @@ pub fn close(context: &mut ExecutionContext, position: Position) -> Result<Conte
     let departure = Departure { epoch: registry.header.epoch, position, relieved: false };
 
     let called = registry.select(|member| member.call.is_some());
-    let candidates: Vec<_> = called.iter().map(|&id| candidate(&registry[id], departure.epoch)).collect();
+    let weighed = registry.select(|member| member.call.is_some() || member.awaited.is_withdrawn());
+    let candidates: Vec<_> =
+        weighed.iter().map(|&id| candidate(&registry[id], departure.epoch, rekeys_only)).collect();
     let decisions = seating::seat(&candidates, registry.header.rules.absences_to_remove);
     let newest_used = seating::newest_ceiling_used(&candidates, &decisions);
-    for (&id, decision) in called.iter().zip(decisions) {
+    let has_all_stake = !rekeys_only && !seating::is_new_stake_missing(&candidates);
+    for (&id, decision) in weighed.iter().zip(decisions) {
         let member = &mut registry[id];
         take_seat(member, decision, departure);
-        if let Some(since) = member.awaited_since.as_mut().filter(|since| Some(**since) <= newest_used) {
+        if has_all_stake {
+            member.awaited.forget_withdrawal();
+        }
+        if let Awaited::Since(since) | Awaited::Withdrawn(since) = &mut member.awaited
+            && Some(*since) <= newest_used
+        {
             *since = Epoch(0);
         }
     }
@@ -224,16 +233,19 @@ fn moves_node(member: &Member, rekeys_only: bool) -> bool {
     }
 }
 
-fn candidate(member: &Member, epoch: Epoch) -> Candidate {
+/// A member that is removed goes as an absent leaver does. It may be an honest one that was kept out, as its successor is.
+fn candidate(member: &Member, epoch: Epoch, rekeys_only: bool) -> Candidate {
     let (frozen, answered) = (member.frozen(), member.offer().is_some());
+    let is_removed = member.removal == Some(Removal::Due) && !answered && !rekeys_only;
     Candidate {
         stake: member.stake(),
-        wants: frozen.map_or(member.stake(), |request| request.stake),
+        wants: if is_removed { Stake(0) } else { frozen.map_or(member.stake(), |request| request.stake) },
         answered,
-        expelled: member.evicted || (member.removal == Some(Removal::Due) && !answered),
+        expelled: member.evicted,
         waited_for_members: frozen.map_or(0, |request| request.waited_for_members),
         ceiling_dates_from: member.ceiling_dates_from.unwrap_or(epoch),
-        awaited_since: member.awaited_since.unwrap_or(NEVER),
+        awaited_since: member.awaited.since().unwrap_or(NEVER),
+        withdrew: member.awaited.is_withdrawn(),
     }
 }
 
@@ -242,8 +254,8 @@ fn take_seat(member: &mut Member, decision: Decision, departure: Departure) {
     // A change that waits is kept, unless the member has since asked for another.
     let postponed = member.frozen().zip(decision.waits_for).map(|(request, wait)| request.postponed(wait));
     member.asked = member.asked.or(postponed);
-    if decision.stake > member.stake() {
-        member.awaited_since = None;
+    if decision.stake > member.stake() && !member.awaited.is_withdrawn() {
+        member.awaited = Awaited::Not;
     }
 
     let key = member.offer().map(|offer| offer.key).or(member.seat.map(|seat| seat.key));

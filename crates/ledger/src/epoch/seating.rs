@@ -17,10 +17,10 @@ pub const NEVER: Epoch = Epoch(u64::MAX);
 pub struct Candidate {
     /// Zero for a newcomer.
     pub stake: Stake,
-    /// The same as `stake` if it asked for nothing; zero to leave.
+    /// The same as `stake` if it asked for nothing; zero to leave, or if it is removed.
     pub wants: Stake,
     pub answered: bool,
-    /// Evicted on evidence, or removed by the governors and still absent.
+    /// Evicted on evidence.
     pub expelled: bool,
     /// At how many closes its leave or cut has waited for absent members.
     pub waited_for_members: u32,
@@ -28,6 +28,8 @@ pub struct Candidate {
     pub ceiling_dates_from: Epoch,
     /// The first roll call that froze its join or rise.
     pub awaited_since: Epoch,
+    /// Whether it has since asked for less. It may then have no seat, and want none.
+    pub withdrew: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,11 +136,16 @@ fn are_gains_harmless(candidates: &[Candidate], decisions: &[Decision]) -> bool 
 /// The governors may have raised a ceiling only because other stake was coming, and Byzantine members that kept that stake
 /// out could pass a third. It is the stake that had been asked for by the next roll call. Later requests hold nothing back,
 /// or Byzantine members could keep a bank out by asking and staying away in turn.
+///
+/// A member may have withdrawn such a request because another was coming in its place. So that stake is missing for as long as
+/// any is. It gains no hold by that, since it could have stayed away instead.
 fn hold_back_gains(candidates: &[Candidate], decisions: &mut [Decision]) {
     let mut gains: Vec<_> = candidates.iter().zip(decisions).filter(|(c, _)| c.gains()).collect();
     // A gain that is put off is missing too, so the newest ceilings, which wait for most, are judged first.
     gains.sort_by_key(|(candidate, _)| (candidate.answered, Reverse(candidate.ceiling_dates_from)));
-    let mut missing_since = NEVER;
+    let lacks_stake = is_new_stake_missing(candidates);
+    let withdrawn = candidates.iter().filter(|c| c.withdrew && lacks_stake);
+    let mut missing_since = withdrawn.map(|c| c.awaited_since).min().unwrap_or(NEVER);
     for (candidate, decision) in gains {
         if candidate.answered && missing_since <= candidate.ceiling_dates_from {
             *decision = Decision { stake: candidate.stake, waits_for: Some(Wait::AbsentNewcomers) };
@@ -164,7 +171,7 @@ pub fn newest_ceiling_used(candidates: &[Candidate], decisions: &[Decision]) -> 
 /// No amount is too small, no wait too long and no absent leaver exempt. Byzantine members may hold just under a third,
 /// and whoever delays messages decides who is absent, so any allowance would take them past it. The governors end the
 /// wait by cancelling the request.
-fn is_new_stake_missing(candidates: &[Candidate]) -> bool {
+pub fn is_new_stake_missing(candidates: &[Candidate]) -> bool {
     candidates.iter().any(|c| !c.expelled && !c.answered && c.wants > c.stake)
 }
 
@@ -189,6 +196,7 @@ mod tests {
             waited_for_members: 0,
             ceiling_dates_from: Epoch(0),
             awaited_since: Epoch(1),
+            withdrew: false,
         }
     }
 

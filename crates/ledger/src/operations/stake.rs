@@ -7,7 +7,7 @@ use epochal_protocol::{Account, AccountId, MemberId, Outcome, Refusal, Stake, Ti
 
 use crate::Unbonding;
 use crate::context::{ExecutionContext, Failure, Verdict, require};
-use crate::member::{Member, MembershipRequest, Sanction};
+use crate::member::{Awaited, Member, MembershipRequest, Sanction};
 use crate::operations::accounts;
 
 /// Asks to sit with `stake` from the next epoch, and takes whatever the bond lacks from the account `from`.
@@ -45,6 +45,7 @@ pub fn cancel_join(member: &mut Member, until: Time) {
     member.sanction = Some(Sanction::Capped);
     member.set_ceiling(member.stake());
     member.cap();
+    member.awaited.forget_withdrawal();
     member.settle_bond(until);
 }
 
@@ -65,8 +66,14 @@ pub fn withdraw(context: &mut ExecutionContext, id: MemberId, to: AccountId) -> 
 fn ask(context: &mut ExecutionContext, id: MemberId, stake: Stake) {
     let until = context.unbonded_at();
     let member = &mut context.edit()[id];
+    let latest = member.asked.or(member.frozen()).map(|request| request.stake);
+    if let Awaited::Since(epoch) = member.awaited
+        && latest > Some(stake.max(member.stake()))
+    {
+        member.awaited = Awaited::Withdrawn(epoch);
+    }
     // Asking again for the same does not make it wait again.
-    if member.asked.or(member.frozen()).is_none_or(|request| request.stake != stake) {
+    if latest != Some(stake) {
         member.asked = Some(MembershipRequest::new(stake));
         member.settle_bond(until);
     }

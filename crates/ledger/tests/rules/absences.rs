@@ -99,6 +99,80 @@ fn governors_that_replace_a_newcomer_as_the_runbook_says_let_nobody_in_without_i
     }
 }
 
+/// The honest newcomer takes back all or most of its 50, before a roll call or in one, since another bank has asked for as much.
+#[test]
+fn a_gain_waits_for_the_successor_of_a_newcomer_that_withdrew() {
+    for (rest, in_roll_call) in [(0, false), (0, true), (2, false), (2, true)] {
+        let (mut net, [byzantine, honest]) = while_an_honest_newcomer_is_missing();
+        in_roll_call.then(|| net.open_roll_call());
+        let successor = net.newcomer(50);
+        net.does(operator(honest), if rest == 0 { Operation::Leave } else { set_stake(rest, 0) });
+        in_roll_call.then(|| net.close_without(&[honest]));
+        for _ in 0..2 {
+            net.hand_over_without(&[successor]);
+            assert_eq!(net.seats().len(), 4, "{:?}", net.seats());
+            rekey(&mut net, &[]);
+        }
+        net.hand_over_without(&[]);
+        assert!(net.seats().contains(&(byzantine, 20)) && net.seats().contains(&(successor, 50)));
+    }
+}
+
+fn rekey(net: &mut Net, absent: &[u32]) {
+    net.wait(REKEY_SECONDS);
+    net.block(&[]);
+    net.does(node(0), Operation::RequestRekey { epoch: net.epoch });
+    net.close_without(absent);
+}
+
+/// Members 0 and 1 are Byzantine. Withdrawing gives 0 no more hold than staying away would, and gives 1 none.
+#[test]
+fn a_withdrawal_holds_up_no_gain_once_it_is_cancelled_or_a_close_has_lacked_no_stake() {
+    for is_cancelled in [true, false] {
+        let mut net = Net::new(&[10, 10, 100]);
+        let newcomer = net.newcomer(10);
+        net.does(operator(0), set_stake(11, 0));
+        net.hand_over_without(&[0]);
+        net.does(operator(0), set_stake(10, 0));
+        if is_cancelled {
+            net.enact(Motion::CancelJoin { member: MemberId(0) });
+        } else {
+            net.hand_over_without(&[]);
+            net.does(operator(newcomer), set_stake(5, 0));
+            net.hand_over_without(&[]);
+            let account = Game::account(3, newcomer);
+            net.does(client(0), pay(0, account, 5));
+            net.does(operator(newcomer), set_stake(10, account));
+        }
+        net.does(operator(1), set_stake(11, 1));
+        net.hand_over_without(&[1]);
+        assert_eq!(net.seats(), [(0, 10), (1, 10), (2, 100), (newcomer, 10)]);
+    }
+}
+
+/// Member 0 has 30 of 100, and keeps member 3 out until the governors replace it. Then it keeps the successor out too.
+#[test]
+fn a_removal_waits_for_the_stake_that_was_to_replace_it() {
+    for is_cancelled in [false, true] {
+        let mut net = Net::new(&[30, 30, 25, 15]);
+        (0..2).for_each(|_| net.hand_over_without(&[3]));
+        let successor = net.newcomer(15);
+        // Its own rise holds up nothing.
+        net.does(operator(3), set_stake(16, 3));
+        assert_eq!(net.enact(Motion::Remove { member: MemberId(3) }), Outcome::Done);
+        for _ in 0..2 {
+            net.hand_over_without(&[3, successor]);
+            assert_eq!(net.seats(), [(0, 30), (1, 30), (2, 25), (3, 15)]);
+            rekey(&mut net, &[3]);
+            assert_eq!(net.seats().len(), 4);
+        }
+        is_cancelled.then(|| net.enact(Motion::CancelJoin { member: MemberId(successor) }));
+        net.hand_over_without(&[3]);
+        assert_eq!(net.seats()[3..], Vec::from_iter((!is_cancelled).then_some((successor, 15))));
+        assert_eq!((net.member(3).ceiling, net.member(3).asked), (Stake(0), None));
+    }
+}
+
 /// One history. Members that have no seat at first are admitted, with a ceiling of 0.
 struct Game {
     net: Net,
@@ -148,7 +222,9 @@ impl Game {
     fn ask(&mut self, member: u32, stake: u64) {
         let account = Self::account(self.wants.len() as u32 - 4, member);
         let operation = if stake == 0 { Operation::Leave } else { set_stake(stake, account) };
-        if !matches!(self.net.send(operator(member), operation), Outcome::Refused(_)) {
+        // Nobody counts on a member that is being removed.
+        let counts = !self.net.member(member).being_removed;
+        if !matches!(self.net.send(operator(member), operation), Outcome::Refused(_)) && counts {
             self.wants[member as usize] = stake;
         }
     }
@@ -207,6 +283,129 @@ fn whoever_is_absent_a_minority_stays_one_if_it_would_with_nobody_absent() {
             game.epoch();
             let weigh = |side: &[u32]| side.iter().map(|&id| game.stake(id)).sum::<u64>();
             assert!(2 * weigh(&game.byzantine) < weigh(&game.honest), "seed {seed}: {:?}", game.net.seats());
+        }
+    }
+}
+
+/// The rarer events.
+impl Game {
+    fn weigh(&self, side: &[u32]) -> u64 {
+        side.iter().map(|&id| self.stake(id)).sum()
+    }
+
+    /// Whether the motion was in order.
+    fn carry(&mut self, motion: Motion) -> bool {
+        let mut approve = |id| self.net.send(governor(id), Operation::Approve(motion.clone()));
+        approve(0) == Outcome::Approvals(1) && approve(1) == Outcome::Done
+    }
+
+    fn rare_step(&mut self) {
+        let byzantine = self.byzantine[self.rng.random_range(0..self.byzantine.len())];
+        let honest = self.honest[self.rng.random_range(0..self.honest.len())];
+        let (member, stake, wants) = (MemberId(honest), self.stake(honest), self.wants[honest as usize]);
+        let spare = 2 * self.room();
+        let is_quiet = self.net.ledger.committed().roll_call().is_none();
+        match self.rng.random_range(0..20) {
+            // An honest member takes back some or all of what it has asked for.
+            0..3 if wants > stake => self.ask(honest, wants.saturating_sub(spare)),
+            3..6 if wants == stake && stake <= spare => {
+                if stake > 0 && self.carry(Motion::Remove { member }) {
+                    self.wants[honest as usize] = 0;
+                }
+            }
+            // The governors cancel an honest member's gain, as the runbooks say.
+            6 if is_quiet && wants.saturating_sub(stake) + 2 * self.byzantine.len() as u64 <= spare => {
+                for id in self.byzantine.clone() {
+                    let ceiling = self.ceiling(id) + 1;
+                    set_ceiling(&mut self.net, id, ceiling);
+                }
+                if self.carry(Motion::CancelJoin { member }) {
+                    self.wants[honest as usize] = wants.min(stake);
+                }
+            }
+            7 => _ = self.carry(Motion::Remove { member: MemberId(byzantine) }),
+            8 => {
+                let ceiling = Stake(self.stake(byzantine));
+                self.carry(Motion::SetCeiling { member: MemberId(byzantine), ceiling });
+            }
+            9 if self.byzantine.len() > 2 && self.rng.random_bool(0.3) => {
+                // The key that it has if it answered the last roll call, and otherwise none that sits.
+                let epoch = self.net.epoch.0;
+                _ = self
+                    .net
+                    .try_send(node(honest), accusation(voting_secret(byzantine, epoch - 1).public(), epoch));
+                if self.net.member(byzantine).evicted {
+                    self.byzantine.retain(|&id| id != byzantine);
+                }
+            }
+            // A change of node key voids an answer.
+            10 => {
+                let id = if self.rng.random() { honest } else { byzantine };
+                if self.net.ledger.committed().roll_call().is_some_and(|call| {
+                    call.called.contains(&MemberId(id))
+                        && call.answered.len() + 1 < call.called.len()
+                        && !call.answered.contains(&MemberId(id))
+                }) {
+                    self.net.answer(id);
+                }
+                for key in [key("another node"), key(node(id))] {
+                    self.net.does(operator(id), Operation::rotate_node_key(MemberId(id), &key));
+                }
+            }
+            11 if is_quiet => {
+                self.net.wait(REKEY_SECONDS);
+                self.net.block(&[]);
+                if self.net.try_send(node(honest), Operation::RequestRekey { epoch: self.net.epoch }).is_ok()
+                {
+                    self.close();
+                }
+            }
+            12 => self.recover(),
+            _ => self.step(),
+        }
+    }
+
+    /// The signers see to it that the survivors keep the bound.
+    fn recover(&mut self) {
+        let mut survivors =
+            |side: Vec<u32>, share| Vec::from_iter(side.into_iter().filter(|_| self.rng.random_bool(share)));
+        let (byzantine, honest) =
+            (survivors(self.byzantine.clone(), 0.3), survivors(self.honest.clone(), 0.6));
+        if 2 * self.weigh(&byzantine) < self.weigh(&honest) {
+            let seated = byzantine.into_iter().chain(honest).filter(|&id| self.stake(id) > 0);
+            let keys =
+                seated.map(|id| (MemberId(id), voting_secret(id, self.net.epoch.0).public())).collect();
+            self.net.recover(&keys);
+        }
+    }
+
+    /// The attackers keep out honest gains, and one honest member for long enough to be removed.
+    fn close(&mut self) {
+        let mut absent = Vec::new();
+        for id in 0..self.wants.len() as u32 {
+            let is_victim =
+                self.honest.contains(&id) && (id == 1 || self.wants[id as usize] > self.stake(id));
+            if self.rng.random_bool(if is_victim { 0.8 } else { 0.08 }) {
+                absent.push(id);
+            }
+        }
+        self.net.close_without(&absent);
+    }
+}
+
+#[test]
+fn a_minority_also_stays_one_through_withdrawals_removals_evictions_new_keys_and_disasters() {
+    for seed in 0..100 {
+        let mut game = Game::new(seed);
+        for _ in 0..16 {
+            (0..game.rng.random_range(0..12)).for_each(|_| game.rare_step());
+            game.net.open_roll_call();
+            (0..game.rng.random_range(0..4)).for_each(|_| game.rare_step());
+            if game.net.ledger.committed().roll_call().is_some() {
+                game.close();
+            }
+            let (byzantine, honest) = (game.weigh(&game.byzantine), game.weigh(&game.honest));
+            assert!(2 * byzantine < honest, "seed {seed}: {:?}", game.net.seats());
         }
     }
 }

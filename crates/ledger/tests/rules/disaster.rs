@@ -10,11 +10,7 @@ fn fresh_keys(members: &[u32]) -> FreshKeys {
 }
 
 fn recover(net: &mut Net, members: &[u32]) -> Execution {
-    net.now = net.now.next();
-    let execution = net.ledger.recover(net.epoch, net.now, &fresh_keys(members)).unwrap();
-    net.ledger.commit().unwrap();
-    net.epoch = net.epoch.next();
-    execution
+    net.recover(&fresh_keys(members))
 }
 
 #[test]

@@ -288,6 +288,14 @@ impl Net {
         self.close_without(absent);
     }
 
+    pub fn recover(&mut self, keys: &FreshKeys) -> Execution {
+        self.now = self.now.next();
+        let execution = self.ledger.recover(self.epoch, self.now, keys).unwrap();
+        self.ledger.commit().unwrap();
+        self.epoch = self.epoch.next();
+        execution
+    }
+
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.ledger.committed().checkpoint(NetworkId::ZERO, Hash::ZERO)
     }

@@ -32,6 +32,8 @@ pub struct Seating {
     recovered_at: u64,
     /// The first of them to freeze each join or rise that has yet to be made.
     awaited_since: BTreeMap<MemberId, u64>,
+    /// The same for those that have then asked for less, until a close at which no stake is missing.
+    withdrawn: BTreeMap<MemberId, u64>,
     open: Option<RollCall>,
     /// Whether a validator asked for this epoch's close, which then changes no stake and makes no leave older.
     rekeys_only: bool,
@@ -108,11 +110,16 @@ impl Seating {
                 let answered = |member| call.answers.contains_key(&member);
                 let is_due =
                     |&(&member, &decided): &(&MemberId, &u64)| decided < self.roll_calls && !answered(member);
-                let removed = self.removals.iter().filter(is_due).map(|(member, _)| member);
-                let evicted = &BTreeSet::from_iter(evicted.iter().chain(removed).copied());
-                if let Some(flaw) =
-                    call.flaw(sitting, next, evicted).or(self.hasty_gain(&call, sitting, next, evicted))
-                {
+                let removed = self.removals.iter().filter(is_due).map(|(&member, _)| member);
+                let removed = BTreeSet::from_iter(removed.filter(|_| !self.rekeys_only));
+                // A removed member's own rise is not missing, and its seat ends only if no other is.
+                let expelled = evicted | &removed;
+                let lacks_stake = call.lacks_stake(sitting, &expelled);
+                let unseated = if lacks_stake { evicted } else { &expelled };
+                self.withdrawn
+                    .retain(|member, _| !evicted.contains(member) && (lacks_stake || self.rekeys_only));
+                let flaw = call.flaw(sitting, next, unseated, lacks_stake);
+                if let Some(flaw) = flaw.or(self.hasty_gain(&call, sitting, next, &expelled)) {
                     return Err(broken!(Committees, "the close of epoch {epoch} {flaw}"));
                 }
                 if std::mem::take(&mut self.rekeys_only) {
@@ -125,6 +132,7 @@ impl Seating {
                 let newest = gains.map(|seat| self.ceiling_date(seat.member)).max();
                 self.awaited_since
                     .values_mut()
+                    .chain(self.withdrawn.values_mut())
                     .filter(|since| Some(**since) <= newest)
                     .for_each(|it| *it = 0);
                 let unmet = call.frozen.iter().filter(|&(&member, &stake)| stake_of(next, member) != stake);
@@ -147,9 +155,10 @@ impl Seating {
     fn count_absences(&mut self, next: &[Seat], attended: impl Fn(MemberId) -> bool) {
         let absent = next.iter().map(|seat| seat.member).filter(|&member| !attended(member));
         self.absences = absent.map(|member| (member, self.absences.get(&member).unwrap_or(&0) + 1)).collect();
-        self.asked.retain(|&member, _| {
-            !self.removals.contains_key(&member) || attended(member) || stake_of(next, member) > 0
-        });
+        let stays =
+            |member| !self.removals.contains_key(&member) || attended(member) || stake_of(next, member) > 0;
+        self.asked.retain(|&member, _| stays(member));
+        self.withdrawn.retain(|&member, _| stays(member));
         self.removals.retain(|member, _| self.absences.contains_key(member));
     }
 
@@ -166,7 +175,7 @@ impl Seating {
             call.frozen.get(member).is_some_and(|&stake| stake > got) && !evicted.contains(member)
         };
         let missing = self.awaited_since.iter().filter(|(member, _)| is_missing(member));
-        let (absentee, since) = missing.min_by_key(|&(_, since)| since)?;
+        let (absentee, since) = missing.chain(&self.withdrawn).min_by_key(|&(_, since)| since)?;
         let mut gains = next.iter().filter(|seat| seat.stake.0 > stake_of(sitting, seat.member));
         let Seat { member, .. } = gains.find(|seat| self.ceiling_date(seat.member) >= *since)?;
 
@@ -182,14 +191,20 @@ impl Seating {
         })
     }
 
+    fn ask(&mut self, member: MemberId, stake: u64, sitting: &[Seat]) {
+        if self.asked.insert(member, stake) > Some(stake.max(stake_of(sitting, member)))
+            && let Some(&since) = self.awaited_since.get(&member)
+        {
+            self.withdrawn.entry(member).or_insert(since);
+        }
+    }
+
     fn note(&mut self, sender: Sender, signer: PublicKey, operation: Operation, sitting: &[Seat]) -> Verdict {
         match (sender, operation, &mut self.open) {
             (Sender::Operator(member), Operation::SetStake { stake, .. }, _) => {
-                self.asked.insert(member, stake.0);
+                self.ask(member, stake.0, sitting)
             }
-            (Sender::Operator(member), Operation::Leave, _) => {
-                self.asked.insert(member, 0);
-            }
+            (Sender::Operator(member), Operation::Leave, _) => self.ask(member, 0, sitting),
             (_, Operation::RequestRekey { .. }, _) => self.rekeys_only = true,
             (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
                 let may_answer = self.node_keys.get(&member).is_none_or(|&named| named == signer);
@@ -212,6 +227,9 @@ impl Seating {
             }
             (_, Operation::Approve(Motion::CancelJoin { member } | Motion::Remove { member }), open) => {
                 self.capped.insert(member);
+                if self.withdrawn.remove(&member).is_some() {
+                    self.awaited_since.remove(&member);
+                }
                 for wishes in open.iter_mut().map(|call| &mut call.frozen).chain([&mut self.asked]) {
                     wishes.retain(|&of, stake| of != member || *stake <= stake_of(sitting, member));
                 }
@@ -234,7 +252,22 @@ impl RollCall {
         self.waited.get(&member).copied().unwrap_or(0)
     }
 
-    fn flaw(&self, sitting: &[Seat], next: &[Seat], evicted: &BTreeSet<MemberId>) -> Option<String> {
+    /// Whether a join or a rise is unanswered.
+    fn lacks_stake(&self, sitting: &[Seat], expelled: &BTreeSet<MemberId>) -> bool {
+        self.frozen.iter().any(|(member, &stake)| {
+            stake > stake_of(sitting, *member)
+                && !self.answers.contains_key(member)
+                && !expelled.contains(member)
+        })
+    }
+
+    fn flaw(
+        &self,
+        sitting: &[Seat],
+        next: &[Seat],
+        evicted: &BTreeSet<MemberId>,
+        is_stake_missing: bool,
+    ) -> Option<String> {
         let answered = |member| self.answers.contains_key(&member);
         let weigh = |seats: &[Seat], counts: &dyn Fn(MemberId) -> bool| -> u64 {
             seats.iter().filter(|seat| counts(seat.member)).map(|seat| seat.stake.0).sum()
@@ -249,9 +282,6 @@ impl RollCall {
         if !all_answered && 3 * impatient <= 2 * weigh(sitting, &|_| true) {
             return Some("came before all had answered or a quorum had said so".into());
         }
-        let is_stake_missing = self.frozen.iter().any(|(&member, &stake)| {
-            stake > stake_of(sitting, member) && !answered(member) && !evicted.contains(&member)
-        });
         let mut shrinkers = Vec::new();
         for member in sitting.iter().chain(next).map(|seat| seat.member) {
             let (before, after) = (stake_of(sitting, member), stake_of(next, member));
