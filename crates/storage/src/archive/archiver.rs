@@ -22,11 +22,15 @@ const SCRUBS_PER_SEARCH: u64 = 600;
 const MIN_SCRUBS_PER_READ: u64 = 16;
 /// Far more than the largest committee's.
 const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
+/// A checkpoint that a disaster recovery gave up is kept under this prefix and its digest.
+const GIVEN_UP: &str = "given-up-";
 
 /// What the archive is known to hold, and how far the scrub has got. Each method does one unit of work.
 pub struct Archiver {
     /// The checkpoints that the archive has.
     checkpoints: BTreeSet<Epoch>,
+    /// The names under which it keeps those that a disaster recovery gave up.
+    given_up: BTreeSet<String>,
     /// Segments that an earlier run uploaded, and that the archive still lists.
     uploaded: BTreeSet<SegmentName>,
     /// The scrub goes on from this leaf and from this checkpoint.
@@ -57,6 +61,7 @@ impl Archiver {
         }
         Ok(Self {
             checkpoints: listed.keys().filter_map(|name| checkpoints::epoch_of(name)).collect(),
+            given_up: listed.keys().filter(|name| name.starts_with(GIVEN_UP)).cloned().collect(),
             uploaded,
             next_leaf: 0,
             next_epoch: Epoch(0),
@@ -136,13 +141,43 @@ impl Archiver {
             }
         }
         if let Some(&epoch) = self.checkpoints.range(self.next_epoch..).next().or(self.checkpoints.first()) {
-            if !holds_checkpoint(archive, epoch)? {
+            if !holds_checkpoint(archive, epoch)? || self.set_aside(dir, archive, epoch)? {
                 self.checkpoints.remove(&epoch);
                 found_loss = true;
             }
             self.next_epoch = Epoch(epoch.0.saturating_add(1));
         }
         Ok(found_loss)
+    }
+
+    /// If the archive's checkpoint for this epoch is one that a disaster recovery gave up, copies it to another name, so that
+    /// this node's can be uploaded in its place. Says whether it did.
+    fn set_aside(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>, epoch: Epoch) -> Result<bool> {
+        let ours = dir.checkpoints().read(epoch)?;
+        let Some(ours) = ours.filter(|ours| ours.is_unsigned() || !self.given_up.is_empty()) else {
+            return Ok(false);
+        };
+        let name = checkpoints::file_name(epoch);
+        let Some(size) = archive.size_of(&name).map_err(StoreError::Archive)? else { return Ok(false) };
+        let object = Remote::unchecked(archive.clone(), name, size);
+        let theirs = match frame::load::<CertifiedCheckpoint>(&object, 0) {
+            Ok(Some(theirs)) if theirs.checkpoint != ours.checkpoint => theirs.checkpoint,
+            Err(error @ StoreError::Archive(_)) => return Err(error),
+            _ => return Ok(false),
+        };
+        // It is the close whose place the recovery took, or follows one that has been set aside.
+        let name = |digest| format!("{GIVEN_UP}{digest}");
+        if !ours.checkpoint.recovers_from(theirs.previous) && !self.given_up.contains(&name(theirs.previous))
+        {
+            return Ok(false);
+        }
+        let name = name(theirs.digest());
+        Digest::of(name.clone(), &object)?.upload(&**archive, &object)?;
+        tracing::warn!(
+            "a disaster recovery gave up the archive's checkpoint of epoch {epoch}; it is now {name}"
+        );
+        self.given_up.insert(name);
+        Ok(true)
     }
 }
 

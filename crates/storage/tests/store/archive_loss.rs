@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
-use epochal_protocol::Position;
-use epochal_storage::{Archive, Disk, DiskFile, FaultyDisk, Lane, Options};
+use epochal_protocol::{Certifiable, Checkpoint, Position, QuorumSignature};
+use epochal_storage::{Archive, ArchivedLog, Disk, DiskFile, FaultyDisk, Lane, Options, Task};
 
 use crate::archive::{archived, indexes, local_name, pruning};
 use crate::chain::{BLOCKS, CHAIN};
@@ -155,6 +155,33 @@ fn a_running_node_finds_what_was_lost_or_truncated_though_nobody_reads() {
     (0..rounds).for_each(|_| maintain(&mut node));
     assert!(node.gap.is_some());
     assert!(archive.open(&still_local).unwrap().is_some() && archive.open(checkpoint).unwrap().is_some());
+}
+
+/// Only the archive may be left to give an auditor, or a new node, the checkpoints of the log that went on.
+#[test]
+fn checkpoints_that_a_recovery_gave_up_are_set_aside_and_no_others() {
+    let (archive, genesis) = (FaultyDisk::new(0), CHAIN.checkpoint(0).checkpoint.digest());
+    let archive_chain = |previous, trusting_seconds| {
+        let first = Checkpoint { previous, trusting_seconds, ..CHAIN.checkpoint(1).checkpoint.clone() };
+        let second = Checkpoint { previous: first.digest(), ..CHAIN.checkpoint(2).checkpoint.clone() };
+        let mut node = Node::open_with(&founded(0), pruning(&archive)).unwrap();
+        let keep = |it: &Checkpoint| Task::Keep(Arc::new(it.certified_by(QuorumSignature::NONE)));
+        node.run(Lane::Log, vec![keep(&first), keep(&second), Task::Sync]).unwrap();
+        (0..9).for_each(|_| maintain(&mut node));
+        [first, second]
+    };
+    let holds = |chain: &[Checkpoint]| {
+        let log = ArchivedLog::open(Arc::new(archive.clone())).unwrap();
+        chain.iter().all(|it| log.checkpoint(it.epoch()).unwrap().is_some_and(|held| held.checkpoint == *it))
+    };
+    let given_up = archive_chain(genesis, 1);
+    archive_chain(genesis, 2);
+    assert!(holds(&given_up), "a mere rival replaced them");
+    let recovered = archive_chain(Checkpoint::recovery_link(genesis), 1);
+    assert!(holds(&recovered));
+    assert!(given_up.iter().all(|it| archive.open(&format!("given-up-{}", it.digest())).unwrap().is_some()));
+    archive_chain(genesis, 1);
+    assert!(holds(&recovered), "a node that knows of no recovery brought them back");
 }
 
 #[test]
