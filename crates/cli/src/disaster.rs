@@ -10,7 +10,7 @@ use epochal_disaster::{
 };
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
-use epochal_protocol::{Checkpoint, Hash, Position, codec};
+use epochal_protocol::{Checkpoint, Hash, Position, PublicKey, codec};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -108,6 +108,9 @@ pub struct SurvivorArgs {
     /// Go on even if too few have survived to rule out the loss of saved transfers
     #[arg(long)]
     accept_loss: bool,
+    /// Take this node's word for the end of an epoch whose close is given up, although retired keys could have forged it
+    #[arg(long, value_name = "NODE_KEY", requires = "accept_loss")]
+    believe: Vec<PublicKey>,
 }
 
 impl Command {
@@ -165,7 +168,12 @@ impl SurvivorArgs {
     fn work<T>(&self, work: impl FnOnce(Survivor, Loss) -> Result<T>) -> Result<T> {
         let home = Home::at(&self.home);
         let StoppedNode { store, recovered, lock: _lock, .. } = home.open_stopped()?;
-        let survivor = Survivor { store: &store, recovered, node_key: home.node_key()?.public() };
+        let survivor = Survivor {
+            store: &store,
+            recovered,
+            node_key: home.node_key()?.public(),
+            believed: &self.believe,
+        };
         work(survivor, if self.accept_loss { Loss::Accepted } else { Loss::Refused })
     }
 }

@@ -1,9 +1,9 @@
 //! Chooses the blocks of one epoch that a recovery keeps.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height, LedgerHead};
+use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height, LedgerHead, Time};
 
 use crate::{Error, Report};
 
@@ -16,11 +16,12 @@ pub enum Loss {
     Accepted,
 }
 
-/// The blocks from above `committed` up to the highest QC of this committee's in the reports, oldest first.
+/// The blocks from above `committed` up to the highest QC of this committee's that one of `holders` has, oldest first.
 ///
 /// If loss is accepted, QCs whose blocks are missing are passed over.
 pub fn highest<'a>(
     reports: &[&'a Report],
+    holders: &[&Report],
     committee: &Committee,
     committed: BlockRef,
     loss: Loss,
@@ -28,7 +29,7 @@ pub fn highest<'a>(
     let blocks = reports.iter().flat_map(|report| &report.blocks);
     let blocks: BTreeMap<_, _> = blocks.map(|block| (block.header().id(), block)).collect();
     let mut qcs = Vec::new();
-    for report in reports {
+    for report in holders {
         let justifies = report.blocks.iter().map(|block| &block.header().justify);
         // A node does not check the signatures on a justify if it knows the same QC, so it answers for none of those.
         qcs.extend(report.certificates.iter().map(|qc| (Some(report.node_key), qc)));
@@ -55,15 +56,31 @@ pub fn highest<'a>(
     Ok(Vec::new())
 }
 
-/// Each reported branch from above `committed` that may give this head, since its last block has the head's time.
-pub fn ending_at<'a>(reports: &[&'a Report], committed: BlockRef, head: LedgerHead) -> Vec<Vec<&'a Block>> {
-    let blocks = reports.iter().flat_map(|report| &report.blocks);
-    let blocks =
-        blocks.filter(|block| block.header().epoch == head.epoch && block.header().time <= head.time);
-    let blocks: BTreeMap<_, _> = blocks.map(|block| (block.header().id(), block)).collect();
-    let tops = blocks.iter().filter(|(_, block)| block.header().time == head.time);
-    let tops = tops.map(|(&id, block)| BlockRef { height: block.header().height, id });
-    tops.filter_map(|top| path(&blocks, committed, top).ok()?).collect()
+/// Every longest branch of reported blocks from above `committed` whose times rise from `after` to at most that of `until`.
+pub fn all<'a>(
+    reports: &[&'a Report],
+    committed: BlockRef,
+    after: Time,
+    until: LedgerHead,
+) -> Vec<Vec<&'a Block>> {
+    let mut reported = Vec::from_iter(reports.iter().flat_map(|report| &report.blocks));
+    reported.retain(|block| block.header().epoch == until.epoch && block.header().time <= until.time);
+    reported.sort_by_key(|block| block.header().height);
+    let mut linked = BTreeMap::from([(committed.id, (committed.height, after))]);
+    let mut blocks = BTreeMap::new();
+    for block in reported {
+        let header = block.header();
+        let follows = |&(height, time): &(Height, Time)| {
+            header.height.0.checked_sub(1) == Some(height.0) && header.time > time
+        };
+        if linked.get(&header.parent).is_some_and(follows) {
+            linked.insert(header.id(), (header.height, header.time));
+            blocks.insert(header.id(), block);
+        }
+    }
+    let parents = BTreeSet::from_iter(blocks.values().map(|block| block.header().parent));
+    let tops = blocks.iter().filter(|(id, _)| !parents.contains(id));
+    tops.filter_map(|(_, top)| path(&blocks, committed, top.header().reference()).ok()?).collect()
 }
 
 /// The blocks from above `base` up to `top`, or `None` if `top` does not extend `base`. Fails with the height of a block
@@ -85,8 +102,6 @@ fn path<'a>(
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::collections::BTreeSet;
-
     use epochal_protocol::{
         BlsSignature, Certifiable, Checkpoint, Epoch, Hash, Header, LedgerHead, MemberId, NetworkId, Payload,
         Position, Proposal, PublicKey, Qc, QuorumSignature, Seat, SeatIndex, SignatureAggregator, Stake,
@@ -158,7 +173,7 @@ pub(crate) mod tests {
     }
 
     fn kept(reports: &[&Report], committed: BlockRef, loss: Loss) -> Result<Vec<Block>, Error> {
-        let branch = highest(reports, &genesis().next_committee().unwrap(), committed, loss)?;
+        let branch = highest(reports, reports, &genesis().next_committee().unwrap(), committed, loss)?;
         Ok(branch.into_iter().cloned().collect())
     }
 

@@ -1,7 +1,7 @@
 //! Why a recovery cannot go on. Each message says what to do next.
 
 use epochal_ledger::Damage;
-use epochal_protocol::{Epoch, Hash, Height, Invalid, PublicKey};
+use epochal_protocol::{Epoch, Hash, Height, Invalid, Position, PublicKey};
 use epochal_storage::StoreError;
 
 /// A refusal to draft, check or adopt a plan. Reports are named by their node keys.
@@ -33,6 +33,12 @@ pub enum Error {
     /// This node has no ledger at a commit proof.
     #[error("this node has no complete state to build on; use another survivor's home")]
     NoState,
+    /// This node stopped in the middle of a replay, so it cannot tell which blocks follow its ledger.
+    #[error(
+        "this node was replaying the log, and no report's entries lead it on to a certificate; use another survivor's home, or \
+         have one without a state report more, with --entries-from; if there is none, what follows can be given up with --accept-loss"
+    )]
+    InReplay,
     /// A report claims more of the log than this node can rebuild.
     #[error(
         "node {0} reports more of the log than can be rebuilt here; use its home, or let this node catch up with it; \
@@ -51,6 +57,33 @@ pub enum Error {
         epoch: Epoch,
         /// The digest of the checkpoint that the plan would have kept.
         taken: Hash,
+    },
+    /// One committee's keys have certified two logs.
+    #[error(
+        "node {node} holds a commit certificate of epoch {epoch} for position {position}, and other reports lead to a rival log; \
+         either may have been forged with retired keys, so ask members that you trust which is true, and leave out the reports of the other"
+    )]
+    RivalCommit {
+        /// The node whose report holds one of them.
+        node: PublicKey,
+        /// The committee's epoch.
+        epoch: Epoch,
+        /// The position that its certificate commits.
+        position: Position,
+    },
+    /// The plan gives up a close, and the end of its log rests on certificates that this operator has no reason to trust.
+    #[error(
+        "the keys of epoch {epoch} have retired, so what only these nodes report of it, after position {after}, may be saved or may be forged: {}; \
+         give --believe with a node whose operator you trust, or else have the plan leave out all of their reports",
+        Vec::from_iter(nodes.iter().map(PublicKey::to_string)).join(", ")
+    )]
+    Doubtful {
+        /// The epoch whose close is given up.
+        epoch: Epoch,
+        /// The last position that this node's own ledger, or a signed close, proves.
+        after: Position,
+        /// The nodes whose reports hold those certificates.
+        nodes: Vec<PublicKey>,
     },
     /// A signed checkpoint is in the reports, and the entries that lead to it are not.
     #[error(

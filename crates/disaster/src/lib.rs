@@ -31,6 +31,7 @@
 mod approval;
 mod branch;
 mod error;
+mod proof;
 mod recovery;
 mod report;
 mod tally;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_consensus::{Keyring, Safety, SigningRecord};
-use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, Snapshot, grow_log_tree};
+use epochal_ledger::{Execution, FreshKeys, Ledger, MemberStatus, Snapshot};
 use epochal_protocol::{
-    BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, CommitProof, Committee, Content, Entry, Epoch,
-    Invalid, LedgerHead, MemberId, PublicKey, QuorumSignature, Time,
+    Block, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, CommitProof, Committee, Content,
+    Entry, Epoch, Invalid, LedgerHead, MemberId, Position, PublicKey, QuorumSignature, Time,
 };
 use epochal_storage::{Committed, Lane, Recovered, RecoveredState, Store, Tags, Task};
 
+use crate::proof::{self, HeldCommit, Runs};
 use crate::report::{holds_key, read_checkpoint};
 use crate::{Approval, Error, Loss, Report, SignedReport, Tally, branch};
 
@@ -52,6 +53,8 @@ pub struct Survivor<'a> {
     pub recovered: Recovered,
     /// Its node key.
     pub node_key: PublicKey,
+    /// The other nodes whose word its operator takes for certificates by keys that are known to have retired.
+    pub believed: &'a [PublicKey],
 }
 
 impl Survivor<'_> {
@@ -120,7 +123,7 @@ impl Recovery {
 
     /// `date` chooses the time of the recovery's block, given the earliest that it may have.
     fn work_out(
-        Survivor { store, recovered, node_key }: Survivor,
+        Survivor { store, recovered, node_key, believed }: Survivor,
         signed: Vec<SignedReport>,
         loss: Loss,
         date: impl FnOnce(Time) -> Result<Time, Error>,
@@ -131,7 +134,10 @@ impl Recovery {
         check_distinct(&reports)?;
         let own = own_report(&reports, node_key, recovered.signing.as_ref().map(|(keyring, _)| keyring))?;
 
-        let committees = log.extend(&reports, loss)?;
+        let is_believed =
+            |report: &&Report| report.node_key == node_key || believed.contains(&report.node_key);
+        let believed = Vec::from_iter(reports.iter().copied().filter(is_believed));
+        let committees = log.extend(&reports, own, &believed, loss)?;
         let latest = log.given_up.as_ref().unwrap_or(&log.seating);
         let tally = |committee| Tally::of(committee, &latest.next, &reports);
         let tallies: Vec<_> = committees.iter().map(tally).collect();
@@ -148,7 +154,9 @@ impl Recovery {
         }
         let before_close = (loss == Loss::Accepted).then(|| log.ledger.committed().clone());
         let checkpoint = log.close(&reports, time)?;
-        let Rebuilt { ledger, executions, checkpoints, opening, given_up, .. } = log;
+        let Rebuilt { ledger, executions, mut checkpoints, opening, given_up, .. } = log;
+        // Only the recovery's parent may go unsigned. Any other that no report holds is left for the node to fetch.
+        checkpoints.retain(|kept| !kept.is_unsigned() || checkpoint.recovers_from(kept.checkpoint.digest()));
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
         Ok(Self {
             plan,
@@ -245,9 +253,14 @@ struct Rebuilt {
     opening: CertifiedCheckpoint,
     /// A signed checkpoint that ends the epoch that is being rebuilt, and that no survivor can reach.
     given_up: Option<Checkpoint>,
-    /// The checkpoint that began the epoch that is being rebuilt, and the last block of that epoch that is committed.
+    /// The checkpoint that began the epoch that is being rebuilt.
     seating: Checkpoint,
-    committed: BlockRef,
+    /// The last block of that epoch that is committed. A ledger that was found in the middle of a replay does not know it.
+    committed: Option<BlockRef>,
+    /// The head at which the ledger was found.
+    found: LedgerHead,
+    /// How far the ledger is known to be committed. What follows has only a QC.
+    settled: Position,
     executions: Vec<Execution>,
     checkpoints: Vec<CertifiedCheckpoint>,
 }
@@ -257,48 +270,89 @@ impl Rebuilt {
         store: &Store,
         RecoveredState { ledger, commit_proof, .. }: RecoveredState,
     ) -> Result<Self, Error> {
-        let (seated_by, block) = match commit_proof.ok_or(Error::NoState)? {
-            CommitProof::Commit(qc) => {
-                (Epoch(qc.vote_data.epoch.0 - 1), qc.vote_data.commits.map(|commit| commit.block))
-            }
-            CommitProof::Checkpoint(ledger_head) => (ledger_head.epoch, None),
+        let found = ledger.tip().ledger_head;
+        let block = match commit_proof {
+            Some(CommitProof::Commit(qc)) => qc.vote_data.commits.map(|commit| commit.block),
+            _ => None,
         };
-        let opening = read_checkpoint(store, seated_by)?.ok_or(Error::NoState)?;
-        let seating = opening.checkpoint.clone();
-        let committed = block.unwrap_or(seating.root());
+        let close = read_checkpoint(store, found.epoch)?;
+        let (opening, committed) =
+            match close.filter(|close| block.is_none() && close.checkpoint.ledger_head == found) {
+                Some(close) => (close.clone(), Some(close.checkpoint.root())),
+                None => {
+                    let seated_by = Epoch(found.epoch.0.checked_sub(1).ok_or(Error::NoState)?);
+                    (read_checkpoint(store, seated_by)?.ok_or(Error::NoState)?, block)
+                }
+            };
         Ok(Self {
             ledger,
+            seating: opening.checkpoint.clone(),
             opening,
             given_up: None,
-            seating,
             committed,
+            found,
+            settled: found.position,
             executions: Vec::new(),
             checkpoints: Vec::new(),
         })
     }
 
     /// Executes all that may have been committed, epoch by epoch. Returns the committees that signed no checkpoint.
-    fn extend(&mut self, reports: &[&Report], loss: Loss) -> Result<Vec<Committee>, Error> {
+    ///
+    /// `believed` are the survivor's `own` report and those that its operator has named.
+    fn extend(
+        &mut self,
+        reports: &[&Report],
+        own: &Report,
+        believed: &[&Report],
+        loss: Loss,
+    ) -> Result<Vec<Committee>, Error> {
         let mut unsigned = Vec::new();
+        let (mut rival, mut unreached, mut doubt) = (None, None, None);
         loop {
             let committee = self.seating.next_committee()?;
+            let close = signed_close(reports, &committee);
             // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
-            let signed_head = signed_close(reports, &committee);
-            // The close comes before each commit, since its signers' keys have retired and may have certified anything since.
-            // One report's entries can begin where another's end, so every step is followed by another try.
-            while self.closing_checkpoint().is_none() {
-                let is_closed = signed_head.map_or(Ok(false), |head| self.reach(reports, head))?;
-                if is_closed || !unsigned.is_empty() || !self.catch_up(reports, &committee)? {
-                    break;
-                }
+            if close.is_none() && !unsigned.is_empty() {
+                unsigned.push(committee);
+                break;
             }
-            if unsigned.is_empty() && self.closing_checkpoint().is_none() {
-                for block in branch::highest(reports, &committee, self.committed, loss)? {
+            let (after, commits) = (self.settled, proof::commits(reports, &committee, self.settled));
+            let last = self.catch_up(reports, close, &commits)?;
+            let is_closed = self.closing_checkpoint().is_some();
+            // A survivor that holds the close itself knows that whatever contradicts it is forged.
+            if !is_closed || signed_close(&[own], &committee).is_none() {
+                let mut left_out = commits.iter().filter(|held| !self.has_passed(held.commit.ledger_head));
+                let is_rival =
+                    |held: &&HeldCommit| is_closed || held.commit.ledger_head.position <= self.settled;
+                rival = rival.or(left_out.clone().find(is_rival).copied());
+                unreached = unreached.or(left_out.next().copied());
+            }
+            if !is_closed {
+                let branch = self.highest(reports, reports, &committee, loss)?;
+                // The keys that signed a close have retired, and may have certified anything since.
+                let is_shown_by = |holders: &[&Report]| {
+                    let holds = |held: &HeldCommit| {
+                        Some(held.commit) == last && holders.iter().any(|it| it.node_key == held.node)
+                    };
+                    self.highest(reports, holders, &committee, loss).unwrap_or_default() == branch
+                        && (!branch.is_empty() || last.is_none() || commits.iter().any(holds))
+                };
+                if close.is_some() && !is_shown_by(believed) {
+                    let others = Vec::from_iter(reports.iter().copied().filter(|it| !believed.contains(it)));
+                    let suffices = |other: &&Report| is_shown_by(&[believed, &[*other]].concat());
+                    // It may take several of them together.
+                    let is_any = others.iter().any(suffices);
+                    let holders = others.iter().filter(|other| !is_any || suffices(other));
+                    let nodes = holders.map(|report| report.node_key).collect();
+                    doubt = Some(Error::Doubtful { epoch: committee.epoch(), after, nodes });
+                }
+                for block in branch {
                     let header = block.header();
                     let execution =
                         self.ledger.execute(header.epoch, header.time, block.payload.requests())?;
                     // A closing block can be certified and then abandoned, and the signed close shows that it was.
-                    if is_close(&execution) && signed_head.is_some_and(|head| head != execution.ledger_head) {
+                    if is_close(&execution) && close.is_some_and(|(_, head)| head != execution.ledger_head) {
                         self.ledger.roll_back();
                         break;
                     }
@@ -312,18 +366,29 @@ impl Rebuilt {
             let held = reports.iter().flat_map(|report| report.checkpoints());
             let mut copies = held.filter(|copy| copy.checkpoint == checkpoint);
             match copies.find_map(|copy| copy.clone().verify(&committee).ok()) {
-                Some(signed) => self.checkpoints.push(signed.into_inner()),
+                Some(signed) => {
+                    // It proves the checkpoints before it too.
+                    unsigned.clear();
+                    self.checkpoints.push(signed.into_inner());
+                }
                 None => {
                     self.checkpoints.push(checkpoint.certified_by(QuorumSignature::NONE));
                     unsigned.push(committee);
                 }
             }
-            (self.committed, self.seating) = (checkpoint.root(), checkpoint);
+            (self.committed, self.seating) = (Some(checkpoint.root()), checkpoint);
         }
 
         self.check_no_rival(reports)?;
+        if let Some(rival) = rival {
+            return Err(rival.refusal());
+        }
+        // A branch that was abandoned or forged can be as long as a survivor's log, so its length proves nothing.
         let reached = self.ledger.tip().ledger_head.position;
-        if let Some(report) = reports.iter().find(|report| report.position > reached) {
+        let is_further = |report: &&&Report| {
+            report.position > if report.proves_position() { self.settled } else { reached }
+        };
+        if let Some(report) = reports.iter().find(is_further) {
             return Err(Error::Behind(report.node_key));
         }
         // A newcomer takes up a checkpoint without its last blocks, which may have been lost with the committee that signed it.
@@ -334,17 +399,24 @@ impl Rebuilt {
             let close = close.map(|close| close.into_inner().checkpoint);
             let close = close.filter(|close| close.previous == self.seating.digest());
             let close = close.ok_or(Error::Behind(report.node_key))?;
+            if let Some(holder) = reports.iter().find(|it| it.position >= close.ledger_head.position) {
+                return Err(Error::Behind(holder.node_key));
+            }
             if loss == Loss::Refused {
                 return Err(Error::UnreachableClose(close.epoch()));
             }
             self.given_up = Some(close);
         }
+        if let Some(held) = unreached.filter(|_| loss == Loss::Refused) {
+            return Err(Error::Behind(held.node));
+        }
+        doubt.map_or(Ok(()), Err)?;
         // The committee that it seats may have voted, so it is counted and must approve too.
         unsigned.extend(self.given_up.as_ref().map(Checkpoint::next_committee).transpose()?);
         Ok(unsigned)
     }
 
-    /// Fails if a report holds another checkpoint for an epoch that has been rebuilt, or two hold different ones for the next.
+    /// Fails if a report holds another checkpoint from the one at which the rebuilding began, or two hold different ones for the next.
     /// The keys that signed for those epochs may have retired, so a signature does not tell which is true.
     fn check_no_rival(&self, reports: &[&Report]) -> Result<(), Error> {
         let committee = self.seating.next_committee()?;
@@ -353,7 +425,9 @@ impl Rebuilt {
             held.checkpoint.epoch() == committee.epoch() && (*held).clone().verify(&committee).is_ok()
         };
         let next = held().map(|(_, held)| held).find(is_next);
-        for CertifiedCheckpoint { checkpoint: taken, .. } in self.checkpoints.iter().chain(next) {
+        for CertifiedCheckpoint { checkpoint: taken, .. } in
+            [&self.opening].into_iter().chain(&self.checkpoints).chain(next)
+        {
             let is_rival = |other: &Checkpoint| other.epoch() == taken.epoch() && other != taken;
             if let Some((report, _)) = held().find(|(_, held)| is_rival(&held.checkpoint)) {
                 return Err(Error::Rival {
@@ -366,72 +440,79 @@ impl Rebuilt {
         Ok(())
     }
 
-    /// Executes entries that a survivor without a state has reported, up to a later commit that the committee has certified.
-    /// Says whether there were such. They count only if they lead from this ledger to that head, so a false report adds nothing.
-    fn catch_up(&mut self, reports: &[&Report], committee: &Committee) -> Result<bool, Error> {
-        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
-            for qc in report.certificates.iter().filter(|qc| qc.vote_data.epoch == committee.epoch()) {
-                if let Some(commit) = qc.vote_data.commits
-                    && commit.block.height > self.committed.height
-                    && qc.clone().verify(committee).is_ok()
-                    && self.replay(&report.entries, commit.ledger_head)?
-                {
-                    self.committed = commit.block;
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+    /// Whether the log has had this head's root since the ledger was found.
+    fn has_passed(&self, head: LedgerHead) -> bool {
+        let nth = self.executions.partition_point(|it| it.ledger_head.position <= head.position);
+        self.executions[..nth].last().map_or(self.found, |it| it.ledger_head).log_root == head.log_root
     }
 
-    /// Executes the reported entries or blocks that lead to a signed close, and says whether there were such. Blocks need no QC,
-    /// and no signature in them is checked, since they count only if they give the very head that was signed.
-    fn reach(&mut self, reports: &[&Report], head: LedgerHead) -> Result<bool, Error> {
-        for report in reports.iter().filter(|report| !report.entries.is_empty()) {
-            if self.replay(&report.entries, head)? {
-                return Ok(true);
-            }
+    /// The blocks from the last commit up to the highest QC that one of `holders` has.
+    fn highest<'a>(
+        &self,
+        reports: &[&'a Report],
+        holders: &[&Report],
+        committee: &Committee,
+        loss: Loss,
+    ) -> Result<Vec<&'a Block>, Error> {
+        if let Some(committed) = self.committed {
+            return branch::highest(reports, holders, committee, committed, loss);
         }
-        for blocks in branch::ending_at(reports, self.committed, head) {
-            let mut executions = Vec::new();
-            let mut time = self.ledger.tip().ledger_head.time;
-            for block in blocks {
-                if std::mem::replace(&mut time, block.header().time) >= time {
-                    break;
-                }
-                executions.push(self.ledger.execute(head.epoch, time, block.payload.requests())?);
-            }
-            if executions.last().is_some_and(|last| last.ledger_head == head) {
-                return executions.into_iter().try_for_each(|execution| self.keep(execution)).map(|()| true);
-            }
-            executions.iter().for_each(|_| self.ledger.roll_back());
-        }
-        Ok(false)
+        // A survivor that holds this ledger's last block can tell what follows it, and should draft the plan.
+        let mut blocks = reports.iter().flat_map(|report| &report.blocks);
+        let is_lost = loss == Loss::Accepted && blocks.all(|block| block.header().time != self.found.time);
+        is_lost.then(Vec::new).ok_or(Error::InReplay)
     }
 
-    /// Brings the ledger to a certified head, if the entries that it lacks are among these. Says whether it did.
-    fn replay(&mut self, entries: &[Entry], head: LedgerHead) -> Result<bool, Error> {
-        let tip = self.ledger.tip();
-        let first = entries
-            .iter()
-            .position(|entry| entry.position > tip.ledger_head.position)
-            .unwrap_or(entries.len());
-        let count = head.position.0.checked_sub(tip.ledger_head.position.0);
-        let lacking = count.and_then(|count| entries[first..].get(..count as usize));
-        let is_proved = |lacking: &&[Entry]| {
-            lacking.is_empty() || grow_log_tree(tip.frontier.clone(), lacking).after().root() == head.log_root
-        };
-        let Some(lacking) = lacking.filter(is_proved) else { return Ok(false) };
+    /// Brings the ledger to the signed close, or else through every commit that the reports lead to. Returns the last of those.
+    ///
+    /// Entries and blocks count only if they lead from this ledger to a certified head, so a false report adds nothing. One
+    /// report's can begin where another's end, so each step is followed by another search.
+    fn catch_up(
+        &mut self,
+        reports: &[&Report],
+        close: Option<(PublicKey, LedgerHead)>,
+        commits: &[HeldCommit],
+    ) -> Result<Option<Commit>, Error> {
+        let mut last = None;
+        while self.closing_checkpoint().is_none() {
+            let is_ahead = |held: &&HeldCommit| {
+                let Commit { block, ledger_head } = held.commit;
+                ledger_head.position > self.settled
+                    || self.committed.is_none_or(|it| block.height > it.height)
+            };
+            let ahead = Vec::from_iter(commits.iter().filter(is_ahead));
+            let heads = Vec::from_iter(
+                ahead.iter().map(|it| it.commit.ledger_head).chain(close.map(|(_, head)| head)),
+            );
+            let runs = Runs::find(&mut self.ledger, self.committed, reports, &heads)?;
+            if let Some((node, head)) = close
+                && let Some(entries) = runs.leading_to(head)
+            {
+                self.replay(node, entries, head)?;
+                break;
+            }
+            let Some((held, entries)) = runs.next_commit(&ahead)? else { break };
+            self.replay(held.node, entries, held.commit.ledger_head)?;
+            (self.committed, last) = (Some(held.commit.block), Some(held.commit));
+        }
+        Ok(last)
+    }
+
+    /// Executes the entries that lead to a head, for which this node has reported a certificate.
+    fn replay(&mut self, node: PublicKey, entries: &[Entry], head: LedgerHead) -> Result<(), Error> {
+        let false_report =
+            Error::FalseReport(node, Invalid::Shape("its certified entries give other roots on this ledger"));
+        if entries.iter().any(|entry| entry.epoch != self.seating.epoch().next()) {
+            return Err(false_report);
+        }
         // Block times strictly increase, so they show where each block ends.
-        for block in lacking.chunk_by(|one, next| one.time == next.time) {
+        for block in entries.chunk_by(|one, next| one.time == next.time) {
             let requests = Vec::from_iter(block.iter().filter_map(|entry| Some(entry.request()?.0.clone())));
             let execution = self.ledger.replay(block, &requests)?;
             self.keep(execution)?;
         }
-        if !self.ledger.adopt(head) {
-            return Err(Invalid::Shape("the certified entries give other roots on this ledger").into());
-        }
-        Ok(true)
+        self.settled = head.position;
+        self.ledger.adopt(head).then_some(()).ok_or(false_report)
     }
 
     /// The ordinary checkpoint that ends the epoch, if the ledger has reached its close.
@@ -472,12 +553,12 @@ impl Rebuilt {
     }
 }
 
-/// Where the checkpoint that this committee signed stands, if a report has it.
-fn signed_close(reports: &[&Report], committee: &Committee) -> Option<LedgerHead> {
-    (reports.iter().flat_map(|report| report.checkpoints()))
-        .filter(|certified| certified.checkpoint.epoch() == committee.epoch())
-        .find(|&certified| certified.clone().verify(committee).is_ok())
-        .map(|certified| certified.checkpoint.ledger_head)
+/// A node whose report has the checkpoint that this committee signed, and where that stands.
+fn signed_close(reports: &[&Report], committee: &Committee) -> Option<(PublicKey, LedgerHead)> {
+    (reports.iter().flat_map(|report| report.checkpoints().map(|held| (report.node_key, held))))
+        .filter(|(_, held)| held.checkpoint.epoch() == committee.epoch())
+        .find(|&(_, held)| held.clone().verify(committee).is_ok())
+        .map(|(node, held)| (node, held.checkpoint.ledger_head))
 }
 
 /// Fails unless these members are a quorum whichever of the pending changes of seats were made.

@@ -67,6 +67,12 @@ impl Report {
         self.earlier.iter().chain([&self.checkpoint])
     }
 
+    /// Whether it holds a certificate for its position. A node that was replaying the log has none.
+    pub(crate) fn proves_position(&self) -> bool {
+        let commits = self.certificates.iter().filter_map(|qc| Some(qc.vote_data.commits?.ledger_head));
+        commits.chain([self.checkpoint.checkpoint.ledger_head]).any(|head| head.position == self.position)
+    }
+
     /// Signs the report.
     pub fn sign(self, node_key: &SecretKey) -> SignedReport {
         let network = self.checkpoint.checkpoint.network;

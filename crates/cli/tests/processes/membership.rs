@@ -309,6 +309,10 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     cluster.succeeds(report);
     cluster.fails("disaster plan report --home node-1 --out plan", 1, "--accept-loss");
     let digest = cluster.json("disaster plan report --home node-1 --out plan --accept-loss")["digest"].take();
+    let node = cluster.json(report)["node_key"].take();
+    let check =
+        format!("disaster check plan --home node-1 --accept-loss --believe {}", node.as_str().unwrap());
+    assert_eq!(cluster.json(&check)["digest"], digest);
     let digest = digest.as_str().unwrap();
     for bank in 0..2 {
         let sign = format!("disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}");
@@ -340,8 +344,8 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     cluster.succeeds(&format!("audit genesis.json --recovery {digest}"));
 
     until("it uploads later checkpoints", || archive.join("checkpoint-0000000002").exists());
-    assert_eq!(fs::read(&archived).unwrap(), fs::read(given_up).unwrap());
-    fs::remove_file(&archived).unwrap();
     let recovery = fs::read(recovery).unwrap();
     until("it uploads the recovery checkpoint", || fs::read(&archived).is_ok_and(|it| it == recovery));
+    assert_eq!(fs::read(archive.join(format!("given-up-{close}"))).unwrap(), fs::read(given_up).unwrap());
+    cluster.succeeds(&format!("verify --archive node-1/archive --digest {digest}"));
 }

@@ -39,7 +39,12 @@ impl World {
     /// Drafts a plan in a stopped machine's home.
     pub fn draft_plan(&self, id: MachineId, reports: &[SignedReport], loss: Loss) -> Result<Plan, Error> {
         let (store, recovered) = self.open_store(id)?;
-        let survivor = Survivor { store: &store, recovered, node_key: self.machines[id].node_key };
+        let survivor = Survivor {
+            store: &store,
+            recovered,
+            node_key: self.machines[id].node_key,
+            believed: &self.believed,
+        };
         Ok(Recovery::draft(survivor, reports.to_vec(), self.clock(id), loss)?.plan().clone())
     }
 
@@ -65,7 +70,12 @@ impl World {
         loss: Loss,
     ) -> Verdict<Result<(), Error>> {
         let checked = self.open_store(id).and_then(|(store, recovered)| {
-            let survivor = Survivor { store: &store, recovered, node_key: self.machines[id].node_key };
+            let survivor = Survivor {
+                store: &store,
+                recovered,
+                node_key: self.machines[id].node_key,
+                believed: &self.believed,
+            };
             if survivor.has_adopted(plan)? {
                 return Ok(None);
             }

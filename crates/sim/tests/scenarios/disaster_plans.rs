@@ -1,0 +1,418 @@
+//! Plans from reports that are cut at random from one true history, and from histories that retired keys have forged.
+//!
+//! A plan must be refused, or else keep all that the honest reports prove, and nothing that they show to be doubtful.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+
+use epochal_disaster::{Error, Loss, Recovery, Report, SignedReport, Survivor};
+use epochal_protocol::{
+    Block, BlockId, CertifiedCheckpoint, Commit, Content, Entry, Epoch, LedgerHead, Position, Qc, Time,
+};
+use epochal_replica::{Message, Task};
+use epochal_sim::{Crash, MachineId, Plan, Rng, Verdict, World, ms};
+
+use crate::disaster::{open, stand_down};
+use crate::script::*;
+
+/// It goes down early, and is the only one to draft plans.
+const LAGGARD: MachineId = 6;
+
+/// All that was committed or proposed in one run.
+struct Chain {
+    entries: Vec<Entry>,
+    checkpoints: Vec<CertifiedCheckpoint>,
+    /// In order of epoch and height.
+    blocks: Vec<Block>,
+}
+
+/// Seven steps follow the laggard's crash. Runs have the same keys, and are the same until the step at which one `forks`.
+fn run(forks: Option<usize>) -> Verdict<(World, Chain)> {
+    let mut world = running(Plan { load: None, ..Plan::calm(&[10; 7]) })?;
+    let seen = Rc::new(RefCell::new(BTreeMap::new()));
+    let blocks = Rc::clone(&seen);
+    world.lose_messages(Box::new(move |_, _, message| {
+        if let Message::Block(block) = message {
+            blocks.borrow_mut().insert(block.header().id(), Block::clone(block));
+        }
+        false
+    }));
+    settle(&mut world, Some(LAGGARD))?;
+    world.run_for(ms(100))?;
+    world.crash(LAGGARD, Crash::Kill);
+    for step in 0..7 {
+        if forks == Some(step) {
+            world.run_for(ms(700))?;
+            (0..7).try_for_each(|_| settle(&mut world, Some(1)).map(drop))?;
+        }
+        if step % 3 == 2 {
+            let next = world.history.epoch().next();
+            world.call_close();
+            wait(&mut world, "the epoch closes", |world| world.status(0).is_some_and(|it| it.epoch == next))?;
+        }
+        (0..2).try_for_each(|_| settle(&mut world, Some(0)).map(drop))?;
+    }
+    world.run_for(ms(100))?;
+    world.crash_everyone(Crash::Kill);
+    let mut blocks = Vec::from_iter(seen.take().into_values());
+    blocks.sort_by_key(|block| (block.header().epoch, block.header().height, block.header().view));
+    let checkpoints = world.history.checkpoints().iter().map(|it| CertifiedCheckpoint::clone(it)).collect();
+    let chain = Chain { entries: world.history.entries().to_vec(), checkpoints, blocks };
+    Ok((world, chain))
+}
+
+fn below(rng: &mut Rng, bound: usize) -> usize {
+    rng.within(0..=bound as u64 - 1) as usize
+}
+
+impl Chain {
+    fn commits(&self) -> Vec<(&Qc, Commit)> {
+        let qcs = self.blocks.iter().map(|block| &block.header().justify);
+        qcs.filter_map(|qc| Some((qc, qc.vote_data.commits?))).collect()
+    }
+
+    /// What a node that followed this chain might report. One that has a state is not beyond `state_until`.
+    fn cut(&self, template: &Report, state_until: Position, rng: &mut Rng) -> Report {
+        let commits = self.commits();
+        // Most blocks are empty, so a position is drawn first.
+        let position = Position(1 + below(rng, self.entries.len()) as u64);
+        let near =
+            Vec::from_iter(commits.iter().filter(|(_, it)| it.ledger_head.position >= position).take(3));
+        let &(qc, commit) = near.get(below(rng, 3)).copied().or(commits.last()).expect("something committed");
+        let LedgerHead { epoch, position, .. } = commit.ledger_head;
+
+        let above = self
+            .blocks
+            .iter()
+            .filter(|it| (it.header().epoch, it.header().height) > (epoch, commit.block.height));
+        let length = [0, 1, 3, 12, 60][below(rng, 5)];
+        let mut blocks =
+            Vec::from_iter(above.take_while(|it| it.header().epoch == epoch).take(length).cloned());
+        let mut certificates = vec![blocks.last().map_or(qc, |it| &it.header().justify).clone(), qc.clone()];
+        if below(rng, 4) == 0 && !blocks.is_empty() {
+            blocks.remove(below(rng, blocks.len()));
+        }
+        let latest = (epoch.0 as usize - usize::from(below(rng, 3) > 0)).min(self.checkpoints.len() - 1);
+        let (mut entries, mut earlier, mut has_state) = (Vec::new(), Vec::new(), false);
+        match below(rng, 6) {
+            0 => (blocks, _) = (Vec::new(), certificates.pop()),
+            1 | 2 if position <= state_until => has_state = true,
+            _ => {
+                let first = below(rng, position.0 as usize).saturating_sub(below(rng, 12));
+                entries = self.entries[first..position.0 as usize].to_vec();
+                earlier =
+                    self.checkpoints.get(entries[0].epoch.0 as usize..latest).unwrap_or_default().to_vec();
+            }
+        }
+        let position = if has_state { position } else { Position(0) };
+        let checkpoint = self.checkpoints[latest].clone();
+        Report { checkpoint, position, certificates, blocks, entries, earlier, ..template.clone() }
+    }
+
+    /// A report of no more than the first certificate that commits a position, and the entries from after another up to there.
+    fn piece(&self, template: &Report, after: u64, until: u64) -> Report {
+        let (qc, commit) = *self
+            .commits()
+            .iter()
+            .find(|(_, it)| it.ledger_head.position.0 == until)
+            .expect("a block ends there");
+        Report {
+            checkpoint: self.checkpoints[commit.ledger_head.epoch.0 as usize - 1].clone(),
+            position: Position(0),
+            certificates: vec![qc.clone()],
+            blocks: Vec::new(),
+            entries: self.entries[after as usize..until as usize].to_vec(),
+            earlier: Vec::new(),
+            ..template.clone()
+        }
+    }
+
+    /// How many entries it has in common with another.
+    fn shares_with(&self, other: &Self) -> u64 {
+        self.entries.iter().zip(&other.entries).take_while(|(one, other)| one == other).count() as u64
+    }
+
+    fn position_at(&self, time: Time) -> Position {
+        Position(self.entries.partition_point(|entry| entry.time <= time) as u64)
+    }
+
+    /// How far these true reports prove the log to the first one's node, and how far they show it to be committed.
+    fn proved_by(&self, reports: &[Report], is_in_replay: bool) -> (Position, Position) {
+        let blocks = || reports.iter().flat_map(|it| &it.blocks).map(Block::header);
+        let qcs = reports.iter().flat_map(|it| &it.certificates).chain(blocks().map(|it| &it.justify));
+        let commits = qcs.filter_map(|qc| qc.vote_data.commits).map(|it| (it.ledger_head, it.block.id));
+        let closes = reports.iter().flat_map(|it| it.earlier.iter().chain([&it.checkpoint]));
+        let signed = BTreeSet::from_iter(closes.clone().map(|it| it.checkpoint.epoch()));
+        let heads = Vec::from_iter(
+            commits.chain(closes.map(|it| (it.checkpoint.ledger_head, it.checkpoint.root().id))),
+        );
+        // A committee is known once the checkpoint that seats it, or the one that it signed, is in a report.
+        let is_known =
+            |epoch: Epoch| epoch.0 <= 1 || signed.contains(&epoch) || signed.contains(&Epoch(epoch.0 - 1));
+        let (start, mut linked) = (reports[0].position, BTreeSet::<BlockId>::new());
+        let mut held = start;
+        loop {
+            let before = (held, linked.len());
+            let is_passed =
+                |head: &LedgerHead| head.position > start || (head.position == start && !is_in_replay);
+            linked.extend(
+                heads.iter().filter(|(it, _)| is_passed(it) && it.position <= held).map(|(_, id)| *id),
+            );
+            for header in blocks() {
+                if linked.contains(&header.parent) {
+                    linked.insert(header.id());
+                    held = held.max(self.position_at(header.time));
+                }
+            }
+            for (first, last) in reports.iter().filter_map(|it| it.entries.first().zip(it.entries.last())) {
+                held = if first.position <= held.next() { held.max(last.position) } else { held };
+            }
+            if before == (held, linked.len()) {
+                break;
+            }
+        }
+        let positions = heads.iter().filter(|(head, _)| is_known(head.epoch)).map(|(head, _)| head.position);
+        (positions.clone().filter(|&it| it <= held).max().unwrap_or(start), positions.max().unwrap_or(start))
+    }
+}
+
+/// The entries that the laggard's plan adds to its log, before those of the recovery itself.
+fn kept(
+    world: &World,
+    reports: &[SignedReport],
+    believed: &[Report],
+    loss: Loss,
+    is_in_replay: bool,
+) -> Result<Vec<Entry>, Error> {
+    let (store, mut recovered) = open(world, LAGGARD)?;
+    recovered.state.as_mut().expect("it has one").commit_proof.take_if(|_| is_in_replay);
+    let (node_key, now) = (believed[0].node_key, believed[0].time);
+    let believed = &Vec::from_iter(believed.iter().map(|it| it.node_key));
+    let survivor = Survivor { store: &store, recovered, node_key, believed };
+    let recovery = Recovery::draft(survivor, reports.to_vec(), now, loss)?;
+    let approvals = world.approvals(recovery.plan(), world.machines());
+    let tasks: Vec<Task> = recovery.approve(&approvals)?.into_tasks();
+    let (mut entries, mut unsigned) = (Vec::new(), Vec::new());
+    for task in tasks {
+        match task {
+            Task::Commit(committed) => {
+                entries.extend(committed.executions.iter().flat_map(|(_, it)| it.entries.iter().cloned()))
+            }
+            Task::Keep(it) if it.is_unsigned() => unsigned.push(it.checkpoint.epoch().0),
+            _ => {}
+        }
+    }
+    assert!(unsigned.len() == 1 || unsigned[0] + 1 == unsigned[unsigned.len() - 1], "no chain: {unsigned:?}");
+    entries.truncate(
+        entries.iter().position(|it| it.content == Content::DisasterRecovery).expect("it recovers"),
+    );
+    Ok(entries)
+}
+
+/// Each machine's report, in which it claims to be a witness of everything, so that the tallies hide nothing.
+fn templates(world: &mut World, truth: &Chain) -> Vec<Report> {
+    let complete = |SignedReport { report, .. }| {
+        let seats = truth.checkpoints.iter().flat_map(|it| &it.checkpoint.next);
+        let erased = seats.filter(|it| it.node_key == report.node_key).map(|it| it.voting_key).collect();
+        Report { erased, ..report }
+    };
+    stand_down(world, &[0, 1, 2, 3, 4, 5, LAGGARD]).into_iter().map(complete).collect()
+}
+
+fn attack(seeds: Range<u64>) -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let forgeries = [0, 1, 3, 4].map(|step| run(Some(step)).map(|(_, chain)| chain));
+    let forgeries: Vec<_> = forgeries.into_iter().collect::<Verdict<_>>()?;
+    let templates = templates(&mut world, &truth);
+    let start = templates[LAGGARD].position;
+    let (mut plans, mut wrong) = (0, Vec::new());
+    for seed in seeds.clone() {
+        let rng = &mut Rng::new(seed, "reports");
+        let (honest, liars, is_in_replay) = (1 + below(rng, 4), below(rng, 3), below(rng, 8) == 0);
+        let state_until = Position(if below(rng, 4) == 0 { u64::MAX } else { start.0 });
+        let mut reports = vec![templates[LAGGARD].clone()];
+        reports[0].checkpoint = truth.checkpoints[usize::from(below(rng, 4) == 0)].clone();
+        if is_in_replay {
+            (reports[0].certificates, reports[0].blocks) = Default::default();
+        }
+        reports.extend((0..honest).map(|id| truth.cut(&templates[id], state_until, rng)));
+        let known = reports.iter().map(|it| it.checkpoint.checkpoint.epoch()).max().expect("there are some");
+        let (proved, committed) = truth.proved_by(&reports, is_in_replay);
+        let with_state = reports.iter().map(|it| it.position).max().expect("there are some");
+        let mut signed = Vec::from_iter(
+            [LAGGARD].into_iter().chain(0..).zip(&reports).map(|(id, it)| world.sign_report(id, it.clone())),
+        );
+        let mut has_forged = BTreeSet::new();
+        for (id, template) in templates.iter().enumerate().skip(4).take(liars) {
+            let chain = forgeries.get(below(rng, 5)).unwrap_or(&truth);
+            let fork = chain.entries.iter().zip(&truth.entries).find(|(one, other)| one != other);
+            has_forged.extend(fork.map(|(entry, _)| entry.epoch));
+            let mut lie = chain.cut(template, Position(0), rng);
+            match below(rng, 6) {
+                0 => (lie.checkpoint, lie.earlier) = (truth.checkpoints[0].clone(), Vec::new()),
+                1 => lie.entries = truth.cut(&lie, Position(0), rng).entries,
+                2 => lie.certificates = truth.cut(&lie, Position(0), rng).certificates,
+                3 => {
+                    (lie.entries, lie.blocks) =
+                        (Vec::new(), chain.blocks[..below(rng, chain.blocks.len())].to_vec())
+                }
+                _ => {}
+            }
+            signed.push(world.sign_report(id, lie));
+        }
+        let signed = rng.shuffled(signed);
+
+        for loss in [Loss::Refused, Loss::Accepted] {
+            let flaw = match kept(&world, &signed, &reports, loss, is_in_replay) {
+                Ok(entries) => {
+                    plans += 1;
+                    let true_ones = entries
+                        .iter()
+                        .zip(&truth.entries[start.0 as usize..])
+                        .take_while(|(a, b)| a == b)
+                        .count();
+                    let due = if loss == Loss::Refused { committed } else { proved }.max(with_state);
+                    // Nothing shows a forgery by keys that no honest survivor knows to have retired.
+                    let is_hidden = has_forged.last().is_some_and(|&epoch| epoch > known);
+                    if true_ones < entries.len() && !is_hidden {
+                        Some("keeps a forged entry".to_owned())
+                    } else {
+                        let end = Position(start.0 + true_ones as u64);
+                        (end < due).then(|| format!("is true up to {end}, and not {due}"))
+                    }
+                }
+                Err(
+                    Error::Behind(_)
+                    | Error::MissingBlock(..)
+                    | Error::UnreachableClose(_)
+                    | Error::InReplay
+                    | Error::TooFewWitnesses { .. },
+                ) => None,
+                Err(error) => (liars == 0).then(|| format!("is refused although all are honest: {error}")),
+            };
+            wrong.extend(flaw.map(|flaw| format!("seed {seed}, {liars} liars, {loss:?}: the plan {flaw}")));
+        }
+    }
+    println!("{plans} plans");
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong[..wrong.len().min(40)].join("\n"));
+    assert!(plans > seeds.count() / 3, "only {plans} plans were made");
+    Ok(())
+}
+
+#[test]
+fn a_plan_from_any_reports_keeps_what_honest_ones_prove_and_nothing_forged() -> Verdict {
+    attack(0..100)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_plan_from_any_reports_keeps_what_honest_ones_prove_and_nothing_forged_over_many_seeds() -> Verdict {
+    attack(100..3000)
+}
+
+/// What the laggard keeps, given these reports of the first machines, all of which it believes.
+fn kept_from(
+    world: &World,
+    templates: &[Report],
+    others: &[Report],
+    loss: Loss,
+) -> Result<Vec<Entry>, Error> {
+    let reports = [&templates[LAGGARD..], others].concat();
+    let signed =
+        [LAGGARD].into_iter().chain(0..).zip(&reports).map(|(id, it)| world.sign_report(id, it.clone()));
+    kept(world, &Vec::from_iter(signed), &reports, loss, false)
+}
+
+/// The rival block has a QC and no commit certificate, just as one that was abandoned.
+#[test]
+fn a_certified_block_does_not_take_the_place_of_a_commit_that_only_another_survivor_can_rebuild() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
+    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    let top =
+        rival.blocks.iter().position(|it| it.header().time == rival.entries[fork as usize].time).unwrap();
+    let liar = Report {
+        certificates: vec![rival.blocks[top + 1].header().justify.clone()],
+        blocks: rival.blocks[..=top].to_vec(),
+        ..rival.piece(&templates[1], fork + 1, fork + 1)
+    };
+    for (position, loss) in [(fork + 1, Loss::Accepted), (0, Loss::Refused)] {
+        let honest =
+            Report { position: Position(position), ..truth.piece(&templates[0], fork + 1, fork + 1) };
+        let refusal = kept_from(&world, &templates, &[honest, liar.clone()], loss).unwrap_err();
+        assert!(matches!(refusal, Error::Behind(node) if node == templates[0].node_key), "{refusal}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_close_that_a_survivor_has_committed_is_not_given_up_for_a_longer_log() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
+    let (templates, checkpoint) = (templates(&mut world, &truth), truth.checkpoints[1].clone());
+    let close = checkpoint.checkpoint.ledger_head.position;
+    let honest = Report {
+        checkpoint,
+        position: close,
+        certificates: Vec::new(),
+        ..truth.piece(&templates[0], close.0, close.0)
+    };
+    let ends = rival.commits().into_iter().map(|(_, commit)| commit.ledger_head.position);
+    let end = ends.filter(|&end| end < rival.checkpoints[1].checkpoint.ledger_head.position).max().unwrap();
+    let liar = rival.piece(&templates[1], 0, end.0);
+    assert!(end >= close, "it is no longer: {end} and {close}");
+    let refusal = kept_from(&world, &templates, &[honest, liar], Loss::Accepted).unwrap_err();
+    assert!(matches!(refusal, Error::Behind(node) if node == templates[0].node_key), "{refusal}");
+    Ok(())
+}
+
+/// The forgery agrees with the first report, and ends before the second does.
+#[test]
+fn a_forgery_is_compared_with_entries_that_follow_another_reports() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(2))?);
+    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    let reports = [
+        truth.piece(&templates[0], 0, fork - 1),
+        truth.piece(&templates[1], fork - 1, fork + 2),
+        rival.piece(&templates[2], 0, fork + 1),
+    ];
+    let refusal = kept_from(&world, &templates, &reports, Loss::Accepted).unwrap_err();
+    assert!(matches!(refusal, Error::RivalCommit { .. }), "{refusal}");
+    Ok(())
+}
+
+/// One survivor stopped before the first checkpoint was signed, and the other's entries begin just after that close.
+#[test]
+fn the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept() -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let templates = templates(&mut world, &truth);
+    let start = templates[LAGGARD].position.0;
+    let (close, end) = (truth.checkpoints[1].checkpoint.ledger_head.position.0, truth.entries.len() as u64);
+    let mut reports = [truth.piece(&templates[0], start, start), truth.piece(&templates[1], close, end)];
+    reports[0].blocks.extend(truth.blocks.iter().filter(|it| it.header().epoch == Epoch(1)).cloned());
+    let certified = reports[1].certificates[0].vote_data.block;
+    reports[1].blocks.extend(truth.blocks.iter().find(|it| it.header().reference() == certified).cloned());
+    for loss in [Loss::Refused, Loss::Accepted] {
+        assert_eq!(kept_from(&world, &templates, &reports, loss).unwrap().last(), truth.entries.last());
+    }
+    Ok(())
+}
+
+/// The one survivor has blocks without a QC, and the other's entries begin after the first of them.
+#[test]
+fn blocks_and_entries_are_joined_and_a_certificate_proves_them_from_any_report() -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let templates = templates(&mut world, &truth);
+    let next = templates[LAGGARD].position.0 + 1;
+    let top =
+        truth.blocks.iter().position(|it| it.header().time == truth.entries[next as usize - 1].time).unwrap();
+    let empty =
+        |id: MachineId| Report { certificates: Vec::new(), ..truth.piece(&templates[id], next, next) };
+    let blocks = Report { blocks: truth.blocks[..=top].to_vec(), ..empty(0) };
+    for end in [next, next + 2] {
+        let reports = [blocks.clone(), truth.piece(&templates[1], next, end)];
+        let entries = kept_from(&world, &templates, &reports, Loss::Accepted).unwrap();
+        assert_eq!(entries.last(), truth.entries.get(end as usize - 1));
+    }
+    Ok(())
+}
