@@ -13,6 +13,8 @@ would need a quorum of every committee since genesis, and the new committee may 
 
 Nor would it do to ask the governors, or to refuse operators that have signed a request to leave. Governors are replaced too, and a committee can be outweighed by newcomers, or voted out, with no old operator's key being used.
 
+Nor would an approval key that is erased when its member leaves. It must outlive the member's machine, so only the operator can erase it, and one that never learns of the close does not.
+
 **How it was narrowed.** Only what an operator knows from elsewhere tells the two histories apart, and the runbook left it to each to remember. Now `disaster sign` reads the operator's trust file, asks the profile's endpoints for later checkpoints, and refuses a plan
 that overlooks one, unless `--give-up` names it. A leaver saves the checkpoint that ended its seat before it switches off. So the fork needs operators with over two thirds of the old stake who each have neither that file nor an endpoint that answers, or who overrule the refusal.
 `an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_plan_that_overlooks_them` shows it on real processes.
