@@ -3,7 +3,7 @@
 What [550](550-entries-in-two-reports.md) left of Z10.
 
 **How it showed.** A new test cuts reports at random from one history with two closes, adds up to two from histories that the same keys have forged, and drafts plans with and without `--accept-loss`.
-Of 1,573 plans from 3,000 sets of reports, 24 dropped commits that the reports proved although all were honest, 42 did so beside a false report ([581](581-a-plan-that-contradicts-a-commit.md) is the other cause), and 19 kept forged entries.
+In its first run, of 1,573 plans from 3,000 sets of reports, 24 dropped commits that the reports proved although all were honest, 42 did so beside a false report ([581](581-a-plan-that-contradicts-a-commit.md) is the other cause), and 19 kept forged entries.
 
 **Cause.** A report's entries were tried only against its own certificates, and blocks only against a QC or a close. So `--accept-loss` dropped blocks whose commit certificate named a missing child,
 and entries that began after another survivor's uncommitted blocks.
