@@ -412,7 +412,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 515 | [V40: true pages of one item overtook an honest endpoint](515-a-scant-page-wins-no-race.md) | |
 | 516 | [V41: an old proof held a feed up while its honest keeper was slow](516-an-old-proof-and-a-slow-keeper.md) | |
 | 517 | [V42: a load that kept the index behind stopped every feed](517-an-index-that-stays-behind.md) | |
-| 518 | [V43: a liar can keep a follower of the log behind (open)](518-a-follower-that-is-kept-behind.md) | A known issue |
+| 518 | [V43: a liar can keep a follower of the log behind](518-a-follower-that-is-kept-behind.md) | |
 | 530 | [S20: a retired voting key made a forger a peer, ahead of honest strangers](530-a-retired-key-that-stands-in.md) | |
 | 531 | [S21: whoever carried a plan could switch off the signers' check for a later close](531-a-report-that-only-the-signers-see.md) | |
 | 532 | [A newcomer in place of another](532-a-newcomer-in-place-of-another.md) | |

@@ -10,6 +10,7 @@ use epochal_protocol::{
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::paging::{Page, Subject};
 use crate::transport::attempt::AttemptError;
 use crate::{Client, Error, VerifiedBalance};
 
@@ -89,21 +90,23 @@ impl Client {
     ) -> Result<Listing<(AccountId, Account)>, Error> {
         let seen = self.min_position()?;
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
-        let listed = self.ask_for_page(deadline, |connection| async move {
+        let subject = Subject::List(ListId::Accounts(owner));
+        let listed = self.ask_for_page(subject, from.0, deadline, |client, connection| async move {
             let answer = connection.api()?.get_accounts(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             if answer.accounts.len() > crate::limits::MAX_LISTED_ACCOUNTS {
                 return Err(AttemptError::Invalid("the list of accounts is too long".into()));
             }
             let proof: ListProof = codec::decode(&answer.proof)?;
-            let head = self.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
+            let head = client.verify_fresh(&proof.slot.commit_proof, seen, &connection).await?;
             let numbers = Vec::from_iter(answer.accounts.into_iter().map(AccountId));
             let items = Vec::from_iter(numbers.iter().copied().map(Item::account));
             proof.verify(ListId::Accounts(owner), from.0, &items, &head.state_root)?;
-            self.has_verified(head.position);
-            let is_scant =
-                !proof.path.is_empty() && (1..crate::limits::MAX_LISTED_ACCOUNTS).contains(&numbers.len());
-            Ok(((numbers, head), is_scant))
+            client.has_verified(head.position);
+            let (items, next) = (numbers.len(), numbers.last().map_or(from.0, |last| last.0 + 1));
+            let has_more = items > 0 && !proof.path.is_empty();
+            let is_scant = has_more && items < crate::limits::MAX_LISTED_ACCOUNTS;
+            Ok(Page { content: (numbers, head), items, next, has_more, is_scant })
         });
         let (numbers, head) = listed.await?;
         let read =

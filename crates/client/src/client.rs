@@ -10,9 +10,10 @@ use epochal_protocol::{
     AccountId, CertifiedCheckpoint, CommitProof, Entry, Epoch, LedgerHead, Line, LogPage, Operation,
     Position, Posting, ProvedEntries, Receipt, Reference, Request, RequestId, codec, lines_of, state_tree,
 };
+use futures_util::FutureExt;
 use tokio::time::{Instant, timeout};
 
-use crate::paging::{self, is_scant};
+use crate::paging::{Page, Readers, Subject, is_scant};
 use crate::policy::Gauges;
 use crate::transport::access::Options;
 use crate::transport::attempt::AttemptError;
@@ -42,6 +43,7 @@ struct Shared {
     pool: Arc<Pool>,
     submissions: Arc<Pipeline<Submission>>,
     reads: Arc<Pipeline<Read>>,
+    readers: Readers,
 }
 
 /// A page of an account's statement. Each transfer is proved; that none is left out is one node's word.
@@ -64,7 +66,8 @@ impl Client {
         let verifier = Arc::new(Verifier::new(network, pool.clone()));
         let submissions = Pipeline::new(verifier.clone(), pool.clone());
         let reads = Pipeline::new(verifier.clone(), pool.clone());
-        let client = Self(Arc::new(Shared { verifier, pool, submissions, reads }));
+        let client =
+            Self(Arc::new(Shared { verifier, pool, submissions, reads, readers: Readers::default() }));
         client.set_endpoints(endpoints);
         client
     }
@@ -269,22 +272,26 @@ impl Client {
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
     pub async fn log(&self, from: Position, limit: u32, deadline: Duration) -> Result<Vec<Entry>, Error> {
         let from = from.max(Position(1));
-        let attempt = |connection: Arc<Connection>| async move {
+        let attempt = |client: Self, connection: Arc<Connection>| async move {
             let answer = connection.api()?.get_log(GetLogRequest { from: from.0, limit }).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let LogPage { mut proved, commit_proof } = codec::decode(&answer.page)?;
-            proved
-                .verify(&self.keep(self.0.verifier.verify_log(&commit_proof, &connection).await?).await?)?;
+            let head = client.keep(client.0.verifier.verify_log(&commit_proof, &connection).await?).await?;
+            proved.verify(&head)?;
             if proved.entries[0].position != from {
                 return Err(AttemptError::Invalid("the page starts elsewhere than was asked".into()));
             }
             if limit > 0 {
                 proved.entries.truncate(limit as usize);
             }
-            self.has_verified(proved.entries[proved.entries.len() - 1].position);
-            Ok(proved.entries)
+            let items = proved.entries.len();
+            let last = proved.entries[items - 1].position;
+            client.has_verified(last);
+            let has_more = last < head.position;
+            let is_scant = has_more && is_scant(items, limit, answer.page.len());
+            Ok(Page { content: proved.entries, items, next: last.next().0, has_more, is_scant })
         };
-        Ok(self.ask(deadline, attempt).await?.0)
+        self.ask_for_page(Subject::Log, from.0, deadline, attempt).await
     }
 
     /// What moved the account's money from that position on, or only the transfers with that reference. A page
@@ -298,7 +305,7 @@ impl Client {
         deadline: Duration,
     ) -> Result<Lines, Error> {
         let seen = self.min_position()?;
-        let attempt = |connection: Arc<Connection>| async move {
+        let attempt = |client: Self, connection: Arc<Connection>| async move {
             let call = GetStatementRequest {
                 account: account.0,
                 from: from.0,
@@ -310,7 +317,7 @@ impl Client {
             AttemptError::if_any(answer.problem)?;
             let postings: Vec<Posting> = codec::decode(&answer.postings)?;
             for Posting { receipt, .. } in &postings {
-                self.verify(receipt, &connection).await?;
+                client.verify(receipt, &connection).await?;
             }
             let lines = lines_of(&postings, account, from, reference)?;
             let (through, next) =
@@ -321,12 +328,13 @@ impl Client {
                     "the statement is older than was asked, or does not go on".into(),
                 ));
             }
-            self.has_verified(last.unwrap_or_default());
-            let due = limits::PAGE_ENTRIES.min(if limit == 0 { usize::MAX } else { limit as usize });
-            let is_scant = next.is_some() && is_scant(postings.len(), due, answer.postings.len());
-            Ok((Lines { lines, epoch: Epoch(answer.epoch), through, next }, is_scant))
+            client.has_verified(last.unwrap_or_default());
+            let (items, has_more) = (postings.len(), next.is_some());
+            let is_scant = has_more && is_scant(items, limit, answer.postings.len());
+            let content = Lines { lines, epoch: Epoch(answer.epoch), through, next };
+            Ok(Page { content, items, next: answer.next, has_more, is_scant })
         };
-        self.ask_for_page(deadline, attempt).await
+        self.ask_for_page(Subject::Statement(account, reference), from.0, deadline, attempt).await
     }
 
     /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or
@@ -379,7 +387,7 @@ impl Client {
 
     /// For each endpoint, this client with its unary calls going there alone.
     pub(crate) fn at_each_endpoint(&self) -> Vec<Self> {
-        let Shared { verifier, pool, submissions, reads } = &*self.0;
+        let Shared { verifier, pool, submissions, reads, .. } = &*self.0;
         let at = |endpoint: Arc<Endpoint>| {
             let pool = Arc::new(pool.only(&endpoint));
             let shared = Shared {
@@ -387,6 +395,7 @@ impl Client {
                 pool,
                 submissions: submissions.clone(),
                 reads: reads.clone(),
+                readers: Readers::default(),
             };
             Self(Arc::new(shared))
         };
@@ -430,17 +439,21 @@ impl Client {
         unary::call(&self.0.pool, deadline, attempt).await
     }
 
-    /// The same for a page, of which `attempt` also says whether it [is scant](is_scant).
+    /// The same for a page. An attempt may outlast the call, so it is given a clone of the client.
     pub(crate) async fn ask_for_page<T, F>(
         &self,
+        subject: Subject,
+        from: u64,
         deadline: Duration,
-        attempt: impl Fn(Arc<Connection>) -> F,
+        attempt: impl Fn(Self, Arc<Connection>) -> F,
     ) -> Result<T, Error>
     where
-        F: Future<Output = Result<(T, bool), AttemptError>>,
+        T: Send + 'static,
+        F: Future<Output = Result<Page<T>, AttemptError>> + Send + 'static,
     {
         self.keep_trust_fresh()?;
-        paging::call(&self.0.pool, deadline, attempt).await
+        let attempt = |connection| attempt(self.clone(), connection).boxed();
+        self.0.readers.read(&self.0.pool, (subject, from), deadline, attempt).await
     }
 
     /// Starts a poll for checkpoints if one is due. It fails once trust has, since no answer could then be verified.

@@ -11,7 +11,7 @@ use epochal_protocol::{
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use crate::paging::is_scant;
+use crate::paging::{self, Subject, is_scant};
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::endpoint::Endpoint;
@@ -131,7 +131,8 @@ impl Feed {
     async fn fetch(&self, deadline: Duration) -> Result<Page, Error> {
         let (client, owner, from, seen) = (&self.client, self.owner, self.next, self.client.min_position()?);
         let call = GetFeedRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
-        let fetched = client.ask_for_page(deadline, |connection| async move {
+        let subject = Subject::List(ListId::Feed(owner));
+        let fetched = client.ask_for_page(subject, from.0, deadline, |client, connection| async move {
             let answer = connection.api()?.get_feed(call).await?.into_inner();
             AttemptError::if_any(answer.problem)?;
             let (notices, proof): (Vec<Notice>, ListProof) =
@@ -145,8 +146,11 @@ impl Feed {
                 client.verify(receipt, &connection).await?;
             }
             let is_last = notices.is_empty() || proof.path.is_empty();
-            let is_scant = !is_last && is_scant(notices.len(), limits::PAGE_ENTRIES, answer.notices.len());
-            Ok((Page { notices, head, is_last, source: connection.endpoint.clone() }, is_scant))
+            let (items, next) =
+                (notices.len(), notices.last().map_or(from, |last| last.receipt.entry.position.next()));
+            let is_scant = !is_last && is_scant(items, 0, answer.notices.len());
+            let content = Page { notices, head, is_last, source: connection.endpoint.clone() };
+            Ok(paging::Page { content, items, next: next.0, has_more: !is_last, is_scant })
         });
         fetched.await
     }

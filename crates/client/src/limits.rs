@@ -24,6 +24,14 @@ pub const MAX_LISTED_ACCOUNTS: usize = 1_000;
 pub const PAGE_ENTRIES: usize = 100;
 /// A page that an honest node has cut short for its size has far more bytes than this.
 pub const SCANT_PAGE_BYTES: usize = 32 << 10;
+/// A reader tries another endpoint once it has had so many pages, and has waited so long for them.
+pub const TRIAL_PAGES: usize = 4;
+pub const TRIAL_GAP: Duration = ms(1_000);
+pub const TRIAL_TIMEOUT: Duration = ms(15_000);
+/// The least time for which the winner of a trial is asked alone.
+pub const HEAD_START: Duration = ms(1_000);
+/// Readers of pages whose rates are remembered.
+pub const MAX_READERS: usize = 1_024;
 /// One response on a stream of batches. A node closes one at about 64 KiB, and a Byzantine validator must not be allowed
 /// much more.
 pub const MAX_BATCH_RESPONSE_BYTES: usize = 1 << 20;

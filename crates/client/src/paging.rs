@@ -1,44 +1,187 @@
-//! Reads of a page, which a liar may make as short as it likes.
+//! Reads of page after page, which a liar may make as short or as slow as it likes.
+//!
+//! So a reader regularly puts a call to another endpoint as well, in the background. If that *trial* gives over twice as
+//! many items a second as the reader has been getting, its endpoint *leads*: it is asked first, and alone, for as long as
+//! it gives full pages in time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochal_protocol::{AccountId, ListId, Reference};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
+use crate::policy::Validator;
 use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
+use crate::transport::endpoint::Endpoint;
 use crate::transport::pool::Pool;
-use crate::transport::unary;
+use crate::transport::{clock, unary};
 use crate::{Error, limits};
 
-/// Whether a page that has more after it is shorter than an honest node with enough time would make it.
-pub fn is_scant(items: usize, due: usize, bytes: usize) -> bool {
-    items < due && bytes < limits::SCANT_PAGE_BYTES
+/// Whether a page that has more after it is shorter than an honest node would usually make it.
+pub fn is_scant(items: usize, limit: u32, bytes: usize) -> bool {
+    items < limits::PAGE_ENTRIES && (limit == 0 || items < limit as usize) && bytes < limits::SCANT_PAGE_BYTES
 }
 
-/// As [`unary::call`], where `attempt` also says whether its page [is scant](is_scant). Such a page is returned only if
-/// no better one comes in time. It would otherwise win every race against an honest endpoint's.
-pub async fn call<T, F>(
+/// One endpoint's verified answer.
+pub struct Page<T> {
+    pub content: T,
+    pub items: usize,
+    /// Where its reader will go on.
+    pub next: u64,
+    pub has_more: bool,
+    pub is_scant: bool,
+}
+
+/// What is read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Subject {
+    Log,
+    List(ListId),
+    Statement(AccountId, Option<Reference>),
+}
+
+#[derive(Default)]
+struct Reader {
+    /// Who gave the latest page.
+    source: Option<Arc<Endpoint>>,
+    /// With the time for which it is asked alone.
+    leader: Option<(Arc<Connection>, Duration)>,
+    /// Items a second, between the last two trials. The rest is counted since the last.
+    rate: f64,
+    pages: usize,
+    items: usize,
+    waited: Duration,
+}
+
+impl Reader {
+    fn claim_trial(&mut self) -> bool {
+        let is_due = self.pages >= limits::TRIAL_PAGES && self.waited >= limits::TRIAL_GAP;
+        if is_due {
+            self.rate = self.items as f64 / self.waited.as_secs_f64();
+            (self.pages, self.items, self.waited) = Default::default();
+        }
+        is_due
+    }
+}
+
+/// A reader is known by what it reads, and by where its next page begins.
+type Place = (Subject, u64);
+
+/// A client's readers. The one that read last is last.
+#[derive(Default)]
+pub struct Readers(Mutex<VecDeque<(Place, Arc<Mutex<Reader>>)>>);
+
+impl Readers {
+    pub async fn read<T, F>(
+        &self,
+        pool: &Pool,
+        place @ (subject, _): Place,
+        deadline: Duration,
+        attempt: impl Fn(Arc<Connection>) -> F,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<Page<T>, AttemptError>> + Send + 'static,
+    {
+        let began = Instant::now();
+        let left = || deadline.saturating_sub(began.elapsed());
+        let known = self.0.lock().iter().rfind(|(at, _)| *at == place).map(|(_, reader)| reader.clone());
+        let reader = known.unwrap_or_default();
+        let is_due = reader.lock().claim_trial();
+        if is_due && let Some(trial) = trial(pool, &reader, &attempt) {
+            tokio::spawn(timeout(limits::TRIAL_TIMEOUT, trial));
+        }
+        let (leader, mut led) = (reader.lock().leader.clone(), None);
+        if let Some((leader, head_start)) = leader {
+            // A failure that matters, such as a conflict, is met again by the usual call.
+            let page = timeout(head_start.min(deadline / 2), attempt(leader.clone())).await;
+            led = page.ok().and_then(Result::ok).map(|page| (page, leader.endpoint.clone()));
+            if !led.as_ref().is_some_and(|(page, _)| page.has_more && !page.is_scant) {
+                reader.lock().leader.take_if(|(now, _)| Arc::ptr_eq(now, &leader));
+            }
+        }
+        let (mut page, source) = match led {
+            Some(led) => led,
+            None => call(pool, subject, left(), &attempt).await?,
+        };
+        let is_new = reader.lock().source.replace(source).is_none();
+        // It may read no second page, so it waits for a trial of its first.
+        if is_new
+            && page.is_scant
+            && let Some(trial) = trial(pool, &reader, &attempt)
+            && let Ok(Some(other)) = timeout(limits::TRIAL_TIMEOUT.min(left() / 2), trial).await
+            && other.items > page.items
+        {
+            page = other;
+        }
+        {
+            let mut reader = reader.lock();
+            reader.pages += 1;
+            reader.items += page.items;
+            reader.waited += began.elapsed();
+        }
+        let mut all = self.0.lock();
+        all.retain(|(at, _)| *at != place);
+        if all.len() == limits::MAX_READERS {
+            all.pop_front();
+        }
+        all.push_back(((subject, page.next), reader));
+        Ok(page.content)
+    }
+}
+
+/// One attempt at any other endpoint than the reader's last, if there is one.
+fn trial<T, F>(
     pool: &Pool,
+    reader: &Arc<Mutex<Reader>>,
+    attempt: &dyn Fn(Arc<Connection>) -> F,
+) -> Option<impl Future<Output = Option<Page<T>>> + use<T, F>>
+where
+    F: Future<Output = Result<Page<T>, AttemptError>>,
+{
+    let (mut others, source, reader) = (pool.endpoints(), reader.lock().source.clone()?, reader.clone());
+    others.retain(|endpoint| !endpoint.is(&source));
+    let connection = pool.connection(&others[(clock::seed() as usize).checked_rem(others.len())?]);
+    let began = Instant::now();
+    Some(attempt(connection.clone()).map(move |answer| {
+        let (page, took, mut reader) = (answer.ok()?, began.elapsed(), reader.lock());
+        if page.items as f64 > 2.0 * reader.rate * took.as_secs_f64() {
+            // A short page earns no time, or a liar could hold one back to stall the next.
+            let earned = if page.items < limits::PAGE_ENTRIES { Duration::ZERO } else { 2 * took };
+            reader.leader = Some((connection, limits::HEAD_START + earned));
+        }
+        Some(page)
+    }))
+}
+
+/// As [`unary::call`], but a scant page is returned only if no better one comes in time. It would otherwise win every race
+/// against an honest endpoint's. The log is the exception, since an honest page is scant where one of its files ends.
+async fn call<T, F>(
+    pool: &Pool,
+    subject: Subject,
     deadline: Duration,
     attempt: impl Fn(Arc<Connection>) -> F,
-) -> Result<T, Error>
+) -> Result<(Page<T>, Arc<Endpoint>), Error>
 where
-    F: Future<Output = Result<(T, bool), AttemptError>>,
+    F: Future<Output = Result<Page<T>, AttemptError>>,
 {
-    let (scant, has_choice) = (Mutex::new(None), pool.endpoints().len() > 1);
+    let (scant, can_do_better) = (&Mutex::new(None), subject != Subject::Log && pool.endpoints().len() > 1);
     let ample = unary::call(pool, deadline, |connection| {
-        attempt(connection).map(|answer| match answer? {
-            (page, true) if has_choice => {
-                *scant.lock() = Some(page);
+        let source = connection.endpoint.clone();
+        attempt(connection).map(move |answer| match answer? {
+            page if page.is_scant && can_do_better => {
+                *scant.lock() = Some((page, source));
                 Err(AttemptError::not_yet())
             }
-            (page, _) => Ok(page),
+            page => Ok((page, source)),
         })
     });
     match ample.await {
-        Err(error @ (Error::Unknown { .. } | Error::Declined { .. })) => scant.into_inner().ok_or(error),
+        Err(error @ (Error::Unknown { .. } | Error::Declined { .. })) => scant.lock().take().ok_or(error),
         ample => Ok(ample?.0),
     }
 }

@@ -272,7 +272,6 @@ def test_an_old_proof_does_not_hold_a_feed_up_while_its_keeper_is_slow(
         assert len(both.feed(payee.sender.number).items) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug V43")
 def test_pages_of_one_entry_do_not_keep_a_follower_behind(
     localnet: Localnet, client: Client, serve: Serve
 ) -> None:
@@ -289,6 +288,50 @@ def test_pages_of_one_entry_do_not_keep_a_follower_behind(
     with Client(dataclasses.replace(localnet.profile, endpoints=[serve(drip), serve(dawdle)])) as both:
         both.balance(0)
         assert len(both.log(paid[0], deadline=60)) >= len(paid)
+
+
+def test_a_follower_leaves_an_endpoint_that_begins_to_drip(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
+) -> None:
+    net, payer = steady_localnet, steady_localnet.signer(steady_client)
+
+    def drip(method: str, fields: Json) -> Json:
+        time.sleep(0.3 if method == "get_log" else 0)
+        return net.forward(method, fields | {"limit": 1} if method == "get_log" else fields)
+
+    def pay() -> int:
+        return steady_client.submit(payer.transfer(Transfer(0, 1, 1))).entry.position
+
+    with Client(dataclasses.replace(net.profile, endpoints=[serve(drip), net.profile.endpoints[0]])) as both:
+        both.balance(0)
+        start, pages = both.log(pay())[-1].position + 1, 0
+        last = max(pay() for _ in range(60))
+        while start <= last:
+            start, pages = both.log(start)[-1].position + 1, pages + 1
+    assert pages < 40
+
+
+def test_full_pages_that_come_just_in_time_do_not_slow_a_statement(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
+) -> None:
+    net, payer, asked = steady_localnet, steady_localnet.signer(steady_client), []
+    for _ in range(60):
+        steady_client.submit(payer.transfer(Transfer(0, 1, 1)))
+    steady_client.proved_statement(1)
+
+    def dawdle(method: str, fields: Json) -> Json:
+        if method == "get_statement":
+            asked.append(fields)
+            time.sleep(0.5)
+        return net.forward(method, fields)
+
+    endpoints = [serve(dawdle), net.profile.endpoints[0]]
+    with Client(dataclasses.replace(net.profile, endpoints=endpoints)) as both:
+        both.balance(0)
+        start: int | None = 1
+        while start:
+            start = both.statement(1, start, limit=1).next
+    assert len(asked) < 40
 
 
 @pytest.mark.parametrize("kind", ["feed", "statement", "accounts"])

@@ -5,7 +5,7 @@ import base64
 import contextlib
 import functools
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Self, TypeVar
 
@@ -31,6 +31,7 @@ from .limits import (
 )
 from .operations import Operation, Void
 from .outbox import Outbox
+from .paging import Attempt, Page, Readers
 from .profile import Profile
 from .proofs import MAX_ACCOUNTS, Balance, CommitProof, LeafProof, LogPage, Receipt
 from .records import FIRST_SUPPLY_ACCOUNT, MAX_CURRENCIES, Account, CurrencyStatus
@@ -93,6 +94,7 @@ class AsyncClient:
         self._given, self._shared = 0, Seen()
         self._verified_epoch = self._verified = 0
         self._flow = Flow(len(endpoints))
+        self._readers = Readers(endpoints)
 
     @property
     def seen(self) -> int:
@@ -245,18 +247,24 @@ class AsyncClient:
         """At least one verified entry from that position on, and at most `limit` unless that is 0."""
         require(start >= 1, "the first entry is at position 1")
 
-        async def attempt(endpoint: Endpoint) -> list[Entry]:
+        async def attempt(endpoint: Endpoint) -> Page[list[Entry]]:
             answer = await endpoint.call("get_log", {"from": str(start), "limit": limit})
-            page = decode(LogPage, unbase64(answer.get("page")))
+            encoded = unbase64(answer.get("page"))
+            page = decode(LogPage, encoded)
             head = await self._note(await self._cross_check.verify_log(page.commit_proof, endpoint))
             page.proof.verify(page.entries, head)
             if page.entries[0].position != start:
                 raise Invalid("the page starts elsewhere than was asked")
             entries = list(page.entries[: limit or None])
             self._verified = max(self._verified, entries[-1].position)
-            return entries
+            has_more = entries[-1].position < head.position
+            is_scant = has_more and _is_scant(entries, encoded, limit)
+            return Page(entries, endpoint, len(entries), start + len(entries), has_more, is_scant)
 
-        return await self._ask(attempt, deadline)
+        # An honest page is scant where a file of the log ends, so such a page counts as an answer.
+        return await self._readers.read(
+            "log", start, attempt, lambda left: self._ask(attempt, left), deadline
+        )
 
     async def follow(self, start: int) -> AsyncGenerator[list[Entry], None]:
         """Page after verified page from that position on, with no gaps. It waits out any silence."""
@@ -294,7 +302,7 @@ class AsyncClient:
     ) -> Lines:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> tuple[Lines, bool]:
+        async def attempt(endpoint: Endpoint) -> Page[Lines]:
             where = {"account": str(account), "from": str(start), "min_position": str(seen)}
             fields: dict[str, str | int] = {**where, "limit": limit, "reference": (reference or b"").hex()}
             answer = await endpoint.call("get_statement", fields)
@@ -309,9 +317,12 @@ class AsyncClient:
                 raise Invalid("the statement is older than was asked, or does not go on")
             self._verified = max(self._verified, lines[-1].position if lines else 0)
             is_scant = following > 0 and _is_scant(page, encoded, limit)
-            return Lines(lines, through, following or None, number(answer, "epoch")), is_scant
+            content = Lines(lines, through, following or None, number(answer, "epoch"))
+            return Page(content, endpoint, len(page), following, following > 0, is_scant)
 
-        return await self._ask_for_page(attempt, deadline, among)
+        if len(among) == 1:
+            return (await self._ask_for_page(attempt, deadline, among)).content
+        return await self._read_on(("statement", account, reference), start, attempt, deadline)
 
     async def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
@@ -365,7 +376,7 @@ class AsyncClient:
         seen = self.seen
         fields: dict[str, str | int] = {"client": owner, "from": str(start), "min_position": str(seen)}
 
-        async def attempt(endpoint: Endpoint) -> tuple[tuple[list[int], LedgerHead], bool]:
+        async def attempt(endpoint: Endpoint) -> Page[tuple[list[int], LedgerHead]]:
             answer = await endpoint.call("get_accounts", fields)
             listed = answer.get("accounts")
             if not isinstance(listed, list) or len(listed) > MAX_LISTED_ACCOUNTS:
@@ -375,9 +386,12 @@ class AsyncClient:
             head = await self._verify_fresh(proof.slot.commit_proof, seen, endpoint)
             proof.verify(owner, ACCOUNTS, start, list(map(Item, numbers)), head)
             self._verified = max(self._verified, head.position)
-            return (numbers, head), bool(proof.path) and 0 < len(numbers) < MAX_LISTED_ACCOUNTS
+            has_more = bool(proof.path and numbers)
+            is_scant = has_more and len(numbers) < MAX_LISTED_ACCOUNTS
+            following = numbers[-1] + 1 if numbers else start
+            return Page((numbers, head), endpoint, len(numbers), following, has_more, is_scant)
 
-        numbers, head = await self._ask_for_page(attempt, deadline, self._endpoints)
+        numbers, head = await self._read_on(("accounts", owner), start, attempt, deadline)
         return Listing(await self._read_all(numbers, deadline), head.epoch, head.position)
 
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
@@ -413,7 +427,7 @@ class AsyncClient:
     async def _notices(self, owner: int, start: int, deadline: float) -> _Page:
         seen = self.seen
 
-        async def attempt(endpoint: Endpoint) -> tuple[_Page, bool]:
+        async def attempt(endpoint: Endpoint) -> Page[_Page]:
             answer = await endpoint.call(
                 "get_feed", {"client": owner, "from": str(start), "min_position": str(seen)}
             )
@@ -430,9 +444,11 @@ class AsyncClient:
                     [receipt.entry], await self._verify_commit(receipt.commit_proof, endpoint)
                 )
             is_last = not page or not proof.path
-            return _Page(page, head, is_last, endpoint), not is_last and _is_scant(page, encoded)
+            following = page[-1].receipt.entry.position + 1 if page else start
+            content, is_scant = _Page(page, head, is_last, endpoint), not is_last and _is_scant(page, encoded)
+            return Page(content, endpoint, len(page), following, not is_last, is_scant)
 
-        return await self._ask_for_page(attempt, deadline, self._endpoints)
+        return await self._read_on(("feed", owner), start, attempt, deadline)
 
     async def _read_all(self, numbers: list[int], deadline: float) -> dict[int, Account]:
         found: dict[int, Account] = {}
@@ -474,6 +490,7 @@ class AsyncClient:
         return await RetryLoop(self._endpoints, 0, lambda each: each.call("get_status", {})).run(deadline)
 
     async def close(self) -> None:
+        await self._readers.close()
         await self._cross_check.close()
         await asyncio.gather(*(endpoint.close() for endpoint in self._endpoints))
 
@@ -495,21 +512,20 @@ class AsyncClient:
         self._cross_check.poll_if_due()
         return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
 
-    async def _ask_for_page(
-        self,
-        attempt: Callable[[Endpoint], Awaitable[tuple[T, bool]]],
-        deadline: float,
-        among: Sequence[Endpoint],
-    ) -> T:
-        """`attempt` also says whether its page is scant. Such a page is returned only if no better one comes.
+    async def _read_on(self, what: Hashable, start: int, attempt: Attempt[T], deadline: float) -> T:
+        usual = functools.partial(self._ask_for_page, attempt, among=self._endpoints)
+        return await self._readers.read(what, start, attempt, usual, deadline)
+
+    async def _ask_for_page(self, attempt: Attempt[T], deadline: float, among: Sequence[Endpoint]) -> Page[T]:
+        """A scant page is returned only if no better one comes.
 
         It would otherwise win every race against an honest endpoint's.
         """
-        scant: list[T] = []
+        scant: list[Page[T]] = []
 
-        async def ample(endpoint: Endpoint) -> T:
-            page, is_scant = await attempt(endpoint)
-            if is_scant and len(among) > 1:
+        async def ample(endpoint: Endpoint) -> Page[T]:
+            page = await attempt(endpoint)
+            if page.is_scant and len(among) > 1:
                 scant[:] = [page]
                 raise Problem("NOT_YET", "its page is scant")
             return page

@@ -32,6 +32,10 @@ PAGE_ENTRIES = 100
 """In a page of a statement or a feed, as an honest validator sends it unless they are large."""
 SCANT_PAGE_BYTES = 32 << 10
 """A page that an honest validator has cut short for its size has far more."""
+TRIAL_PAGES, TRIAL_GAP = 4, 1.0
+"""A reader tries another endpoint once it has had so many pages, and has waited so long for them."""
+MAX_READERS = 1024
+"""Readers of pages whose rates are remembered."""
 
 POLL_WIDTH, POLL_GAP = 7, 5.0
 """How many validators are asked for their checkpoints between the polls of all, and how often."""

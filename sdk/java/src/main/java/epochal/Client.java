@@ -12,6 +12,7 @@ import epochal.ledger.Movement;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.transport.Endpoint;
+import epochal.transport.Readers;
 import epochal.transport.Reads;
 import epochal.transport.Submissions;
 import epochal.transport.Verifier;
@@ -76,6 +77,7 @@ public final class Client implements AutoCloseable {
     private final Bytes network;
     private final Verifier verifier;
     private final Reads reads;
+    private final Readers readers = new Readers();
     private final Submissions submissions;
 
     Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
@@ -201,13 +203,21 @@ public final class Client implements AutoCloseable {
     public List<Entry> log(long from) {
         require(from >= 1, "the first entry is at position 1");
         var call = GetLogRequest.newBuilder().setFrom(from).build();
-        return reads.ask(verifier.beginForEntries(), endpoint -> {
+        return readers.log(reads, from, verifier.beginForEntries(), endpoint -> {
             LogResponse response = endpoint.unary().getLog(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var page = Borsh.decode(Responses.LogPage.class, response.getPage().toByteArray());
-            page.proof().verify(page.entries(), verifier.verifyLog(page.commitProof(), endpoint));
+            LedgerHead head = verifier.verifyLog(page.commitProof(), endpoint);
+            page.proof().verify(page.entries(), head);
             verifyThat(page.entries().get(0).position() == from, "the page starts elsewhere than was asked");
-            return page.entries();
+            int items = page.entries().size();
+            return Reads.Page.of(
+                    page.entries(),
+                    endpoint,
+                    items,
+                    from + items,
+                    from + items <= head.position(),
+                    response.getPage().size());
         });
     }
 
@@ -285,7 +295,7 @@ public final class Client implements AutoCloseable {
                 .setLimit(ACCOUNTS_PER_PAGE)
                 .setMinPosition(seen)
                 .build();
-        var page = reads.askForPage(seen, endpoint -> {
+        var page = readers.list(reads, List.of("accounts", client), from, seen, endpoint -> {
             AccountsResponse response = endpoint.unary().getAccounts(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             List<Long> listed = response.getAccountsList();
@@ -297,7 +307,8 @@ public final class Client implements AutoCloseable {
                     .toList();
             proof.verify(client, ListProof.Kind.ACCOUNTS, from, items, head);
             boolean hasMore = !listed.isEmpty() && !proof.path().isEmpty();
-            return new Reads.Page<>(Map.entry(head, listed), hasMore && listed.size() < ACCOUNTS_PER_PAGE);
+            long next = listed.isEmpty() ? from : listed.get(listed.size() - 1) + 1;
+            return Reads.Page.of(Map.entry(head, listed), endpoint, listed.size(), next, hasMore, 0);
         });
         var accounts =
                 new Listing<Long, Account>(page.getKey().epoch(), page.getKey().position());
@@ -356,7 +367,7 @@ public final class Client implements AutoCloseable {
                 .setFrom(from)
                 .setMinPosition(seen)
                 .build();
-        return among.askForPage(seen, endpoint -> {
+        return readers.list(among, List.of("feed", client), from, seen, endpoint -> {
             FeedResponse response = endpoint.unary().getFeed(call);
             Endpoint.checkProblem(response.getProblem(), response.getPosition());
             var notices = Borsh.decode(
@@ -371,8 +382,16 @@ public final class Client implements AutoCloseable {
             notices.forEach(notice -> verify(notice.receipt(), endpoint));
             var page = new FeedPage(
                     notices, head, notices.isEmpty() || proof.path().isEmpty(), endpoint);
+            long next = items.isEmpty()
+                    ? from
+                    : notices.get(notices.size() - 1).receipt().entry().position() + 1;
             return Reads.Page.of(
-                    page, !page.isLast, notices.size(), response.getNotices().size());
+                    page,
+                    endpoint,
+                    notices.size(),
+                    next,
+                    !page.isLast,
+                    response.getNotices().size());
         });
     }
 
@@ -441,24 +460,35 @@ public final class Client implements AutoCloseable {
     private Postings postings(Reads among, GetStatementRequest call) {
         long account = call.getAccount();
         long from = call.getFrom();
-        return among.askForPage(verifier.begin(), endpoint -> {
-            StatementResponse response = endpoint.unary().getStatement(call);
-            Endpoint.checkProblem(response.getProblem(), response.getPosition());
-            var postings = Borsh.decode(
-                            Responses.Postings.class, response.getPostings().toByteArray())
-                    .page();
-            List<Entry> entries = verifyAscending(
-                    postings.stream().map(Responses.Posting::receipt).toList(), from, endpoint);
-            for (Entry entry : entries) {
-                verifyThat(
-                        entry.movements().stream()
-                                .anyMatch(movement -> movement.accounts().contains(account)),
-                        "the entry did not move this account's money");
-            }
-            var page = new Postings(entries, response.getNext() != 0 && !entries.isEmpty());
-            return Reads.Page.of(
-                    page, page.hasMore, entries.size(), response.getPostings().size());
-        });
+        return readers.list(
+                among, List.of("statement", account, call.getReference()), from, verifier.begin(), endpoint -> {
+                    StatementResponse response = endpoint.unary().getStatement(call);
+                    Endpoint.checkProblem(response.getProblem(), response.getPosition());
+                    var postings = Borsh.decode(
+                                    Responses.Postings.class,
+                                    response.getPostings().toByteArray())
+                            .page();
+                    List<Entry> entries = verifyAscending(
+                            postings.stream().map(Responses.Posting::receipt).toList(), from, endpoint);
+                    for (Entry entry : entries) {
+                        verifyThat(
+                                entry.movements().stream()
+                                        .anyMatch(
+                                                movement -> movement.accounts().contains(account)),
+                                "the entry did not move this account's money");
+                    }
+                    var page = new Postings(entries, response.getNext() != 0 && !entries.isEmpty());
+                    long next = entries.isEmpty()
+                            ? from
+                            : entries.get(entries.size() - 1).position() + 1;
+                    return Reads.Page.of(
+                            page,
+                            endpoint,
+                            entries.size(),
+                            next,
+                            page.hasMore,
+                            response.getPostings().size());
+                });
     }
 
     private List<Entry> verifyAscending(List<Responses.ProvedEntry> page, long from, Endpoint sender) {

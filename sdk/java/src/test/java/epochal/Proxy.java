@@ -2,6 +2,7 @@ package epochal;
 
 import epochal.v1.Epochal.GetAccountsRequest;
 import epochal.v1.Epochal.GetFeedRequest;
+import epochal.v1.Epochal.GetLogRequest;
 import epochal.v1.Epochal.GetStatementRequest;
 import epochal.v1.LedgerGrpc;
 import io.grpc.CallOptions;
@@ -49,7 +50,7 @@ final class Proxy implements AutoCloseable {
         return this;
     }
 
-    /** Makes it ask for one entry of a feed, a statement or a list of accounts at a time. */
+    /** Makes it ask for one entry of the log, a feed, a statement or a list of accounts at a time. */
     Proxy withPagesOfOne() {
         shortensPages = true;
         return this;
@@ -68,6 +69,8 @@ final class Proxy implements AutoCloseable {
             shortened = feed.toBuilder().setLimit(1).build();
         } else if (call instanceof GetStatementRequest statement) {
             shortened = statement.toBuilder().setLimit(1).build();
+        } else if (call instanceof GetLogRequest log) {
+            shortened = log.toBuilder().setLimit(1).build();
         } else if (call instanceof GetAccountsRequest accounts) {
             shortened = accounts.toBuilder().setLimit(1).build();
         }

@@ -3,12 +3,14 @@ package epochal;
 import static epochal.Localnet.PAYER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import epochal.codec.Borsh;
 import epochal.ledger.Transfer;
 import epochal.trust.Responses;
 import epochal.v1.Epochal.FeedResponse;
+import epochal.v1.Epochal.LogResponse;
 import epochal.v1.Epochal.StatementResponse;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +77,38 @@ class SlowKeeperTest {
                 Client both = through(liar.url, keeper.url)) {
             both.statement(3, Statement.Mark.START);
             assertEquals(true, isWhole.get());
+        }
+    }
+
+    @Test
+    void norDoesTheFirstOfTheLog() throws Exception {
+        long from = pay(6);
+        long last = pay(6);
+        try (var liar = new Proxy(net.endpoints[0], response -> response).withPagesOfOne();
+                Client both = through(liar.url, slow.url)) {
+            assertTrue(from + both.log(from).size() > last);
+        }
+    }
+
+    @Test
+    void aFollowerLeavesAnEndpointThatBeginsToDrip() throws Exception {
+        try (var liar = new Proxy(net.endpoints[0], response -> {
+                            Proxy.pause(response instanceof LogResponse ? 300 : 0);
+                            return response;
+                        })
+                        .withPagesOfOne();
+                Client both = through(liar.url, net.endpoints[0])) {
+            long next = pay(7);
+            next += both.log(next).size();
+            long last = 0;
+            for (int paid = 0; paid < 60; paid++) {
+                last = pay(7);
+            }
+            int pages = 0;
+            for (; next <= last; pages++) {
+                next += both.log(next).size();
+            }
+            assertTrue(pages < 40, pages + " pages");
         }
     }
 

@@ -31,6 +31,10 @@ final class Limits {
     static final int PAGE_ENTRIES = 100;
     /** A page that an honest validator has cut short for its size has far more bytes than this. */
     static final int SCANT_PAGE_BYTES = 32 << 10;
+    /** A reader tries another endpoint once it has had so many pages, and has waited {@link #TRIAL_GAP} for them. */
+    static final int TRIAL_PAGES = 4;
+    /** Readers of pages whose rates are remembered. */
+    static final int MAX_READERS = 1024;
 
     /** How often streams are inspected. While nothing is answered, one request is sent again in this time. */
     static final long TICK = 50;
@@ -42,6 +46,8 @@ final class Limits {
     static final int QUEUE_TIMEOUTS = 4;
     /** How long one unary call may take. */
     static final long CALL_TIMEOUT = 15_000;
+    /** The least time between a reader's trials. */
+    static final long TRIAL_GAP = 1_000;
     /** A stream that has been of no use for this long is closed. */
     static final long IDLE_STREAM = 3_000;
     /** The first delay of the exponential back-off. */

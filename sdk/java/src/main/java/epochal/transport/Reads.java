@@ -16,10 +16,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -94,11 +96,39 @@ public final class Reads {
         }
     }
 
-    /** A verified page, and whether it is shorter than an honest validator with enough time would make it. */
-    public record Page<T>(T content, boolean isScant) {
+    List<Endpoint> endpoints() {
+        return endpoints;
+    }
+
+    /**
+     * Makes one attempt, and waits so many milliseconds for it, or half the timeout. A failure that matters, such as a
+     * conflict, is met again by the next call.
+     */
+    <T> Optional<T> tryAlone(Endpoint endpoint, long patience, Function<Endpoint, T> attempt) {
+        // Closing the context cancels the attempt.
+        try (var context = Context.ROOT.withCancellation()) {
+            var answer = new FutureTask<>(context.wrap(() -> attempt.apply(endpoint)));
+            Scheduling.WORKERS.execute(answer);
+            return Optional.of(answer.get(Math.min(patience, timeout.toMillis() / 2), TimeUnit.MILLISECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException("the thread was interrupted");
+        }
+    }
+
+    /**
+     * One endpoint's verified answer.
+     *
+     * @param next where its reader will go on
+     * @param isScant whether it has more after it, and is shorter than an honest validator would usually make it
+     */
+    public record Page<T>(T content, Endpoint source, int items, long next, boolean hasMore, boolean isScant) {
         /** Judges a page of so many entries and bytes. */
-        public static <T> Page<T> of(T content, boolean hasMore, int entries, int bytes) {
-            return new Page<>(content, hasMore && entries < Limits.PAGE_ENTRIES && bytes < Limits.SCANT_PAGE_BYTES);
+        public static <T> Page<T> of(T content, Endpoint source, int entries, long next, boolean hasMore, int bytes) {
+            boolean isScant = hasMore && entries < Limits.PAGE_ENTRIES && bytes < Limits.SCANT_PAGE_BYTES;
+            return new Page<>(content, source, entries, next, hasMore, isScant);
         }
     }
 
@@ -106,16 +136,16 @@ public final class Reads {
      * Does as {@link #ask}, but returns a scant page only if no better one comes in time. It would otherwise win every
      * race against an honest validator's.
      */
-    public <T> T askForPage(long seen, Function<Endpoint, Page<T>> attempt) {
-        var scant = new AtomicReference<T>();
+    <T> Page<T> askForPage(long seen, Function<Endpoint, Page<T>> attempt) {
+        var scant = new AtomicReference<Page<T>>();
         try {
             return ask(seen, endpoint -> {
                 Page<T> page = attempt.apply(endpoint);
                 if (page.isScant && endpoints.size() > 1) {
-                    scant.set(page.content);
+                    scant.set(page);
                     throw AttemptError.unnamed("its page is scant", 0);
                 }
-                return page.content;
+                return page;
             });
         } catch (DeclinedException | OutcomeUnknownException e) {
             return Optional.ofNullable(scant.get()).orElseThrow(() -> e);

@@ -1,0 +1,129 @@
+package epochal.transport;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/**
+ * Reads page after page, which a liar may make as short or as slow as it likes.
+ *
+ * <p>So a reader regularly puts a call to another endpoint as well, in the background. If that <em>trial</em> gives over
+ * twice as many items a second as the reader has been getting, its endpoint <em>leads</em>: it is asked first, and
+ * alone, for as long as it gives full pages in time.
+ */
+public final class Readers {
+    /** A reader is known by what it reads, and by where its next page begins. */
+    private record Place(Object subject, long start) {}
+
+    /** With the milliseconds for which it is asked alone. */
+    private record Leader(Endpoint endpoint, long headStart) {}
+
+    private static final class Reader {
+        /** Who gave the latest page. */
+        volatile Endpoint source;
+
+        volatile Leader leader;
+        /** Items a nanosecond, between the last two trials. The rest is counted since the last. */
+        volatile double rate;
+
+        private long pages;
+        private long items;
+        private long waited;
+
+        synchronized boolean claimTrial() {
+            boolean isDue = pages >= Limits.TRIAL_PAGES && waited / 1_000_000 >= Limits.TRIAL_GAP;
+            if (isDue) {
+                rate = (double) items / waited;
+                pages = items = waited = 0;
+            }
+            return isDue;
+        }
+
+        synchronized void count(int more, long nanos) {
+            pages++;
+            items += more;
+            waited += nanos;
+        }
+    }
+
+    /** The one that read last is last. */
+    private final Map<Place, Reader> readers = new LinkedHashMap<>();
+
+    /** Returns a page of the log. An honest one is scant where a file of the log ends, so that counts as an answer. */
+    public <T> T log(Reads among, long start, long seen, Function<Endpoint, Reads.Page<T>> attempt) {
+        return read(among, new Place("log", start), attempt, left -> left.ask(seen, attempt));
+    }
+
+    /** Returns a page of a feed, a statement or a list of accounts. */
+    public <T> T list(Reads among, Object subject, long start, long seen, Function<Endpoint, Reads.Page<T>> attempt) {
+        return read(among, new Place(subject, start), attempt, left -> left.askForPage(seen, attempt));
+    }
+
+    private <T> T read(
+            Reads among, Place place, Function<Endpoint, Reads.Page<T>> attempt, Function<Reads, Reads.Page<T>> usual) {
+        if (among.endpoints().size() == 1) {
+            return usual.apply(among).content();
+        }
+        long began = System.nanoTime();
+        Reader reader = find(place);
+        if (reader.claimTrial()) {
+            CompletableFuture.runAsync(() -> tryAnother(among, reader, attempt), Scheduling.WORKERS);
+        }
+        Leader leader = reader.leader;
+        Optional<Reads.Page<T>> led = Optional.empty();
+        if (leader != null) {
+            led = among.tryAlone(leader.endpoint, leader.headStart, attempt);
+            if (reader.leader == leader
+                    && led.filter(each -> each.hasMore() && !each.isScant()).isEmpty()) {
+                reader.leader = null;
+            }
+        }
+        Reads.Page<T> page = led.orElseGet(() -> usual.apply(among.since(began)));
+        boolean isNew = reader.source == null;
+        reader.source = page.source();
+        if (isNew && page.isScant()) {
+            // It may read no second page, so it waits for a trial of its first.
+            int items = page.items();
+            page = tryAnother(among.since(began), reader, attempt)
+                    .filter(other -> other.items() > items)
+                    .orElse(page);
+        }
+        reader.count(page.items(), System.nanoTime() - began);
+        move(reader, place, new Place(place.subject, page.next()));
+        return page.content();
+    }
+
+    private static <T> Optional<Reads.Page<T>> tryAnother(
+            Reads among, Reader reader, Function<Endpoint, Reads.Page<T>> attempt) {
+        Endpoint source = reader.source;
+        List<Endpoint> others =
+                among.endpoints().stream().filter(each -> each != source).toList();
+        Endpoint other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+        long began = System.nanoTime();
+        Optional<Reads.Page<T>> answer = among.tryAlone(other, Limits.CALL_TIMEOUT, attempt);
+        long took = System.nanoTime() - began;
+        answer.filter(page -> page.items() > 2 * reader.rate * took).ifPresent(page -> {
+            // A short page earns no time, or a liar could hold one back to stall the next.
+            long earned = page.items() < Limits.PAGE_ENTRIES ? 0 : 2 * took / 1_000_000;
+            reader.leader = new Leader(other, Limits.MIN_TIMEOUT + earned);
+        });
+        return answer;
+    }
+
+    private synchronized Reader find(Place place) {
+        return Objects.requireNonNullElseGet(readers.get(place), Reader::new);
+    }
+
+    private synchronized void move(Reader reader, Place from, Place to) {
+        readers.remove(from);
+        readers.put(to, reader);
+        if (readers.size() > Limits.MAX_READERS) {
+            readers.remove(readers.keySet().iterator().next());
+        }
+    }
+}
