@@ -18,4 +18,4 @@ may read before it has opened one. The command still chooses when to save, since
 
 **Cost.** With a trust file, an answer under a new ledger head waits for one or two writes, of two syncs each (1.1 ms a write on one busy machine), however many receipts share them. Processes that share a file take turns, and one that is paused
 while it holds the lock holds up the others. Each read lists the folder and reads the file (6 µs in Rust, in a small folder). If the folder cannot be written, every call that sees a new position ends as unknown, though a payment may have
-settled. A program that goes on following a rival history after a renewal raises the file again, which stops reads until it is removed. The file's format is unchanged, but a command from before this change takes another lock.
+settled. A program that goes on following a rival history after a renewal raised the file again, until [601](601-a-rival-undid-a-renewal.md). The file's format is unchanged, but a command from before this change takes another lock.

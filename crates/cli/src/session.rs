@@ -166,7 +166,8 @@ impl Session {
     pub fn save_progress(&self) -> Result<()> {
         let light_client = self.client.network().light_client();
         let latest = Some(light_client.latest().epoch());
-        let seen = self.seen_file.as_ref().map_or(Ok(()), |file| file.raise(self.client.verified()));
+        let seen =
+            self.seen_file.as_ref().map_or(Ok(()), |file| file.raise(self.client.verified(), &light_client));
         if self.saved_trust.get() != latest {
             self.keep(&light_client)?;
             self.saved_trust.set(latest);
@@ -177,7 +178,8 @@ impl Session {
 
     /// For when [`Self::save_progress`] has failed, and yet something must be shown.
     pub fn leave_note_of_position(&self) -> Result<()> {
-        Ok(self.seen_file.as_ref().map_or(Ok(()), |file| file.leave_note(self.client.verified()))?)
+        let (seen, trust) = (self.client.verified(), self.client.network().light_client());
+        Ok(self.seen_file.as_ref().map_or(Ok(()), |file| file.leave_note(seen, &trust))?)
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {

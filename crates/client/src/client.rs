@@ -113,7 +113,9 @@ impl Client {
     async fn keep(&self, head: LedgerHead) -> Result<LedgerHead, AttemptError> {
         if let Some(disk) = self.0.verifier.disk.get() {
             let seen = Seen { epoch: head.epoch, position: head.position };
-            disk.raise(seen).await.map_err(|error| AttemptError::NotKept(error.to_string()))?;
+            disk.raise(seen, self.network())
+                .await
+                .map_err(|error| AttemptError::NotKept(error.to_string()))?;
         }
         Ok(head)
     }
@@ -127,10 +129,13 @@ impl Client {
         let began = Instant::now();
         let answer = call.await?;
         if let Some(disk) = self.0.verifier.disk.get() {
-            Box::pin(timeout(deadline.saturating_sub(began.elapsed()), disk.raise(self.verified())))
-                .await
-                .unwrap_or_else(|_| Err(std::io::Error::other("its position was not saved in time")))
-                .map_err(|error| unusable_disk(Stage::Pending, &error))?;
+            Box::pin(timeout(
+                deadline.saturating_sub(began.elapsed()),
+                disk.raise(self.verified(), self.network()),
+            ))
+            .await
+            .unwrap_or_else(|_| Err(std::io::Error::other("its position was not saved in time")))
+            .map_err(|error| unusable_disk(Stage::Pending, &error))?;
         }
         Ok(answer)
     }

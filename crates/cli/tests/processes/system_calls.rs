@@ -115,3 +115,14 @@ fn no_read_is_older_than_a_receipt_whichever_system_calls_fail() {
         assert!(shown.is_none() || shown >= paid, "with {fault}, it read at {shown:?} after {paid:?}");
     }
 }
+
+/// Whoever wrote the position may have been killed before it synced the folder, and a power loss would then undo it.
+#[test]
+fn a_position_that_is_already_in_the_file_is_synced_before_it_is_shown() {
+    let cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    assert!(trace(&cluster, "trace=fsync,write", "balance 1").status.success());
+    let calls = fs::read_to_string(cluster.path().join("trace")).unwrap();
+    let (before, _) = calls.split_once("write(1,").unwrap();
+    assert!(before.contains("fsync("), "{calls}");
+}

@@ -3,15 +3,19 @@
 //! Any number of them may run at once, and be killed at any instant. So the file is merged under a lock, and
 //! replaced by a rename. The command must report a payment even if the file cannot be written, as on a full disk. It then
 //! leaves a *note*: an empty file whose name holds the position, and which counts until it is merged.
+//!
+//! A renewal of trust that cuts the position back also records its checkpoint. That fences off the programs which are
+//! still following another history.
 
 use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind, Result, Write};
 use std::path::{Path, PathBuf};
 
-use epochal_protocol::{Epoch, LightClient, NetworkId, Position};
+use epochal_protocol::{Epoch, Hash, LightClient, NetworkId, Position};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use crate::Network;
 use crate::trust::file::{folder_of, lock};
 
 /// How far a client has verified the log. Of two, the one with the later epoch is further.
@@ -24,6 +28,16 @@ pub struct Seen {
     pub epoch: Epoch,
     /// The highest position that was verified.
     pub position: Position,
+}
+
+/// The epoch and the digest of the checkpoint to which trust was renewed.
+type Fence = (Epoch, Hash);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(untagged)]
+enum Content {
+    Plain(NetworkId, Epoch, Position),
+    Fenced(NetworkId, Epoch, Position, Epoch, Hash),
 }
 
 /// The file that holds a position. [`Client::keep_position_beside`](crate::Client::keep_position_beside) is its usual use.
@@ -44,19 +58,26 @@ impl SeenFile {
         Ok(self.read_with_notes()?.0)
     }
 
-    fn read_with_notes(&self) -> Result<(Seen, Vec<PathBuf>)> {
+    fn read_file(&self) -> Result<(Seen, Option<Fence>)> {
+        let content = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
+            bytes => serde_json::from_slice(&bytes?).map_err(|_| io::Error::other("it holds no position"))?,
+        };
+        let (network, epoch, position, fence) = match content {
+            Content::Plain(network, epoch, position) => (network, epoch, position, None),
+            Content::Fenced(network, epoch, position, at, digest) => {
+                (network, epoch, position, Some((at, digest)))
+            }
+        };
+        Ok(if network == self.network { (Seen { epoch, position }, fence) } else { Default::default() })
+    }
+
+    fn read_with_notes(&self) -> Result<(Seen, Option<Fence>, Vec<PathBuf>)> {
         let read = || {
             // A note is deleted only once the file has it, so the notes are read first.
             let (notes, noted): (Vec<_>, Vec<_>) = self.notes()?.into_iter().unzip();
-            let saved = match fs::read(&self.path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Seen::default(),
-                bytes => {
-                    let (network, epoch, position): (NetworkId, Epoch, Position) =
-                        serde_json::from_slice(&bytes?)?;
-                    if network == self.network { Seen { epoch, position } } else { Seen::default() }
-                }
-            };
-            Ok((noted.into_iter().fold(saved, Seen::max), notes))
+            let (saved, fence) = self.read_file()?;
+            Ok((noted.into_iter().fold(saved, Seen::max), fence, notes))
         };
         let path = self.path.display();
         read().map_err(|error| {
@@ -86,7 +107,8 @@ impl SeenFile {
     }
 
     /// For when [`Self::raise`] has failed, and yet a receipt must be shown.
-    pub fn leave_note(&self, Seen { epoch, position }: Seen) -> Result<()> {
+    pub fn leave_note(&self, Seen { epoch, position }: Seen, trust: &LightClient) -> Result<()> {
+        check_fence(self.read_file().ok().and_then(|(_, fence)| fence), trust)?;
         let note = self.path.with_file_name(format!("{}{}-{}", self.note_prefix(), epoch.0, position.0));
         match File::create_new(&note) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
@@ -101,12 +123,14 @@ impl SeenFile {
         File::open(folder_of(&self.path))?.sync_all()
     }
 
-    /// Returns once the disk has at least this position.
-    pub fn raise(&self, seen: Seen) -> Result<()> {
-        if seen <= self.read()? {
-            return Ok(());
+    /// Returns once the disk has at least this position, which was verified under that trust. It fails if the trust file has
+    /// since been renewed to another history.
+    pub fn raise(&self, seen: Seen, trust: &LightClient) -> Result<()> {
+        let (saved, fence, _) = self.read_with_notes()?;
+        if seen <= saved {
+            return check_fence(fence, trust);
         }
-        self.update(|saved| saved.max(seen))
+        self.update(|saved, fence| check_fence(fence, trust).map(|()| (saved.max(seen), fence)))
     }
 
     /// After a renewal of trust, forgets what was seen beyond its latest checkpoint, unless the old trust had that
@@ -119,19 +143,27 @@ impl SeenFile {
         if old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old)) {
             return Ok(());
         }
-        self.update(|saved| saved.min(Seen { epoch: latest.epoch(), position: latest.ledger_head.position }))
+        let (epoch, position) = (latest.epoch(), latest.ledger_head.position);
+        self.update(|saved, _| Ok((saved.min(Seen { epoch, position }), Some((epoch, latest.digest())))))
     }
 
-    fn update(&self, change: impl FnOnce(Seen) -> Seen) -> Result<()> {
+    fn update(
+        &self,
+        change: impl FnOnce(Seen, Option<Fence>) -> Result<(Seen, Option<Fence>)>,
+    ) -> Result<()> {
         let update = || {
             let _lock = lock(&self.path)?;
-            let (saved, notes) = self.read_with_notes()?;
-            let Seen { epoch, position } = change(saved);
+            let (saved, fence, notes) = self.read_with_notes()?;
+            let (Seen { epoch, position }, fence) = change(saved, fence)?;
+            let content = match fence {
+                None => Content::Plain(self.network, epoch, position),
+                Some((at, digest)) => Content::Fenced(self.network, epoch, position, at, digest),
+            };
             let draft = self.path.with_extension("seen.new");
             // A process that was killed may have left one.
             let _ = fs::remove_file(&draft);
             let mut file = File::create_new(&draft)?;
-            file.write_all(&serde_json::to_vec(&(self.network, epoch, position))?)?;
+            file.write_all(&serde_json::to_vec(&content)?)?;
             file.sync_all()?;
             fs::rename(&draft, &self.path)?;
             self.sync_folder()?;
@@ -139,6 +171,14 @@ impl SeenFile {
         };
         update().map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
     }
+}
+
+/// Trust that has not come as far as the fence passes, since what it verifies is of an epoch that has closed.
+fn check_fence(fence: Option<Fence>, trust: &LightClient) -> Result<()> {
+    if fence.is_some_and(|(epoch, digest)| trust.known(epoch).is_some_and(|ours| ours.digest() != digest)) {
+        return Err(io::Error::other("trust has been renewed to another history, so restart this program"));
+    }
+    Ok(())
 }
 
 fn explain(error: io::Error, what: String) -> io::Error {
@@ -158,7 +198,7 @@ impl SeenWriter {
         Self { file, wanted: Mutex::default(), saved: Mutex::default(), turn: tokio::sync::Mutex::default() }
     }
 
-    pub async fn raise(&self, seen: Seen) -> Result<()> {
+    pub async fn raise(&self, seen: Seen, network: &Network) -> Result<()> {
         if seen <= *self.saved.lock() {
             return Ok(());
         }
@@ -169,7 +209,8 @@ impl SeenWriter {
         let _turn = self.turn.lock().await;
         if seen > *self.saved.lock() {
             let (file, wanted) = (self.file.clone(), *self.wanted.lock());
-            spawn_blocking(move || file.raise(wanted)).await??;
+            let trust = network.current();
+            spawn_blocking(move || file.raise(wanted, &trust)).await??;
             *self.saved.lock() = wanted;
         }
         Ok(())

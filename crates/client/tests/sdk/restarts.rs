@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use epochal_client::{Client, Error, Seen, SeenFile};
-use epochal_protocol::{AccountId, Epoch, Position};
+use epochal_client::{Client, Error, Network, Options, Seen, SeenFile};
+use epochal_protocol::{AccountId, Epoch, LightClient, Position};
 use futures_util::future::try_join_all;
 
 use crate::{DEADLINE, Scene};
@@ -76,9 +76,39 @@ async fn a_receipt_is_withheld_until_its_position_can_be_saved() {
 #[tokio::test]
 async fn a_position_beyond_the_close_of_its_epoch_stops_no_read() {
     let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
-    file(&scene, folder.path()).raise(Seen { epoch: Epoch(1), position: Position(1000) }).unwrap();
+    file(&scene, folder.path())
+        .raise(Seen { epoch: Epoch(1), position: Position(1000) }, &scene.network.light_client())
+        .unwrap();
     scene.chain.lock().history.close();
     let client = start(&scene, 0, folder.path());
     client.refresh(DEADLINE).await.unwrap();
     assert_eq!(read(&client).await, Position(1));
+}
+
+#[tokio::test]
+async fn a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal() {
+    let (scene, folder) = (Scene::new(2), tempfile::tempdir().unwrap());
+    let mut rival = scene.history();
+    rival.commit((0..10).map(|_| scene.request()));
+    (0..3).for_each(|_| rival.close());
+    scene.divert(1, rival);
+    scene.chain.lock().history.close();
+    let alone = |network: &Network, node: usize| {
+        let client = Client::new(network.clone(), scene.endpoints(node)[..1].to_vec(), Options::default());
+        client.keep_position_beside(&folder.path().join("epochal.trust"));
+        client
+    };
+    let misled = alone(&scene.network, 1);
+    assert!(read(&misled).await > Position(10));
+
+    let (file, renewed) =
+        (file(&scene, folder.path()), LightClient::new(scene.history().latest().clone()).unwrap());
+    file.renew(Some(&scene.network.light_client()), &renewed).unwrap();
+    let informed = alone(&Network::new(renewed), 0);
+    let paid = informed.submit(&scene.request(), DEADLINE).await.unwrap().entry.position;
+    let forged = misled.submit(&scene.request(), DEADLINE).await;
+    let noted = file.leave_note(misled.verified(), &scene.network.light_client());
+    assert_eq!(file.read().unwrap().position, paid);
+    assert!(forged.unwrap_err().to_string().contains("renewed") && noted.is_err());
+    assert_eq!(read(&informed).await, paid);
 }

@@ -132,7 +132,7 @@ class AsyncClient:
         except BaseException:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
             raise
-        disk = SeenFile(profile.trust_file, light_client.network) if profile.trust_file else None
+        disk = SeenFile(profile.trust_file, light_client) if profile.trust_file else None
         return cls(endpoints, CrossCheck(light_client, endpoints, profile.trust_file), disk)
 
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
@@ -261,6 +261,7 @@ class AsyncClient:
             is_scant = has_more and _is_scant(entries, encoded, limit)
             return Page(entries, endpoint, len(entries), start + len(entries), has_more, is_scant)
 
+        self._keep_trust_fresh()
         # An honest page is scant where a file of the log ends, so such a page counts as an answer.
         return await self._readers.read(
             "log", start, attempt, lambda left: self._ask(attempt, left), deadline
@@ -507,12 +508,16 @@ class AsyncClient:
         flow: Flow | None = None,
         among: Sequence[Endpoint] = (),
     ) -> T:
+        self._keep_trust_fresh()
+        return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
+
+    def _keep_trust_fresh(self) -> None:
         # Nothing is sent once trust has failed, since no answer could be verified.
         self.light_client.check()
         self._cross_check.poll_if_due()
-        return await RetryLoop(among or self._endpoints, self._last_seen, attempt, flow).run(deadline)
 
     async def _read_on(self, what: Hashable, start: int, attempt: Attempt[T], deadline: float) -> T:
+        self._keep_trust_fresh()
         usual = functools.partial(self._ask_for_page, attempt, among=self._endpoints)
         return await self._readers.read(what, start, attempt, usual, deadline)
 

@@ -114,6 +114,8 @@ class LightClient:
         self._committee = Committee(pinned)
         self._conflict: tuple[CertifiedCheckpoint, CertifiedCheckpoint] | None = None
         self._verified: set[Qc] = set()
+        self.has_changed_history = False
+        """Whether a renewal of its trust file has taken the place of a checkpoint that it held."""
         self._lock = threading.RLock()
 
     @property
@@ -294,9 +296,17 @@ class LightClient:
                 return
         except Conflict:
             pass
+        if common := renewed._held(min(self.latest.epoch, renewed.latest.epoch)):
+            self.has_changed_history |= self.contradicts(common.epoch, common.digest)
         self.pinned, self._renewed_at, self._heard = renewed.pinned, renewed._renewed_at, renewed._heard
         self._committee, self._conflict, self._verified = renewed._committee, renewed._conflict, set()
         self._digests = renewed._digests
+
+    def contradicts(self, epoch: int, digest: bytes) -> bool:
+        """Whether it holds a checkpoint of that epoch with another digest."""
+        with self._lock:
+            ours = self._held(epoch)
+        return ours is not None and ours.digest != digest
 
     def _held(self, epoch: int) -> Checkpoint | None:
         nth = epoch - self.pinned.epoch

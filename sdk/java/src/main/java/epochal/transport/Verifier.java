@@ -60,9 +60,7 @@ public final class Verifier {
         this.lightClient = lightClient;
         this.endpoints = endpoints;
         this.trustFile = trustFile;
-        disk = trustFile == null
-                ? null
-                : new SeenFile(trustFile, lightClient.pinned().network());
+        disk = trustFile == null ? null : new SeenFile(trustFile, lightClient);
     }
 
     /** Returns the highest position verified, here or by any program with this trust file. */

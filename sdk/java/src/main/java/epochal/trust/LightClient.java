@@ -53,6 +53,7 @@ public final class LightClient {
     private final InstantSource clock;
     private Committee committee;
     private CertifiedCheckpoint rival;
+    private volatile boolean hasChangedHistory;
 
     /** Starts from a checkpoint whose digest you have checked. */
     public LightClient(Checkpoint pinned, InstantSource clock) {
@@ -131,6 +132,9 @@ public final class LightClient {
             digests.addAll(file.digests);
             return;
         }
+        Checkpoint common =
+                renewed.held(Math.min(latest().epoch(), renewed.latest().epoch()));
+        hasChangedHistory |= common != null && contradicts(common.epoch(), common.digest());
         digests.clear();
         digests.addAll(file.digests);
         pinned = renewed.pinned;
@@ -140,6 +144,16 @@ public final class LightClient {
         heard.clear();
         heard.addAll(renewed.heard);
         verified.clear();
+    }
+
+    /** Returns whether a renewal of its trust file has taken the place of a checkpoint that it held. */
+    public boolean hasChangedHistory() {
+        return hasChangedHistory;
+    }
+
+    /** Returns whether it holds a checkpoint of that epoch with another digest. */
+    public synchronized boolean contradicts(long epoch, Bytes digest) {
+        return held(epoch) != null && !held(epoch).digest().equals(digest);
     }
 
     /** Returns the latest checkpoint that is beyond doubt: it was given, or has been held for a trusting period. */
