@@ -16,7 +16,7 @@ use epochal_protocol::{NetworkId, Operation, Reference, Request, Sender, Sequenc
 use parking_lot::Mutex;
 
 use crate::record_lock::lock_exclusively;
-use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, VerifiedReceipt};
+use crate::{Client, Error, Sequences, SignError, Signer, SigningKey, Stage, VerifiedReceipt};
 
 /// The longest idempotency key, which must fit a file's name in hexadecimal.
 const MAX_KEY_BYTES: usize = 100;
@@ -98,6 +98,11 @@ impl Outbox {
             match client.submit(&request, timeout).await {
                 Err(Error::SequenceTaken(_)) if races < MAX_RACES => {
                     (lost, races) = (Some(request), races + 1)
+                }
+                // That is final for these bytes, but another caller may sign again under the same key.
+                Err(Error::SequenceTaken(_)) => {
+                    let reason = "it lost every race for a sequence; call again with the same key".into();
+                    return Err(Error::Unknown { code: None, stage: Stage::Pending, reason }.into());
                 }
                 result => return Ok(result?),
             }

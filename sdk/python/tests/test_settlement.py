@@ -493,3 +493,25 @@ def test_a_node_cannot_hide_lines_or_pass_off_anothers_payment(
         both.seen = client.seen
         assert len(both.proved_statement(account).lines) == 3
         assert [item.change for item in both.feed(payee.sender.number).items] == [5, -5, 3]
+
+
+def test_a_key_that_loses_every_race_is_not_said_to_have_failed(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve, tmp_path: Path
+) -> None:
+    """Another caller with the same key may go on to pay, so nobody may be told to sign again."""
+    net, other = steady_localnet, steady_localnet.signer(steady_client)
+
+    def overtaken(method: str, fields: Json) -> Json:
+        answer = net.forward(method, fields)
+        if method == "get_sequence" and answer.get("proof"):
+            steady_client.submit(other.transfer(Transfer(0, 1, 1)))
+        return answer
+
+    key, payment = SecretKey.read(net.folder / "client.key"), Transfers.of([Transfer(0, 2, 1)])
+    outbox = epochal.Outbox(tmp_path, steady_client.light_client.network, key, other.sender)
+    with (
+        Client(dataclasses.replace(net.profile, endpoints=[serve(overtaken)])) as unlucky,
+        pytest.raises(epochal.OutcomeUnknown, match="same key"),
+    ):
+        unlucky.submit_once(outbox, "a", payment)
+    steady_client.submit_once(outbox, "a", payment)

@@ -128,7 +128,11 @@ impl SeenFile {
     pub fn raise(&self, seen: Seen, trust: &LightClient) -> Result<()> {
         let (saved, fence, _) = self.read_with_notes()?;
         if seen <= saved {
-            return check_fence(fence, trust);
+            check_fence(fence, trust)?;
+            // Its writer may have been killed first.
+            return self
+                .sync_folder()
+                .map_err(|error| explain(error, format!("cannot write {}", self.path.display())));
         }
         self.update(|saved, fence| check_fence(fence, trust).map(|()| (saved.max(seen), fence)))
     }

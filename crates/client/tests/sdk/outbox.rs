@@ -56,3 +56,17 @@ async fn the_folder_is_synced_before_a_stored_request_is_given_out() {
     let mut events = inotify::Reader::new(watcher, &mut buffer);
     while events.next().expect("the folder was never opened").file_name().is_some() {}
 }
+
+/// Another caller with the same key may go on to pay, so nobody may be told to sign again.
+#[tokio::test]
+async fn a_key_that_loses_every_race_is_not_said_to_have_failed() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let ((outbox, _), client) = (stored(&scene, folder.path(), None).await, scene.client(0));
+    let other = Operation::OpenAccount { currency: "USD".parse().unwrap() };
+    for _ in 0..20 {
+        client.submit(&scene.signer.sign(&other).unwrap(), DEADLINE).await.unwrap();
+    }
+    let first = outbox.submit(&client, "a", &opening(), None, DEADLINE).await;
+    outbox.submit(&client, "a", &opening(), None, DEADLINE).await.unwrap();
+    assert!(matches!(first, Err(OutboxError::Call(Error::Unknown { .. }))), "{first:?}");
+}

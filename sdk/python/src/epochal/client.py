@@ -181,8 +181,9 @@ class AsyncClient:
                 return await self.submit(request, deadline)
             except SequenceTaken:
                 races += 1
-                if races > MAX_RACES:
-                    raise
+            # That is final for these bytes, but another caller may sign again under the same key.
+            if races > MAX_RACES:
+                raise OutcomeUnknown("it lost every race for a sequence; call again with the same key")
 
     async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
         """The receipt of whatever request used that sequence.

@@ -97,7 +97,9 @@ public final class Outbox {
                 return client.submit(request);
             } catch (SequenceTakenException e) {
                 if (races == MAX_RACES) {
-                    throw e;
+                    // That is final for these bytes, but another caller may sign again under the same key.
+                    throw new OutcomeUnknownException(
+                            "it lost every race for a sequence; call again with the same key");
                 }
                 request = sign(file, operation, request.deadline(), Optional.of(request));
             }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import epochal.ledger.Request;
 import epochal.ledger.Transfer;
 import epochal.v1.Epochal.BalanceResponse;
+import epochal.v1.Epochal.SequenceResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +97,31 @@ class RestartTest {
             var error = assertThrows(OutcomeUnknownException.class, () -> client.submit(payment));
             assertTrue(error.getMessage().contains("renewed"), error.getMessage());
             assertEquals(renewed, Files.readString(file));
+        }
+    }
+
+    /** Another caller with the same key may go on to pay, so nobody may be told to sign again. */
+    @Test
+    void aKeyThatLosesEveryRaceIsNotSaidToHaveFailed() throws Exception {
+        try (Client other = net.connect();
+                var overtaken = new Proxy(net.endpoints[0], response -> {
+                    if (response instanceof SequenceResponse used && !used.hasProblem()) {
+                        try {
+                            other.submit(new Signer(other.network(), net.key, PAYER, used.getFloor())
+                                    .transfer(Transfer.of(0, 5, 1)));
+                        } catch (SequenceTakenException | CalledOffException e) {
+                            // It is gone all the same.
+                        }
+                    }
+                    return response;
+                });
+                Client unlucky = net.through(overtaken.url).connect()) {
+            unlucky.hasSeen(other.seen());
+            Outbox outbox = unlucky.outbox(folder, net.key, PAYER);
+            var error = assertThrows(OutcomeUnknownException.class, () -> outbox.transfer("a", 0, 6, 1));
+            assertTrue(error.getMessage().contains("same key"), error.getMessage());
+            assertTrue(
+                    other.outbox(folder, net.key, PAYER).transfer("a", 0, 6, 1).isDone());
         }
     }
 
