@@ -96,7 +96,9 @@ impl Readers {
             tokio::spawn(timeout(limits::TRIAL_TIMEOUT, trial));
         }
         let (leader, mut led) = (reader.lock().leader.clone(), None);
-        if let Some((leader, head_start)) = leader {
+        if let Some((leader, head_start)) = leader
+            && pool.endpoints().iter().any(|listed| listed.is(&leader.endpoint))
+        {
             // A failure that matters, such as a conflict, is met again by the usual call.
             let page = timeout(head_start.min(deadline / 2), attempt(leader.clone())).await;
             led = page.ok().and_then(Result::ok).map(|page| (page, leader.endpoint.clone()));
