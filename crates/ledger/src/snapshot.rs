@@ -1,12 +1,13 @@
 //! The ledger's decoded state after one block, and the questions that need no record to be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey,
+    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey, Time,
 };
 
 use crate::epoch::{history, roll_call};
@@ -75,6 +76,19 @@ impl Snapshot {
         let awaited =
             self.registry.members().filter(|(_, member)| member.call.is_some_and(|call| !call.answered));
         awaited.map(|(_, member)| member.answering_key()).collect()
+    }
+
+    /// The node keys that would answer for a join or a rise.
+    pub fn gaining_nodes(&self) -> BTreeSet<PublicKey> {
+        let members = self.registry.members().map(|(_, member)| member);
+        let gaining =
+            members.filter(|member| member.stake_at_most() > member.stake() && !member.is_expelled());
+        gaining.map(|member| member.answering_key()).collect()
+    }
+
+    /// When the roll call opens unless the governors call it sooner, and the length of an epoch.
+    pub fn schedule(&self) -> (Time, Duration) {
+        (roll_call::scheduled_at(&self.registry), self.registry.header.rules.epoch())
     }
 
     /// The status of every member that was ever admitted, in the order of their numbers.

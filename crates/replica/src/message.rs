@@ -138,6 +138,10 @@ pub enum Message {
     },
     /// The sender has the node key that waits for a seat, and also that seat's voting key. So its link is the seat's.
     StandIn(StandIn),
+    /// The sender has fallen far behind. That counts if its member asks for more stake.
+    Lagging,
+    /// Such a member has said so to the sender, which asks that the log be throttled for a while.
+    Throttle,
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

@@ -24,7 +24,8 @@ use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, ProposalQueue, Unchecked};
 use crate::mode::{Mode, ReplayEnd};
 use crate::ordering::{
-    self, Collector, Content, Election, Expiry, HandoverBlock, Source, Supply, Timing, Voter,
+    self, Collector, Content, Election, Expiry, HandoverBlock, Lagging, Source, Standing, Supply, Throttle,
+    Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
 use crate::peers::{
@@ -80,6 +81,8 @@ pub struct Replica {
     overdue: OverdueRequests,
     timing: Timing,
     lag: Lag,
+    lagging: Lagging,
+    throttle: Throttle,
     election: Election,
     gate_keeper: GateKeeper,
     reads: Reads,
@@ -157,6 +160,8 @@ impl Replica {
             overdue: OverdueRequests::default(),
             timing: Timing::default(),
             lag: Lag::default(),
+            lagging: Lagging::default(),
+            throttle: Throttle::default(),
             election: Election::default(),
             gate_keeper: GateKeeper::default(),
             reads: Reads::default(),
@@ -291,6 +296,7 @@ impl Replica {
         self.close_epoch();
         self.execute();
         self.start_up();
+        self.throttle();
         // Consensus, which others are waiting for.
         self.check_view_timeout();
         self.lead();
@@ -366,8 +372,10 @@ impl Replica {
 
     fn on_message(&mut self, peer: PublicKey, message: Message) {
         match (&message, self.stand_ins.name_of(peer)) {
-            // These two speak of the sender's own key.
-            (Message::StandIn(_) | Message::Answer(_), Some(_)) => self.receive(peer, message),
+            // These speak of the sender's own key.
+            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging, Some(_)) => {
+                self.receive(peer, message)
+            }
             (_, Some(name)) => self.receive(name, message),
             (_, None) => {}
         }
@@ -475,6 +483,8 @@ impl Replica {
             Message::RollCall { position, .. } => {
                 self.epoch.governance.roll_call.on_summons(&self.cx, &from, position)
             }
+            Message::Lagging => self.throttle.on_lagging(&self.cx, &from),
+            Message::Throttle => self.throttle.on_request(&self.cx, from),
             Message::CheckpointShare { digest, share, commit_proof } => {
                 if !self.epoch.handover.is_closing() {
                     self.learn_from(&commit_proof)?;
@@ -732,7 +742,11 @@ impl Replica {
 
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
     fn check_proposal_queue(&mut self) {
-        if self.epoch.handover.is_closing() && self.next_leader().key == self.cx.me {
+        // A payload that missed the close may be larger than a throttled view.
+        if self.epoch.handover.is_closing()
+            && self.next_leader().key == self.cx.me
+            && !self.throttle.binds_leader(&self.cx)
+        {
             for payload in self.epoch.carryover.take_new() {
                 self.proposal_queue.push_carried(payload, self.cx.now, &mut self.out.rng);
             }
@@ -1053,7 +1067,9 @@ impl Replica {
 
     fn vote(&mut self) {
         if self.can_vote() {
-            Voter::vote(&self.cx, &mut self.safety, &self.epoch.tree, self.epoch.budget, &mut self.out);
+            let is_throttled = self.throttle.binds_view(&self.cx, self.epoch.view_timer.entered());
+            let budget = self.epoch.budget.throttled(is_throttled);
+            Voter::vote(&self.cx, &mut self.safety, &self.epoch.tree, budget, &mut self.out);
         }
     }
 
@@ -1443,9 +1459,29 @@ impl Replica {
 
     fn read_governance(&mut self) {
         if let Some(executor) = self.mode.executor() {
+            self.throttle.on_governance(executor.committed());
             self.backfill.on_policy(executor.committed().history_policy(), &mut self.out);
             self.epoch.governance.own_requests.on_governance(&self.cx, executor.committed());
             self.epoch.governance.roll_call.on_governance(&self.cx, executor.committed(), &mut self.out);
+        }
+    }
+
+    /// Says so if we lag, and slows the log for another that does. A term keeps the budget with which it began.
+    fn throttle(&mut self) {
+        let (position, roll_call) = (self.mode.position(), &self.epoch.governance.roll_call);
+        let mean_bytes = self.mode.replay_mut().map_or(0, |replay| replay.mean_bytes());
+        let is_far = |head: Position| Lagging::is_far(head.0.saturating_sub(position.0), mean_bytes);
+        let standing = Standing {
+            is_awake: self.startup.is_awake(),
+            is_live: self.mode.is_live(),
+            is_summoned: roll_call.is_summoned(&self.cx, |_| true),
+            is_far: is_far(ordering::committed_position(&self.cx, &self.safety))
+                || roll_call.is_summoned(&self.cx, is_far),
+        };
+        self.lagging.poll(&self.cx, standing, &self.peers, &mut self.out);
+        self.throttle.poll(&self.cx, &self.peers, &mut self.out);
+        if !self.epoch.proposer.has_term() {
+            self.epoch.budget = self.epoch.budget.throttled(self.throttle.binds_leader(&self.cx));
         }
     }
 
@@ -1488,7 +1524,14 @@ impl Replica {
         if self.safety.seat().is_none() || self.cx.stands_in() {
             own_requests.ask_for_rekeying(&self.cx, &self.safety, directory.committed(), &mut self.out);
         }
-        roll_call.work_towards_close(&self.cx, directory, has_changed, own_requests, &mut self.out);
+        roll_call.work_towards_close(
+            &self.cx,
+            directory,
+            has_changed,
+            &self.throttle,
+            own_requests,
+            &mut self.out,
+        );
         if !own_requests.is_empty() {
             let leader = self.next_leader();
             if let Some(message) =

@@ -301,11 +301,9 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        Some(if has_own_qc && supply.lets_term_end(term) {
-            term.ends.min(previous + wait)
-        } else {
-            previous + wait
-        })
+        let heartbeat = previous + Duration::from_millis(cx.tuning.heartbeat_ms);
+        let due = (previous + wait).max(heartbeat.min(term.began + term.budget.pause_after(term.bytes)));
+        Some(if has_own_qc && supply.lets_term_end(term) { term.ends.min(due) } else { due })
     }
 
     /// The parent of the next block, if that block may carry requests.

@@ -77,6 +77,11 @@ impl Replay {
         &self.commit_proof
     }
 
+    /// The mean size of the entries so far.
+    pub fn mean_bytes(&self) -> u64 {
+        self.fetched.1.checked_div(self.fetched.0).unwrap_or(0)
+    }
+
     /// Whether the entries would take longer than the pages that differ, or are not to be had. Byzantine peers alone
     /// cannot make it seem so: the goal is certified, sizes are those of proved entries, and a blocking set holds someone honest who has reached the goal
     /// and still lacks them.

@@ -1,0 +1,131 @@
+//! What it can cost the others that a newcomer says that it lags. `blinded_newcomers.rs` has what that is for.
+
+use std::time::Duration;
+
+use epochal_protocol::{Motion, Payload};
+use epochal_replica::{Message, Tuning};
+use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
+
+use crate::script::*;
+
+/// It has asked for a seat, and runs no node, so scripts speak for it.
+const NEWCOMER: MachineId = 4;
+/// Between what [`time_for_batches`] is with the throttle and without it.
+const SLOW: Duration = seconds(2);
+
+fn with_a_newcomer() -> Verdict<World> {
+    let mut world =
+        running(Plan { tuning: Tuning::default(), load: None, audit: 0, ..Plan::calm(&[25; 4]) })?;
+    assert_eq!(world.join(25), NEWCOMER);
+    wait(&mut world, "every wish is on the log", World::changes_are_logged)?;
+    world.run_for(seconds(1))?;
+    Ok(world)
+}
+
+fn tell_everyone(world: &mut World) {
+    (0..4).for_each(|to| world.slip(NEWCOMER, to, Message::Lagging));
+}
+
+/// How long it takes until the goal holds, while a lie is repeated.
+fn time_until(world: &mut World, lie: fn(&mut World), goal: impl Fn(&World) -> bool) -> Verdict<Duration> {
+    let began = world.elapsed();
+    while !goal(world) {
+        assert!(world.elapsed() < began + seconds(100), "it takes too long");
+        lie(world);
+        world.run_for(ms(20))?;
+    }
+    Ok(world.elapsed() - began)
+}
+
+fn lie_for(world: &mut World, lie: fn(&mut World), span: Duration) -> Verdict {
+    let ends = world.elapsed() + span;
+    time_until(world, lie, |world| world.elapsed() >= ends).map(drop)
+}
+
+/// How long 5 MB of requests take, which m0 forwards to each leader from the start of one of m3's turns. Another
+/// member's transfers must each be saved within four views meanwhile.
+fn time_for_batches(world: &mut World, lie: fn(&mut World)) -> Verdict<Duration> {
+    lie_for(world, lie, seconds(1))?;
+    time_until(world, lie, |world| leader(world, 1) != 3)?;
+    time_until(world, lie, |world| leader(world, 1) == 3)?;
+    let began = world.elapsed();
+    let mut batches = Vec::from_iter((0..140).map(|_| world.sign_ballast()));
+    let mut payments = Vec::new();
+    while !batches.is_empty() {
+        assert!(payments.iter().rev().skip(3).all(|&payment| world.saved(payment).is_some()));
+        payments.push(world.pay(Some(2)));
+        let view = world.status(1).expect("running").view;
+        for some in batches.chunks(5) {
+            world.slip(0, leader(world, 1), Message::Forward { requests: Payload::new(some), light: 0 });
+        }
+        time_until(world, lie, |world| world.status(1).is_some_and(|it| it.view > view))?;
+        batches.retain(|batch| !world.history.has(batch.id()));
+    }
+    Ok(world.elapsed() - began)
+}
+
+#[test]
+fn a_minority_and_a_dead_newcomer_throttle_nothing() -> Verdict {
+    let lie = |world: &mut World| {
+        (1..4).for_each(|to| world.slip(0, to, Message::Lagging));
+        (0..4).for_each(|to| world.slip(0, to, Message::Throttle));
+        (1..4).for_each(|to| world.slip(NEWCOMER, to, Message::Throttle));
+    };
+    assert!(time_for_batches(&mut with_a_newcomer()?, lie)? < SLOW);
+    Ok(())
+}
+
+/// Two voters hear a blocking set ask for the throttle, and the leader m3 does not.
+#[test]
+fn a_newcomer_that_tells_only_some_fails_no_view() -> Verdict {
+    let lie = |world: &mut World| {
+        world.slip(NEWCOMER, 1, Message::Lagging);
+        (1..3).for_each(|to| world.slip(0, to, Message::Throttle));
+    };
+    let mut world = with_a_newcomer()?;
+    let timeouts = world.coverage.count("TimedOut");
+    time_for_batches(&mut world, lie)?;
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_ignores_the_throttle_is_held_to_it() -> Verdict {
+    let mut world = with_a_newcomer()?;
+    world.lose_messages(Box::new(|_, to, message| to == 3 && matches!(message, Message::Throttle)));
+    assert!(time_for_batches(&mut world, tell_everyone)? > SLOW);
+    Ok(())
+}
+
+#[test]
+fn a_lying_newcomer_slows_the_log_for_a_minute_and_fails_no_view() -> Verdict {
+    let mut world = with_a_newcomer()?;
+    let timeouts = world.coverage.count("TimedOut");
+    assert!(time_for_batches(&mut world, tell_everyone)? > SLOW);
+    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    lie_for(&mut world, tell_everyone, seconds(70))?;
+    // It has earned a few seconds by the time of one of these at most.
+    let times = [time_for_batches(&mut world, tell_everyone)?, time_for_batches(&mut world, tell_everyone)?];
+    assert!(times.iter().any(|time| *time < SLOW), "{times:?}");
+    Ok(())
+}
+
+#[test]
+fn a_lying_newcomer_holds_a_roll_call_for_a_minute_and_nothing_once_it_is_cancelled() -> Verdict {
+    let mut world = with_a_newcomer()?;
+    let epoch = world.history.epoch();
+    world.call_close();
+    lie_for(&mut world, tell_everyone, seconds(5))?;
+    let payment = world.pay(Some(1));
+    assert!(time_until(&mut world, tell_everyone, |world| world.saved(payment).is_some())? < seconds(1));
+    let held = time_until(&mut world, tell_everyone, |world| world.history.epoch() > epoch)?;
+    assert!(seconds(50) < held && held < seconds(57), "{held:?}");
+
+    world.call_close();
+    lie_for(&mut world, tell_everyone, seconds(5))?;
+    world.approve(Motion::CancelJoin { member: world.member(NEWCOMER).expect("admitted") });
+    assert!(
+        time_until(&mut world, tell_everyone, |world| world.history.epoch() > epoch.next())? < seconds(5)
+    );
+    Ok(())
+}
