@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,9 +45,7 @@ func (s *script) disaster() {
 		if _, err := s.n.Try("balance", 0, "--timeout", "3s"); err == nil {
 			s.note("recovery from a disaster", "the command believes the recovered log, and was not given the digest")
 		}
-		s.n.Run("trust", "renew", digest)
-		s.trust = s.newTrust(recovered)
-		s.auditor = api.NewClient(auditor, s.n.Endpoints(), s.trust, nil)
+		s.inform(digest, recovered)
 		s.paidOnce(payments, payee, survivors)
 
 		for i, n := range lost { // the first turns up whole, and the others are rebuilt
@@ -67,6 +67,135 @@ func (s *script) disaster() {
 			s.note("audit failed", err)
 		}
 	}
+}
+
+// lostForGood loses three of seven, of which two return. Those, and a leaver, must wait until the governor cancels the third's join.
+// That one then returns under a new ceiling.
+func (s *script) lostForGood() {
+	s.auditor.Record, s.waiting = nil, context.Background()
+	payer := s.n.Clients[treasurers]
+	payee := s.do(payer, proof.Body{Op: proof.OpOpenAccount, Currency: eur}).Number
+	survivors, lost := s.n.Nodes[:4], s.n.Nodes[4:]
+	payments := s.payUntilLost(payer, payee, lost, survivors)
+	digest, recovered := s.recoverFrom(survivors)
+	if recovered == nil {
+		return
+	}
+	s.inform(digest, recovered)
+	rebuild := func(n *cluster.Node) {
+		n.Wipe("data", "keys", "statements")
+		n.Disk = "empty data keys statements"
+		s.n.Run("trust", "renew", digest, "--home", n.Home)
+		cluster.Start(n)
+		s.settle()
+	}
+	s.do(s.n.Operators[3], proof.Body{Op: proof.OpLeave})
+	for _, n := range lost[:2] {
+		rebuild(n)
+		s.expectSeats(fmt.Sprintf("with member %d back and 6 lost", n.Number), 0, 1, 2, 3)
+	}
+	s.paidOnce(payments, payee, s.n.Running())
+	s.move(proof.Motion{Kind: proof.CancelJoin, Member: 6})
+	s.expectSeats("with the join of 6 cancelled", 0, 1, 2, 4, 5)
+	s.switchOff(s.n.Nodes[3])
+	askForSeat := proof.Body{Op: proof.OpSetStake, Number: 100, Account: treasuries + 6}
+	if o := s.do(s.n.Operators[6], askForSeat); o.Name() != "stake_above_ceiling" {
+		s.note("wrong outcome", fmt.Sprintf("a member whose join was cancelled asks again, and gets %+v", o))
+	}
+	s.move(proof.Motion{Kind: proof.SetCeiling, Member: 6, Number: 100})
+	rebuild(lost[2])
+	s.do(s.n.Operators[6], askForSeat)
+	s.expectSeats("with member 6 back", 0, 1, 2, 4, 5, 6)
+	s.awaitWhole()
+	s.paidOnce(payments, payee, s.n.Running())
+	if _, err := s.n.Try("audit", "genesis.json", "--recovery", digest); err != nil {
+		s.note("audit failed", err)
+	}
+}
+
+// givenUpClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
+// The first must refuse what only the second shows until it believes that node, and must then keep all of it.
+func (s *script) givenUpClose() {
+	s.auditor.Record, s.waiting = nil, context.Background()
+	payer := s.n.Clients[treasurers]
+	payee := s.do(payer, proof.Body{Op: proof.OpOpenAccount, Currency: eur}).Number
+	survivors := s.n.Nodes[:3]
+	behind, ahead, told := survivors[0], survivors[1], survivors[2]
+	var payments []*payment
+	pay := func() {
+		for range 20 {
+			p := &payment{request: payer.Sign(s.sequences[payer.Sender], proof.Pay(proof.Transfer{From: treasuries, To: payee, Amount: 1}))}
+			s.sequences[payer.Sender]++
+			last, _ := s.auditor.Submit(s.waiting, told.Number, p.request)
+			p.entry, payments = last.Entry(), append(payments, p)
+		}
+	}
+	cluster.Stop(behind)
+	pay()
+	kept := s.auditor.Seen()
+	cluster.Await(recovery, func() bool { return ahead.Status().Position >= kept })
+	cluster.Stop(ahead)
+	pay()
+	for _, p := range payments[len(payments)/2:] {
+		p.entry = proof.Entry{} // the loss that is accepted
+	}
+	s.expectSeats("with 0 and 1 down", 0, 1, 2, 3, 4, 5, 6)
+	givenUp := s.committee()
+	cluster.Await(recovery, func() bool { return told.Status().Epoch > givenUp.Epoch() })
+	cluster.Stop(s.n.Running()...)
+	files, _ := filepath.Glob(told.Path("data/*"))
+	for _, file := range files {
+		if !strings.HasPrefix(filepath.Base(file), "checkpoint-") {
+			cluster.Must(os.RemoveAll(file))
+		}
+	}
+	ahead.Wipe("data/accounts.pages", "data/ledger.pages") // so that it reports its entries
+
+	draft := []any{"disaster", "plan", "--home", behind.Home, "--out", "recovery.plan"}
+	var keys []any
+	for _, n := range survivors {
+		report := s.n.Run("disaster", "report", "--home", n.Home, "--erase-voting-keys", "--out", n.Home+".report")
+		draft, keys = append(draft, n.Home+".report"), append(keys, report["node_key"])
+	}
+	// believing runs a command of the survivor that is behind, which must refuse until it names the other.
+	believing := func(command ...any) map[string]any {
+		for _, flags := range [][]any{nil, {"--accept-loss"}, {"--accept-loss", "--believe", keys[2]}} {
+			_, err := s.n.Try(slices.Concat(command, flags)...)
+			if s.say("%v with %v: %v", command[1], flags, err); err == nil || flags != nil && !strings.Contains(err.Error(), fmt.Sprint(keys[1])) {
+				s.note("recovery from a disaster", fmt.Sprintf("%v with %v does not refuse as it should: %v", command[1], flags, err))
+			}
+		}
+		return s.n.Run(append(command, "--accept-loss", "--believe", keys[1])...)
+	}
+	plan := believing(draft...)
+	digest := plan["digest"]
+	believing("disaster", "check", "recovery.plan", "--home", behind.Home)
+	approvals := s.approve(digest, "--give-up", fmt.Sprintf("%x", givenUp.Digest))
+	adopt := slices.Concat([]any{"disaster", "adopt", "recovery.plan"}, approvals, []any{"--digest", digest, "--home"})
+	believing(append(adopt, behind.Home)...)
+	cluster.Start(behind)
+	cluster.Await(recovery, func() bool { return behind.Status().Position > 0 })
+	for _, n := range survivors[1:] {
+		s.n.Run("trust", "renew", digest, "--home", n.Home)
+		cluster.Start(n)
+	}
+	recovered := s.resume(plan, survivors)
+	if recovered == nil {
+		return
+	}
+	s.n.WriteProfile(survivors...)
+	s.inform(digest, recovered)
+	s.paidOnce(payments, payee, survivors)
+	if _, err := s.n.Try("audit", "genesis.json", "--recovery", digest); err != nil {
+		s.note("audit failed", err)
+	}
+}
+
+// inform is step 7.
+func (s *script) inform(digest any, recovered *proof.Checkpoint) {
+	s.n.Run("trust", "renew", digest)
+	s.trust = s.newTrust(recovered)
+	s.auditor = api.NewClient(auditor, s.n.Endpoints(), s.trust, nil)
 }
 
 // payUntilLost pays 1 at a time at every node. Two survivors fall behind, and the others hear late, before the lost ones die.
@@ -124,11 +253,7 @@ func (s *script) recoverFrom(survivors []*cluster.Node) (digest any, recovered *
 	plan := s.n.Run(append(draft, "--home", s.anyOf(survivors).Home, "--out", "recovery.plan")...)
 	digest = plan["digest"]
 	s.say("the plan ends epoch %v at position %v", plan["epoch"], plan["position"])
-	for i, n := range s.n.Nodes {
-		cluster.Must(os.WriteFile(n.Home+".operator", fmt.Appendf(nil, "%x", s.n.Operators[i].Key.Seed()), 0o600))
-		s.n.Run("disaster", "sign", "recovery.plan", "--digest", digest, "--key", n.Home+".operator", "--out", n.Home+".approval")
-		adopt = append(adopt, n.Home+".approval")
-	}
+	adopt = append(adopt, s.approve(digest)...)
 	for _, n := range survivors {
 		if s.n.Run("disaster", "check", "recovery.plan", "--home", n.Home)["digest"] != digest {
 			s.note("recovery from a disaster", fmt.Sprintf("node %d works out another digest", n.Number))
@@ -136,18 +261,33 @@ func (s *script) recoverFrom(survivors []*cluster.Node) (digest any, recovered *
 		s.n.Run(append(adopt, "--digest", digest, "--home", n.Home)...)
 	}
 	cluster.Start(survivors...)
+	return digest, s.resume(plan, survivors)
+}
+
+// approve has every operator sign the plan, and gives the approvals' files.
+func (s *script) approve(digest any, flags ...any) (files []any) {
+	for i, n := range s.n.Nodes {
+		cluster.Must(os.WriteFile(n.Home+".operator", fmt.Appendf(nil, "%x", s.n.Operators[i].Key.Seed()), 0o600))
+		s.n.Run(append([]any{"disaster", "sign", "recovery.plan", "--digest", digest, "--key", n.Home + ".operator", "--out", n.Home + ".approval"}, flags...)...)
+		files = append(files, n.Home+".approval")
+	}
+	return files
+}
+
+// resume gives the recovery checkpoint, once the survivors vote.
+func (s *script) resume(plan map[string]any, survivors []*cluster.Node) *proof.Checkpoint {
 	if err := cluster.AwaitVoting(recovery, survivors...); err != nil {
 		s.note("no recovery", err)
-		return digest, nil
+		return nil
 	}
 	answer, _ := api.Dial(survivors[0].Endpoint).Call(s.waiting, api.Patience, "get_checkpoints", api.Question{FromEpoch: uint64(plan["epoch"].(float64))})
 	for _, raw := range answer.Checkpoints {
-		if c, err := proof.ParseCheckpoint(raw); err == nil && fmt.Sprintf("%x", c.Digest) == digest {
-			return digest, c
+		if c, err := proof.ParseCheckpoint(raw); err == nil && fmt.Sprintf("%x", c.Digest) == plan["digest"] {
+			return c
 		}
 	}
 	cluster.Must(errors.New("a survivor does not serve the recovery checkpoint"))
-	return digest, nil
+	return nil
 }
 
 // paidOnce sends every payment again. One that had a receipt must get the same entry, and the payee must have one unit for each.
