@@ -11,15 +11,13 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from . import formats
 from .formats import CLIENT, NODE, REFUSALS, decode, digest, frame, head_of, read_request
-from .promises import RETRY_CODES
+from .promises import ANSWER_US, RETRY_CODES, calm_us
 from .rules import STAKE, Ledger, Refusal
 from .traders import SUPPLY_ACCOUNTS
 
 # `log` has the first copy of each entry, and `copies` every one, with the node that gave it.
 Evidence = namedtuple("Evidence", "log copies commits checkpoints receipts balances calls signed forged transfers")
 BLS_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-# Five seconds are promised. The rest is for the scheduling of this process.
-ANSWER_S = 6
 # The run may end before the readers have fetched a checkpoint that is as new as this.
 LAST_MOMENT_US = 2_000_000
 ADDRESSES_OF_ACCOUNTS, ADDRESSES_OF_CURRENCIES = 1 << 40, 128
@@ -238,10 +236,7 @@ def outcomes_and_records_follow_from_the_rules(schedule, seen):
 def every_call_is_answered_in_time(schedule, seen):
     """Time in a round of faults is left out, since the node may be paused."""
     for call in (call for call in seen.calls if call.answer or call.timed_out):
-        excused = sum(
-            max(0, min(call.done, end / 1000) - max(call.sent, start / 1000)) for start, end in schedule.rounds
-        )
-        if call.done - call.sent - excused > ANSWER_S:
+        if calm_us(schedule, 1e6 * call.sent, 1e6 * call.done) > ANSWER_US:
             yield f"validator {call.validator} took from {call.sent:.1f} s to {call.done:.1f} s over {call.method}"
 
 

@@ -18,6 +18,8 @@ class Probes:
         self.homes, self.schedule, self.stop = homes, schedule, threading.Event()
         # (validator, when it last refused a connection, when it answered, method, call, answer)
         self.answers = []
+        # (validator, method, when it was sent, when it was answered or timed out)
+        self.timings = []
         self.highest = 0
         self.honest = [validator for validator in schedule.validators if validator not in schedule.liars]
         self.threads = [threading.Thread(target=self.probe, args=[validator]) for validator in self.honest]
@@ -67,7 +69,10 @@ class Probes:
                 connection = None
                 if isinstance(error, ConnectionRefusedError):
                     down, is_first = sent, True
+                elif isinstance(error, TimeoutError):
+                    self.timings.append((validator, method, sent, time.monotonic()))
                 continue
+            self.timings.append((validator, method, sent, time.monotonic()))
             for bulky in ("proof", "receipt", "detail"):
                 answer.pop(bulky, None)
             if method == "get_balance" and not answer.get("problem"):

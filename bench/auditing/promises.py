@@ -6,7 +6,10 @@ from itertools import accumulate, islice
 
 from .schedule import BALANCE, CLIENTS
 
-PATIENCE_US = 15_000_000
+# The limits of docs/promises.md: with no receipt at all, and for one transfer whatever it was told meanwhile.
+STALL_US, WAIT_US = 10_000_000, 30_000_000
+# Five seconds are promised. The rest is for the scheduling of this process.
+ANSWER_US = 6_000_000
 RETRY_CODES = {"BUSY", "NO_QUORUM", "CATCHING_UP", "NOT_YET", "HISTORY_MISSING"}
 
 
@@ -108,20 +111,34 @@ def a_refusal_says_when_to_retry(_, record):
                 yield answer
 
 
+def calm_us(schedule, a, b):
+    """The time from one moment to another, leaving out the rounds of faults."""
+    return b - a - sum(max(0, min(b, 1000 * end) - max(a, 1000 * start)) for start, end in schedule.rounds)
+
+
 def longest_silence_us(schedule, record):
-    """The longest time from one receipt to the next, leaving out the rounds of faults."""
+    """The longest calm time from one receipt to the next."""
     times = sorted(t.done_us for t in record.transfers if t.done_us is not None)
-    rounds = [(1000 * start, 1000 * end) for start, end in schedule.rounds]
-
-    def calm(a, b):
-        return b - a - sum(max(0, min(b, end) - max(a, start)) for start, end in rounds)
-
-    return max(map(calm, [0, *times], times), default=0)
+    return max((calm_us(schedule, a, b) for a, b in zip([0, *times], times)), default=0)
 
 
 def a_quorum_commits(schedule, record):
-    if (silence := longest_silence_us(schedule, record)) >= PATIENCE_US:
+    if (silence := longest_silence_us(schedule, record)) >= STALL_US:
         yield f"no receipt for {silence / 1e6:.1f} s"
+
+
+def no_transfer_is_passed_over(schedule, record):
+    """The SDK takes a call that expires beside refusals for one that was told to retry. That excuses no wait here."""
+    yield from (t for t in record.transfers if calm_us(schedule, t.due_us, t.done_us) > WAIT_US)
+
+
+def every_probe_has_an_answer_of_its_own(schedule, record):
+    yield from (call for call in record.timings if calm_us(schedule, call.sent_us, call.done_us) > ANSWER_US)
+
+
+def every_change_of_committee_is_made(_, record):
+    """Only honest members ask, each once, and all are up for the last closes."""
+    yield from record.unmet_changes
 
 
 def planted(record):
@@ -134,7 +151,7 @@ def planted(record):
     def plus(table, row, **changes):
         return record._replace(**{table: [*getattr(record, table), row._replace(**changes)]})
 
-    delayed = [t._replace(done_us=t.done_us + 9 * PATIENCE_US * (t is last)) for t in log]
+    delayed = [t._replace(done_us=t.done_us + 9 * WAIT_US * (t is last)) for t in log]
     return {
         one_entry_at_each_position: record._replace(transfers=[*log[:-1], last._replace(position=first.position)]),
         nothing_goes_before_a_saved_transfer: plus("transfers", first, due_us=middle.done_us + 1),
@@ -146,6 +163,9 @@ def planted(record):
         a_restarted_node_catches_up_before_it_answers: plus("answers", balance, position=0, down_us=last.done_us),
         a_refusal_says_when_to_retry: plus("answers", balance, code="BUSY", body={"problem": {}}),
         a_quorum_commits: record._replace(transfers=delayed),
+        no_transfer_is_passed_over: plus("transfers", first, done_us=first.due_us + 3 * WAIT_US),
+        every_probe_has_an_answer_of_its_own: plus("timings", record.timings[0], sent_us=0, done_us=3 * WAIT_US),
+        every_change_of_committee_is_made: record._replace(unmet_changes=[{"action": "leave"}]),
     }
 
 

@@ -10,6 +10,8 @@ import random
 LOAD_MS = 32_000
 CLIENTS = 40
 BALANCE = 1000
+# A leave may wait for absent members at three closes. One more may be under way, or a newcomer's first.
+LAST_CLOSES, LAST_CLOSE_MS = 5, 4000
 LIES = """equivocate withhold censor forge-reads corrupt-chunks stale-keys slow bad-stripes bad-requests
 wrong-statements wrong-times silent-relay spoil-votes rogue-keys answer-and-vanish flood drop-requests
 early-blocks late-qc false-confirmations hide-commits""".split()
@@ -42,6 +44,7 @@ class Schedule:
         self.least = list(self.stakes)
         self.changed, self.liars, self.lies, self.events, self.rounds = set(), set(), [], [], []
         self.draw_events()
+        self.add_last_closes()
         self.trace = list(self.draw_trace(rate))
         self.transfers = sum(op == "transfer" for _, _, op, *_ in self.trace)
 
@@ -75,6 +78,13 @@ class Schedule:
             self.add(end, "start", present)
             start = end + draw.randint(1500, 4000)
         self.events.sort(key=lambda event: event[0])
+
+    def add_last_closes(self):
+        """After the load and the faults, so that every change of committee is due by the end."""
+        if any(action in ("join", "leave", "stake") for _, action, *_ in self.events):
+            for nth in range(LAST_CLOSES):
+                self.add(LOAD_MS + nth * LAST_CLOSE_MS, "close-epoch")
+            self.add(LOAD_MS + LAST_CLOSES * LAST_CLOSE_MS, "heal")
 
     def some(self, present):
         return self.draw.sample(present, self.draw.choice([1, 1, 2, len(present) // 2, len(present)]))
@@ -137,6 +147,6 @@ class Schedule:
         (folder / "network.json").write_text(json.dumps(network | {"accounts": self.accounts, "balance": BALANCE}))
         for name, header, rows in [
             ("trace.csv", "at_us,client,op,from,to,amount", self.trace),
-            ("events.csv", "at_ms,action,validators,value", self.events),
+            ("events.csv", "at_ms,action,validators,value", sorted(self.events, key=lambda event: event[0])),
         ]:
             (folder / name).write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]) + "\n")
