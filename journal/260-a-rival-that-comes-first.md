@@ -8,11 +8,11 @@ A false ledger could also erase its key.
 
 **Fix.** Retired voting keys can sign anything, but they do not speak for a seat on a link. A node with a key to lose now [hears its committee out](../docs/protocol.md#the-light-client)
 (`replica/epoch/hearing.rs`). It follows a checkpoint once over a third of the closing committee has named it, and after a start it executes nothing until as much has named its own.
-After three seconds it goes on with what the most stake has named. A rival still shuts its reads, but it votes in the true history unaided.
+After three seconds it goes on, unless [it has been shown a rival](591-a-rival-that-was-shown-in-time.md). A rival still shuts its reads, but if it can reach that third it votes in the true history unaided.
 And a key is erased only when the checkpoint that retired it is beyond doubt.
 
-**What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. One that was cut off
-and not restarted takes a false sequel without a wait. An honest validator whose node key it does not know counts for less than any peer ([530](530-a-retired-key-that-stands-in.md)).
+**What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. With those they are its committee, for all that
+it can tell. Hearing strangers out even then would add three seconds to every close that a validator learns of from its peers, and was not built. ([591](591-a-rival-that-was-shown-in-time.md) and [592](592-a-sequel-after-a-stall.md) have closed three other ways.)
 
 - If it only follows their checkpoint, it serves no reads once it meets an honest peer, and a digest brings it back. It has its key then, unless it has voted in the false history.
 - If it signs their close, it erases its key, takes honest peers for rivals, and serves the false history until it is given a digest. Clients that know the true checkpoint reject that.
@@ -23,9 +23,10 @@ The model has the first two: `trust, a validator that signs a false close` and `
 Waiting for a blocking stake without limit would keep it from a false sequel, but then one honest server is no longer enough to catch up. That is the planted bug
 `a_start_waits_for_a_blocking_stake_for_ever`, and `a_validator_that_can_reach_only_one_peer_catches_up_from_it` is its other world. The forgers would also just show a checkpoint instead, as strangers do when all of its committee has truly left.
 A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies, and was not built.
+Nothing less helps. Its votes there are valid in the true epoch of the same number, so the key must go. Not voting until the next close would save the key, and would cost just what its loss does, also when nothing was forged.
 
 **Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.
-`nor_does_it_however_long_it_hears_only_from_the_forgers` and `nor_does_one_old_node_key` are expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
+`nor_does_it_however_long_it_hears_only_from_the_forgers` is expected to fail. The simulator's audit lets a retired key wait while its checkpoint is not beyond doubt, and no longer until a vote.
 
 **Cost.** A validator that can reach under a third of its old committee loses three seconds after a start, and for each page of checkpoints. One that did not sign a close keeps its old key until it
 signs a later one, or for a trusting period. Those that signed erase theirs at once, so no quorum's keys are left.

@@ -22,7 +22,8 @@ restarts after its wait and before a commit. If it keeps doing so, a bare quorum
 No rule closes that. Let t be the first moment at which A would sign. In one world A dies just before t, and starts just after it. In another a snapshot is taken just before t, the missing seat returns, A helps to
 give a receipt, and A is rolled back at once. Its disk, its clock and the reports are the same in both, and in the second it must wait in full or C4 is back.
 
-The argument takes the clock to run on through a roll-back, and allows for one roll-back in a silence. A machine whose clock is set back into the silence of its snapshot waits only what was left.
+The argument allows for one roll-back in a silence. It needs a clock that runs on through a roll-back, and since [590](590-a-clock-that-is-rolled-back-too.md) that is the machine's uptime. So a reboot begins the wait anew too.
+It also takes all that a validator remembers to be on its disk. A note in the kernel's memory, removed before the first signature, would carry the wait across any restart of the process, though not across a reboot. That was not built.
 
 **Tests.** In `old_keys_disk.rs`: `a_needed_validator_that_restarts_again_and_again_does_not_begin_its_wait_anew` and `a_snapshot_that_was_taken_during_the_wait_does_not_shorten_the_next`.
 `nor_does_one_that_is_down_just_as_its_wait_ends` is expected to fail. The model is `spec/handover/src/wait.rs`. The script that found it, `bare-restarts` with seed 2027, now passes with a longest stall of 6.8 s.

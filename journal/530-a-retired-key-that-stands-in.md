@@ -14,5 +14,5 @@ and then it would have followed their checkpoint anyway.
 
 **Cost.** A validator that has missed its peers' new node keys finds them three seconds later.
 
-**What remains** is part of [T1](260-a-rival-that-comes-first.md), and older than S7. A forger with one node key that the node knows is a peer, and so is believed before honest strangers. The node sees the same when its one honest peer is contradicted by strangers who forge,
-and doubting there would let retired voting keys alone stop it. `nor_does_one_old_node_key` is expected to fail.
+**What remained**, until [591](591-a-rival-that-was-shown-in-time.md), was part of [T1](260-a-rival-that-comes-first.md), and older than S7. A forger with one node key that the node knows is a peer, and so is believed before honest strangers. The node sees the same when its one honest peer is contradicted by strangers who forge,
+and doubting there would let retired voting keys alone stop it. That is the price which 591 pays.

@@ -51,6 +51,7 @@ fn start() -> Replica {
         tuning: Tuning::default(),
         rng: SeededRng::seed_from_u64(0),
         entropy: |_| (),
+        uptime: Default::default(),
     };
     let commit_proof = Some(CommitProof::Checkpoint(Arc::new(genesis.ledger_head)));
     let recovered = Recovered {

@@ -24,10 +24,12 @@ pub struct SigningRecord {
 /// It is all that an old record can prove. Whoever starts from it before that time has had no life since that signed anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Silence {
-    /// When it ends.
+    /// When it ends, counted from the machine's boot. The time of day may be rolled back with the record.
     pub until: Time,
     /// How many milliseconds the validator had yet to wait for the others' reports.
-    pub wait_left_ms: u64,
+    pub wait_left_ms: u32,
+    /// Which boot that was.
+    pub boot: u32,
 }
 
 /// The record's last field takes no room if it is absent.

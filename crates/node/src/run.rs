@@ -16,7 +16,7 @@ use crate::api::Auth;
 use crate::api::reload::Reloader;
 use crate::home::chain;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
-use crate::runtime::clock::Clock;
+use crate::runtime::clock::{self, Clock};
 use crate::runtime::contention::Contention;
 use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::Dispatcher;
@@ -137,6 +137,7 @@ fn run_once<M: Machine>(
         tuning: config.tuning.clone(),
         rng: crate::rng(),
         entropy: crate::entropy,
+        uptime: clock::uptime(),
     };
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 

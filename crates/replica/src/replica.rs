@@ -18,7 +18,7 @@ use rand::Rng;
 
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
 use crate::context::Context;
-use crate::epoch::{self, CheckpointFetcher, EpochState, Hearing};
+use crate::epoch::{self, CheckpointFetcher, EpochState, Heard, Hearing, Wait};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
 use crate::mempool::{Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, ProposalQueue, Unchecked};
@@ -40,7 +40,7 @@ use crate::sync::{
 use crate::{
     Action, CallError, CallId, Command, Committed, ConnectionId, Event, JobResult, Message, Milestone, Peer,
     PeerStatus, Recovered, RecoveredState, Report, Requester, Response, StateSyncAnswer, StateSyncMessage,
-    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, limits,
+    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, Uptime, limits,
 };
 
 /// A replica is woken more often than this, for its pings if for nothing else.
@@ -60,6 +60,8 @@ pub struct Setup {
     pub rng: SeededRng,
     /// What each voting key takes besides, so that nothing in memory leads back to an erased one.
     pub entropy: Entropy,
+    /// The machine's, at the start.
+    pub uptime: Uptime,
 }
 
 /// One validator or observer. Give it each event with [`Self::handle`], then carry out what [`Self::advance`] returns.
@@ -115,7 +117,7 @@ impl Replica {
     /// Resumes from what the disks hold. Fails if the trusted checkpoint rules that out.
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
         SmallShardEngine::prepare();
-        let Setup { node_key, trust, seeds, tuning, mut rng, entropy } = setup;
+        let Setup { node_key, trust, seeds, tuning, mut rng, entropy, uptime } = setup;
         let trust = epoch::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
         let Recovered { mut signing, state, checkpoints, gaps } = recovered;
@@ -137,7 +139,7 @@ impl Replica {
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
         let (startup, mempool) =
-            (Startup::new(safety.silence(), now, &mut rng), Mempool::new(rng.next_u64()));
+            (Startup::new(safety.silence(), uptime, now, &mut rng), Mempool::new(rng.next_u64()));
         let mut out = Outbox::new(cx.committee.network(), rng, logged, now);
         let (mut mode, mut blocks) = (Mode::StateSync(None), Vec::new());
         if let Some(state) = state {
@@ -282,8 +284,9 @@ impl Replica {
             return Ok(());
         }
         self.verify_qcs();
+        self.ask_after_a_stall();
         // Bring the ledger up to date, since all that follows depends on where it stands.
-        if self.hearing.is_over() {
+        if self.may_follow_epoch() {
             self.replay()?;
             self.assemble_blocks();
             self.commit()?;
@@ -1649,11 +1652,39 @@ impl Replica {
         self.safety.has_key() && self.own_checkpoint().is_none()
     }
 
+    /// Whether the ledger may follow this epoch's certificates. Retired keys could have made them if the epoch is over.
+    fn may_follow_epoch(&self) -> bool {
+        let has_closed =
+            || self.strangers.shown(&self.cx).is_some() || self.trust.contested() >= Some(self.cx.epoch());
+        self.hearing.is_over() && !(has_closed() && self.must_hear_others())
+    }
+
+    fn ask_after_a_stall(&mut self) {
+        if self.hearing.on_commit(&self.cx, self.must_hear_others(), self.safety.committed_height()) {
+            self.ping(self.peers.connected_seats(&self.cx));
+            self.out.wake();
+        }
+    }
+
     fn follow_checkpoints(&mut self) {
         while !self.has_halted {
             let (waits, handover) = (self.must_hear_others(), &self.epoch.handover);
-            let next = self.hearing.poll(&self.cx, waits, |seat| handover.digest_of(seat), &mut self.out);
-            let Some((from, certified)) = next else { return };
+            self.hearing.poll_opening(&self.cx, waits, &self.peers, &mut self.out);
+            let wait = match waits {
+                false => Wait::NotAtAll,
+                true if self.trust.contested() == Some(self.cx.epoch()) => Wait::ForEver,
+                true => Wait::Briefly(self.strangers.shown(&self.cx)),
+            };
+            let (from, certified) =
+                match self.hearing.poll(&self.cx, wait, |seat| handover.digest_of(seat), &mut self.out) {
+                    None => return,
+                    Some(Heard::Checkpoint(from, certified)) => (from, certified),
+                    Some(Heard::Conflict(_)) if self.trust.conflict().is_some() => return,
+                    Some(Heard::Conflict(conflict)) => {
+                        self.trust.doubt(conflict);
+                        return self.on_conflict();
+                    }
+                };
             let taken = self.take_from_peer(from, &certified);
             if taken != Ok(true) {
                 self.hearing.dismiss(&from);
@@ -1859,7 +1890,7 @@ impl Replica {
             self.peers.connected().into_iter().for_each(|peer| client.connected(peer));
             self.mode = Mode::StateSync(Some(Box::new(client)));
         }
-        let (Some(client), true) = (self.mode.state_sync_mut(), self.hearing.is_over()) else { return };
+        let (true, Some(client)) = (self.may_follow_epoch(), self.mode.state_sync_mut()) else { return };
         let actions = client.advance(now);
         self.out.wake_at(client.deadline());
         if client.wants_probe(now) {
@@ -2105,7 +2136,7 @@ impl Replica {
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
         }
-        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now);
+        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || self.hearing.is_asking();
         self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
         let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx), self.cx.now);
@@ -2119,16 +2150,18 @@ impl Replica {
     /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One in doubt
     /// waits for a digest.
     fn hear_strangers(&mut self) {
-        // What a peer has shown is followed first.
-        if self.hearing.is_pending() {
-            return;
-        }
         let committee = &self.cx.committee;
         let linked = self.peers.connected_seats(&self.cx).into_iter().chain([self.cx.me]);
         let has_quorum =
             committee.weigh(linked.filter_map(|key| committee.seat_of(&key))) >= committee.quorum();
-        let is_alone = (!has_quorum || self.is_stalled()) && self.trust.conflict().is_none();
-        for certified in self.strangers.poll(self.cx.now, is_alone, &mut self.out) {
+        let [is_alone, is_in_a_hearing] = [!has_quorum || self.is_stalled(), !self.may_follow_epoch()]
+            .map(|holds| holds && self.trust.conflict().is_none());
+        self.strangers.listen(self.cx.now, is_alone, is_in_a_hearing, &mut self.out);
+        // What a peer has shown is heard out first.
+        if self.hearing.is_pending() {
+            return;
+        }
+        for certified in self.strangers.poll(self.cx.now) {
             if let Err(error) = self.take_checkpoint(Arc::unwrap_or_clone(certified)) {
                 return self.epoch.checkpoints.on_rejected(&error);
             }

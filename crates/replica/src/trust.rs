@@ -100,6 +100,11 @@ impl Trust {
         self.conflict.get_or_insert(conflict);
     }
 
+    /// The epoch that is known to have two checkpoints.
+    pub(crate) fn contested(&self) -> Option<Epoch> {
+        self.conflict.as_ref().map(|conflict| conflict.rival.checkpoint.epoch())
+    }
+
     fn move_to(&mut self, certified: &CertifiedCheckpoint) {
         let parent = std::mem::replace(&mut self.latest, Arc::new(certified.clone()));
         (self.retired, self.executed) = (parent.checkpoint.next.clone(), None);

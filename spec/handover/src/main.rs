@@ -7,6 +7,7 @@ mod disaster;
 mod explore;
 mod gains;
 mod given_up;
+mod hearing;
 mod history;
 mod keys;
 mod node_keys;
@@ -40,6 +41,7 @@ fn main() -> ExitCode {
     check_given_up(&mut cases);
     check_unseen(&mut cases);
     check_trust(&mut cases);
+    check_hearing(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -212,7 +214,7 @@ fn check_restart(cases: &mut Cases) {
 fn check_wait(cases: &mut Cases) {
     use wait::{CUT_SHORT, Flaw::*, Wait};
     cases.check("wait", Wait(None), None);
-    for flaw in [OldWaitIsBelieved, ReportEndsSilence, PauseCounts] {
+    for flaw in [OldWaitIsBelieved, ReportEndsSilence, PauseCounts, TimeOfDay] {
         cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
     }
 }
@@ -294,6 +296,24 @@ fn check_trust(cases: &mut Cases) {
         (DigestIsIgnored, STALL),
     ] {
         cases.check(&format!("trust/{flaw:?}"), Trust { flaw: Some(flaw), ..VALIDATOR }, Some(failure));
+    }
+}
+
+fn check_hearing(cases: &mut Cases) {
+    use hearing::{Flaw::*, Hearing, LED_AWAY, LET_IN};
+    const STRANGER: Hearing = Hearing { has_node_key: false, flaw: None };
+    const PEER: Hearing = Hearing { has_node_key: true, flaw: None };
+    cases.check("hearing, a forger that is a stranger", STRANGER, None);
+    cases.check("hearing, a forger with a node key", PEER, None);
+    for (flaw, rules, failure) in [
+        (ClaimDoesNotWait, STRANGER, LET_IN),
+        (ClaimPassesACheckpoint, STRANGER, LET_IN),
+        (PauseCountsForClaims, STRANGER, LET_IN),
+        (PeersOutrankStrangers, PEER, LED_AWAY),
+        (SequelIgnoresStrangers, PEER, LED_AWAY),
+        (SequelDoesNotWait, PEER, LED_AWAY),
+    ] {
+        cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
     }
 }
 

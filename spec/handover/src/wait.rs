@@ -1,7 +1,7 @@
 //! One validator's wait for the others' reports, across restarts and one roll-back. `restart.rs` takes that wait as given.
 //!
 //! A validator that has forgotten a signature may sign without a report only if it has since listened for the whole wait.
-//! Its clock runs on through a roll-back, so times are kept as the ticks that are left.
+//! Its uptime runs on through a roll-back, so times are kept as the ticks that are left. A new boot ends every silence.
 
 use crate::explore::{Move, Rules};
 
@@ -18,6 +18,8 @@ pub enum Flaw {
     ReportEndsSilence,
     /// Time in which the validator was paused, or over which its clock has leapt, counts as part of the wait.
     PauseCounts,
+    /// A silence is timed by a clock that a roll-back may set back.
+    TimeOfDay,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -78,6 +80,10 @@ impl Rules for Wait {
         if let Some(disk) = state.snapshot {
             step("is rolled back", &|next| {
                 *next = State { life: None, disk, snapshot: None, is_rolled_back: true, ..*next }
+            });
+            step("boots from the copy, with its clock set back", &|next| {
+                *next = State { life: None, disk, snapshot: None, is_rolled_back: true, ..*next };
+                next.disk.progress.silence = if self.0 == Some(Flaw::TimeOfDay) { SILENCE } else { 0 };
             });
         }
         let Some(life) = state.life else {

@@ -3,16 +3,19 @@
 //! A validator that missed a close cannot tell the true checkpoint from a forged one, or from a forged sequel to the old epoch.
 //! Whichever it followed first could cost it its ledger and its key. But voting keys do not speak for a seat on a link. So it
 //! waits until a blocking stake of the committee that it knows has *named* a checkpoint, over links of their own. All of
-//! those may have left, so after [`HEARING`] it follows the one that the most stake has named.
+//! those may have left, so after [`HEARING`] it follows what it has been shown, unless a peer or a stranger has shown a rival.
+//!
+//! A sequel to the old epoch is heard out likewise: after a start, and when a commit ends a stall in which a close could hide.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{CertifiedCheckpoint, Hash, PublicKey, SeatIndex, Time};
+use epochal_protocol::{CertifiedCheckpoint, Conflict, Epoch, Hash, Height, PublicKey, SeatIndex, Time};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::peers::Peers;
 
 /// How long a node waits for a rival to what it has been shown. Every peer dials more often than this.
 pub(crate) const HEARING: Duration = Duration::from_secs(3);
@@ -24,10 +27,37 @@ pub(crate) struct Hearing {
     named: BTreeMap<PublicKey, Hash>,
     /// At most one from each peer.
     pages: BTreeMap<PublicKey, Page>,
-    /// The digests of the checkpoints that wait, and are known to be certified.
-    certified: BTreeSet<Hash>,
-    /// A node that has just started may be in an epoch that has closed, until this time or until it is told otherwise.
+    /// The checkpoints that wait, and are known to be certified.
+    certified: BTreeMap<Hash, Arc<CertifiedCheckpoint>>,
+    /// The node may be in an epoch that has closed, until this time or until it is told otherwise.
     opens_at: Option<Time>,
+    /// If that is after a stall, when it began to ask. An earlier status may have lain in a buffer since before the close.
+    asked_at: Option<Time>,
+    /// The highest commit that it knows of.
+    commit: Option<(Epoch, Height)>,
+    /// When that last rose, or when the node last had a hearing, unless that was of nothing.
+    current_at: Option<Time>,
+}
+
+/// How long a checkpoint waits for a blocking stake to name it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Wait<'a> {
+    /// The node has no key to lose, or has a checkpoint of its own to hold the others against.
+    NotAtAll,
+    /// For a hearing, in which strangers have shown this one.
+    Briefly(Option<&'a Arc<CertifiedCheckpoint>>),
+    /// The committee is known to have certified two.
+    ForEver,
+}
+
+/// What has come of a hearing.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Heard {
+    /// A checkpoint to give to the light client, and who showed it. It is one to follow, or one that cannot be followed
+    /// and so is a rival, false or old.
+    Checkpoint(PublicKey, Arc<CertifiedCheckpoint>),
+    /// Two checkpoints, neither of which a blocking stake has named.
+    Conflict(Arc<Conflict>),
 }
 
 #[derive(Debug)]
@@ -39,8 +69,8 @@ struct Page {
 
 impl Hearing {
     pub fn new(now: Time) -> Self {
-        let (named, pages, certified) = Default::default();
-        Self { named, pages, certified, opens_at: Some(now + HEARING) }
+        let (named, pages, certified, asked_at, commit, current_at) = Default::default();
+        Self { named, pages, certified, opens_at: Some(now + HEARING), asked_at, commit, current_at }
     }
 
     /// Whether some committee has certified the end of this epoch, and the node has yet to follow.
@@ -51,6 +81,44 @@ impl Hearing {
     /// Whether the ledger may follow this epoch's certificates.
     pub fn is_over(&self) -> bool {
         self.opens_at.is_none() && !self.is_pending()
+    }
+
+    /// Whether a stall has just ended, and the seats have yet to say that the epoch goes on.
+    pub fn is_asking(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    /// Notes the highest commit that is known. Returns whether it has ended a stall, so that the seats must be asked.
+    pub fn on_commit(&mut self, cx: &Context, waits: bool, height: Height) -> bool {
+        let before = self.commit.replace((cx.epoch(), height));
+        let Some((epoch, _)) = before.filter(|&before| before < (cx.epoch(), height)) else { return false };
+        let has_stalled = self.current_at.replace(cx.now).is_none_or(|then| cx.now - then >= HEARING);
+        let can_miss_a_close = cx.committee.weigh(cx.committee.seat_of(&cx.me)) < cx.committee.blocking();
+        if !(waits && has_stalled && can_miss_a_close && epoch == cx.epoch()) {
+            return false;
+        }
+        let was_open = self.opens_at.replace(cx.now + HEARING).is_none();
+        if was_open {
+            self.asked_at = Some(cx.now);
+        }
+        was_open
+    }
+
+    /// Ends the wait after a start or a stall, if it is time.
+    pub fn poll_opening(&mut self, cx: &Context, waits: bool, peers: &Peers, out: &mut Outbox) {
+        let Some(opens_at) = self.opens_at else { return };
+        let own = cx.committee.weigh(cx.committee.seat_of(&cx.me));
+        let agree = weigh(cx, |_, peer| {
+            self.named.get(peer) == Some(&cx.committee.checkpoint())
+                && self.asked_at.is_none_or(|asked_at| peers.has_answered_since(peer, asked_at))
+        });
+        // A blocking stake is not enough, since honest validators that have missed the close would count for the forgers.
+        let is_vouched_for = own + agree >= cx.committee.quorum()
+            && agree >= cx.committee.blocking().min(cx.committee.total_stake() - own);
+        if !waits || is_vouched_for || out.poll(opens_at) {
+            (self.opens_at, self.asked_at) = (None, None);
+            self.current_at = (is_vouched_for || self.current_at.is_some()).then_some(cx.now);
+        }
     }
 
     /// The node has not listened for this long.
@@ -84,43 +152,49 @@ impl Hearing {
         self.pages.remove(peer);
     }
 
-    /// The next checkpoint to give to the light client, and who showed it. It is one to follow, or one that cannot be
-    /// followed and so is a rival, false or old. `share_of` is the digest that a seat has sent its own signature for.
-    ///
-    /// A node that does not `wait` has no key to lose, or has a checkpoint of its own to hold the others against.
+    /// `share_of` is the digest that a seat has sent its own signature for.
     pub fn poll(
         &mut self,
         cx: &Context,
-        waits: bool,
+        wait: Wait,
         share_of: impl Fn(SeatIndex) -> Option<Hash>,
         out: &mut Outbox,
-    ) -> Option<(PublicKey, Arc<CertifiedCheckpoint>)> {
-        if let Some(opens_at) = self.opens_at {
-            let others = cx.committee.total_stake() - cx.committee.weigh(cx.committee.seat_of(&cx.me));
-            let agree = weigh(cx, |_, peer| self.named.get(peer) == Some(&cx.committee.checkpoint()));
-            if !waits || agree >= others.min(cx.committee.blocking()) || out.poll(opens_at) {
-                self.opens_at = None;
+    ) -> Option<Heard> {
+        self.certified.retain(|digest, _| self.pages.values().any(|page| page.chain[0].0 == *digest));
+        let from = match self.choose(cx, wait, share_of) {
+            Some(from) => from,
+            None => {
+                let Wait::Briefly(shown) = wait else { return None };
+                let (&from, first) = self.pages.iter().min_by_key(|(_, page)| page.came_at)?;
+                if !out.poll(first.came_at + HEARING) {
+                    return None;
+                }
+                let ours = &self.certified[&first.chain[0].0];
+                let is_rival = |other: &&Arc<CertifiedCheckpoint>| other.checkpoint != ours.checkpoint;
+                if let Some(rival) = self.certified.values().chain(shown).find(is_rival) {
+                    let [ours, rival] = [ours, rival].map(|each| CertifiedCheckpoint::clone(each));
+                    let parent = cx.checkpoint.checkpoint.clone();
+                    return Some(Heard::Conflict(Arc::new(Conflict { parent, ours, rival })));
+                }
+                from
             }
-        }
-        let Some(from) = self.choose(cx, waits, share_of, out) else {
-            self.certified.retain(|digest| self.pages.values().any(|page| page.chain[0].0 == *digest));
-            return None;
         };
         let mut page = self.pages.remove(&from).expect("it was chosen");
         let (_, certified) = page.chain.pop_front().expect("never empty");
         self.pages.extend((!page.chain.is_empty()).then_some((from, page)));
-        Some((from, certified))
+        Some(Heard::Checkpoint(from, certified))
     }
 
+    /// A peer whose next checkpoint need not wait. If there is none, all that wait are certified.
     fn choose(
         &mut self,
         cx: &Context,
-        waits: bool,
+        wait: Wait,
         share_of: impl Fn(SeatIndex) -> Option<Hash>,
-        out: &mut Outbox,
     ) -> Option<PublicKey> {
         let is_next = |page: &Page| page.chain[0].1.checkpoint.previous == cx.committee.checkpoint();
-        if let Some((&from, _)) = self.pages.iter().find(|(_, page)| !waits || !is_next(page)) {
+        if let Some((&from, _)) = self.pages.iter().find(|(_, page)| wait == Wait::NotAtAll || !is_next(page))
+        {
             return Some(from);
         }
         // Whoever names a checkpoint names its ancestors too.
@@ -138,19 +212,18 @@ impl Hearing {
             (stake, from)
         };
         let (stake, best) = branches.into_iter().map(support).max()?;
-        let first_came_at = self.pages.values().map(|page| page.came_at).min()?;
-        if stake >= cx.committee.blocking() || out.poll(first_came_at + HEARING) {
+        if stake >= cx.committee.blocking() {
             return Some(best);
         }
         // Only a certificate may keep the node waiting.
         for (&from, Page { chain, .. }) in &self.pages {
             let (digest, certified) = &chain[0];
-            if !self.certified.contains(digest)
-                && CertifiedCheckpoint::clone(certified).verify(&cx.committee).is_err()
-            {
-                return Some(from);
+            if !self.certified.contains_key(digest) {
+                if CertifiedCheckpoint::clone(certified).verify(&cx.committee).is_err() {
+                    return Some(from);
+                }
+                self.certified.insert(*digest, certified.clone());
             }
-            self.certified.insert(*digest);
         }
         None
     }
@@ -189,9 +262,14 @@ mod tests {
             self.hearing.hold(node(peer), &self.branches[branch..=branch], self.fixture.cx.now);
         }
 
-        fn poll(&mut self) -> Option<Arc<CertifiedCheckpoint>> {
+        fn heard(&mut self) -> Option<Heard> {
             let Fixture { cx, out, .. } = &mut self.fixture;
-            self.hearing.poll(cx, true, |_| None, out).map(|(_, certified)| certified)
+            self.hearing.poll(cx, Wait::Briefly(None), |_| None, out)
+        }
+
+        fn poll(&mut self) -> Option<Arc<CertifiedCheckpoint>> {
+            let Heard::Checkpoint(_, certified) = self.heard()? else { panic!("a conflict") };
+            Some(certified)
         }
     }
 
@@ -206,17 +284,21 @@ mod tests {
     }
 
     #[test]
-    fn otherwise_the_one_with_most_stake_is_followed_after_a_wait_that_no_peer_can_prolong() {
-        for (first, later) in [(0, 1), (1, 0)] {
+    fn otherwise_it_is_followed_or_contested_after_a_wait_that_no_peer_can_prolong() {
+        for (first, later) in [(0, 0), (0, 1), (1, 0)] {
             let mut scene = Scene::new();
             scene.show(1, first);
             scene.fixture.advance(HEARING - millis(1));
             [(1, first), (2, later), (3, later)]
                 .into_iter()
+                .take(if first == later { 2 } else { 3 })
                 .for_each(|(peer, branch)| scene.show(peer, branch));
             assert_eq!(scene.poll(), None);
             scene.fixture.advance(millis(1));
-            assert_eq!(scene.poll().as_ref(), Some(&scene.branches[later]));
+            match first == later {
+                true => assert_eq!(scene.poll().as_ref(), Some(&scene.branches[later])),
+                false => assert!(matches!(scene.heard(), Some(Heard::Conflict(_)))),
+            }
         }
     }
 

@@ -23,5 +23,5 @@ mod state;
 
 pub(crate) use checkpoints::{CheckpointFetcher, check_version, contradicts, leavers, starting_trust};
 pub(crate) use evidence::accused_seat;
-pub(crate) use hearing::{HEARING, Hearing};
+pub(crate) use hearing::{HEARING, Heard, Hearing, Wait};
 pub(crate) use state::{EpochState, Governance};

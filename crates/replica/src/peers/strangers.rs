@@ -25,6 +25,8 @@ use crate::{Action, Message, Trust, limits};
 
 /// How long a node goes without a quorum before it turns to strangers.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same, while its peers have failed to end a hearing. The strangers must have most of that time.
+const PATIENCE_IN_A_HEARING: Duration = Duration::from_millis(300);
 /// A stranger is asked once in this period, and at most [`MAX_ASKED`] are. That bounds the signatures to be verified.
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 64;
@@ -73,21 +75,34 @@ impl Claim {
 }
 
 impl Strangers {
-    /// Begins or ends listening. Returns the checkpoints to follow, once nobody has contradicted them in time.
-    pub fn poll(&mut self, now: Time, is_alone: bool, out: &mut Outbox) -> Vec<Arc<CertifiedCheckpoint>> {
-        self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(now));
-        let is_listening = self.alone_since.is_some_and(|since| now - since >= PATIENCE);
+    /// Begins or ends listening.
+    pub fn listen(&mut self, now: Time, is_alone: bool, is_in_a_hearing: bool, out: &mut Outbox) {
+        self.alone_since = (is_alone || is_in_a_hearing).then(|| self.alone_since.unwrap_or(now));
+        let patience = if is_in_a_hearing { PATIENCE_IN_A_HEARING } else { PATIENCE };
+        let is_listening = self.alone_since.is_some_and(|since| now - since >= patience);
         if is_listening != self.is_listening {
             (self.is_listening, self.asked, self.hearing) = (is_listening, BTreeMap::new(), None);
             self.stand_ins.values_mut().for_each(|claims| claims.retain(Claim::is_let_in));
             out.push(Action::HearStrangers(is_listening));
         }
+    }
+
+    /// The checkpoint with which a stranger has shown this epoch to be over, while it waits.
+    pub fn shown(&self, cx: &Context) -> Option<&Arc<CertifiedCheckpoint>> {
+        let mut chain = self.hearing.iter().flat_map(|hearing| &hearing.chain);
+        chain.find(|certified| certified.checkpoint.previous == cx.committee.checkpoint())
+    }
+
+    /// The checkpoints to follow, once nobody has contradicted them in time.
+    pub fn poll(&mut self, now: Time) -> Vec<Arc<CertifiedCheckpoint>> {
         self.hearing.take_if(|hearing| hearing.until <= now).map_or_else(Vec::new, |hearing| hearing.chain)
     }
 
     /// The node has not listened for this long.
     pub fn postpone(&mut self, lost: Duration) {
-        self.hearing.iter_mut().for_each(|hearing| hearing.until = hearing.until + lost);
+        let claims = self.stand_ins.values_mut().flatten().filter_map(|claim| claim.waits_until.as_mut());
+        let times = claims.chain(self.hearing.as_mut().map(|hearing| &mut hearing.until));
+        times.for_each(|time| *time = *time + lost);
     }
 
     /// Any message prompts a request for checkpoints. Fails if two strangers' checkpoints conflict.
@@ -169,10 +184,8 @@ impl Strangers {
                 && own.is_some_and(|own| own != certified.checkpoint.digest())
         };
         // The node may have moved on since the hearing began, and a forger could then contradict itself on its own branch.
-        let is_current = |hearing: &Hearing| {
-            hearing.chain[0].checkpoint.epoch() == cx.epoch() && !is_rival(&hearing.chain[0])
-        };
-        let mut hearing = self.hearing.take().filter(is_current).unwrap_or_else(fresh);
+        let is_current = self.shown(cx).is_some_and(|shown| !is_rival(shown));
+        let mut hearing = self.hearing.take().filter(|_| is_current).unwrap_or_else(fresh);
         // Strangers may add to what we know. They may not call it into doubt.
         let ahead =
             page.into_iter().take(limits::CHECKPOINT_PAGE).filter(|it| it.checkpoint.epoch() >= cx.epoch());
@@ -213,7 +226,8 @@ mod tests {
 
         fn followed_after(&mut self, time: Duration) -> usize {
             self.fixture.advance(time);
-            self.strangers.poll(self.fixture.cx.now, true, &mut self.fixture.out).len()
+            self.strangers.listen(self.fixture.cx.now, true, false, &mut self.fixture.out);
+            self.strangers.poll(self.fixture.cx.now).len()
         }
 
         /// The stranger sends the next checkpoint of a branch twice: unasked, and then in answer.

@@ -244,6 +244,11 @@ impl Peers {
         self.on_round_trip(peer, now - sent)
     }
 
+    /// Whether the peer has answered a ping that went out at this time or later.
+    pub fn has_answered_since(&self, peer: &PublicKey, time: Time) -> bool {
+        self.known.get(peer).and_then(|known| known.whereabouts).is_some_and(|(sent, ..)| sent >= time)
+    }
+
     /// The latest time at which a quorum, with this node, was in `view` or before it, by its answers to pings.
     pub fn level_at(&self, cx: &Context, view: View) -> Time {
         let level_at = |key: &PublicKey| match self.known.get(key).and_then(|known| known.whereabouts) {

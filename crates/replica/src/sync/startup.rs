@@ -8,6 +8,7 @@
 //!
 //! In a bare quorum it must wait for the others in vain. An old disk could claim to have waited too, so the disk is believed only
 //! during a [`Silence`]: no life that ran from it can have signed anything by then, and the restart is then no more than a pause.
+//! A silence is timed by the machine's [`Uptime`], since a restored machine often has the time of day of its snapshot.
 //!
 //! ```text
 //!              a quorum has reported;              all that they proved              their high QC
@@ -41,6 +42,15 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// In the views that it sits out, how long a seat whose timeout it waits for may go unheard, or outstay the longest turn.
 const WAIT_FOR_TIMEOUTS: Duration = Duration::from_secs(2);
 
+/// A reading of a clock that nobody can set.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uptime {
+    /// Differs from one boot of the machine to the next.
+    pub boot: u32,
+    /// The time since that boot.
+    pub elapsed: Duration,
+}
+
 /// What a node may do, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Readiness {
@@ -70,6 +80,8 @@ pub(crate) struct Startup {
     wait_left: Duration,
     /// When the last [`Silence`] ends. Not even a quorum of the others cuts it short.
     silent_until: Time,
+    /// The machine's uptime was at least this, at this time.
+    uptime: (Uptime, Time),
     /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
     starting: BTreeSet<SeatIndex>,
     /// When [`WAIT_FOR_TIMEOUTS`] ends, unless more is heard.
@@ -108,10 +120,12 @@ impl Stage {
 }
 
 impl Startup {
-    pub fn new(recorded: Option<Silence>, now: Time, rng: &mut SeededRng) -> Self {
-        // One that ends later than any could shows that the clock was set back.
-        let silence = recorded.filter(|silence| now < silence.until && silence.until <= now + SILENCE);
-        let left = |silence: Silence| Duration::from_millis(silence.wait_left_ms).max(LEAST_WAIT);
+    pub fn new(recorded: Option<Silence>, uptime: Uptime, now: Time, rng: &mut SeededRng) -> Self {
+        let up = Time(0) + uptime.elapsed;
+        let silence = recorded
+            .filter(|silence| silence.boot == uptime.boot)
+            .filter(|silence| up < silence.until && silence.until <= up + SILENCE);
+        let left = |silence: Silence| Duration::from_millis(silence.wait_left_ms.into()).max(LEAST_WAIT);
         let mut stage = Stage::asking(rng);
         // The record has the certificates of earlier reports, and no more.
         if let Stage::Asking { has_any_timed_out, .. } = &mut stage {
@@ -124,7 +138,8 @@ impl Startup {
             earlier_life: View(0),
             absent: BTreeSet::new(),
             wait_left: silence.map_or(WAIT_FOR_OTHERS, left),
-            silent_until: silence.map_or(Time(0), |silence| silence.until),
+            silent_until: silence.map_or(Time(0), |silence| now + (silence.until - up)),
+            uptime: (uptime, now),
             starting: BTreeSet::new(),
             times_out_at: Time(0),
             times_out_by: Time(0),
@@ -175,6 +190,8 @@ impl Startup {
             *ends = *ends + lost;
         }
         (self.times_out_at, self.times_out_by) = (self.times_out_at + lost, self.times_out_by + lost);
+        // The uptime does not leap.
+        (self.silent_until, self.uptime.1) = (self.silent_until + lost, self.uptime.1 + lost);
     }
 
     /// Challenges those of `peers` whose report is still wanted.
@@ -310,8 +327,9 @@ impl Startup {
         let left = ends - now;
         if left + LEAST_WAIT <= WAIT_FOR_OTHERS && safety.seat().is_some() && !safety.is_rolled_back() {
             self.silent_until = self.silent_until.max(ends.min(now + SILENCE));
-            let wait_left_ms = left.as_millis() as u64;
-            out.pledge(safety.keep_silent(Silence { until: self.silent_until, wait_left_ms }));
+            let (Uptime { boot, elapsed }, read_at) = self.uptime;
+            let until = Time(0) + elapsed + (self.silent_until - read_at);
+            out.pledge(safety.keep_silent(Silence { until, wait_left_ms: left.as_millis() as u32, boot }));
         }
     }
 
@@ -344,8 +362,11 @@ mod tests {
         fn new(stakes: &[u64]) -> Self {
             let mut fixture = Fixture::with_stakes(stakes);
             fixture.connect_all();
-            let mut scene =
-                Self { startup: Startup::new(None, Time(0), &mut fixture.out.rng), fixture, nonce: 0 };
+            let mut scene = Self {
+                startup: Startup::new(None, Uptime::default(), Time(0), &mut fixture.out.rng),
+                fixture,
+                nonce: 0,
+            };
             assert!(!scene.poll());
             (_, scene.nonce) = scene.challenged();
             scene
@@ -451,7 +472,7 @@ mod tests {
     #[test]
     fn a_report_that_was_made_for_an_earlier_start_does_not_count() {
         let mut scene = Scene::new(&[1; 4]);
-        scene.startup = Startup::new(None, Time(0), &mut scene.fixture.out.rng);
+        scene.startup = Startup::new(None, Uptime::default(), Time(0), &mut scene.fixture.out.rng);
         assert!(!scene.has_quorum_with(&[1, 2, 3]));
     }
 

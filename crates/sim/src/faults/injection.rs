@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{Request, Signature};
+use epochal_protocol::{PublicKey, Request, Signature, Time};
 use epochal_replica::{Event, Message, Milestone, Tuning};
 use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
@@ -188,6 +188,13 @@ impl World {
         self.wake_by(id, self.now);
     }
 
+    /// Gives a machine a new boot, which has already lasted this long. A power loss alone leaves it the old one.
+    pub fn reboot(&mut self, id: MachineId, uptime: Duration) {
+        self.crash(id, Crash::PowerLoss);
+        self.machines[id].boot += 1;
+        self.machines[id].booted_at = Time(self.now.0 - uptime.as_micros() as u64);
+    }
+
     /// Makes messages from one machine to the other vanish, while their connection stays open.
     pub fn cut(&mut self, from: MachineId, to: MachineId) {
         self.note(from, "cut off one way");
@@ -221,6 +228,13 @@ impl World {
             return;
         };
         self.post(to, incarnation, Event::Message { from: self.machines[from].node_key, message });
+    }
+
+    /// Like [`Self::slip`], over a stranger's link.
+    pub fn slip_from_stranger(&mut self, from: PublicKey, to: MachineId, message: Message) {
+        if let Some(incarnation) = self.machines[to].process.as_ref().map(|process| process.incarnation) {
+            self.post(to, incarnation, Event::Stranger { from, message });
+        }
     }
 
     /// Ends every cut, partition and filter.

@@ -1,0 +1,143 @@
+//! The waits of a validator that has missed a close, and to which every honest validator is a stranger. `trust.rs` takes them
+//! as given.
+//!
+//! The forger has the retired voting keys, and perhaps one node key. It may come at any time, but it is not alone with the
+//! validator for a whole hearing. Times are kept as the ticks that are left.
+
+use crate::explore::{Move, Rules};
+
+pub const LED_AWAY: &str = "a validator that an honest stranger reaches in time follows the forgery";
+pub const LET_IN: &str = "a retired voting key makes the forger a peer";
+
+const HEARING: u8 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    /// A claim to stand in is let in at once.
+    ClaimDoesNotWait,
+    /// A claim is let in while a stranger's checkpoint waits.
+    ClaimPassesACheckpoint,
+    /// Time in which the validator was paused counts towards a claim's wait.
+    PauseCountsForClaims,
+    /// A peer's checkpoint is followed although a stranger has shown a rival.
+    PeersOutrankStrangers,
+    /// The old epoch's commits are followed although a stranger has shown its close.
+    SequelIgnoresStrangers,
+    /// They are followed at once if the validator has been running.
+    SequelDoesNotWait,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Outcome {
+    True,
+    Forged,
+    InDoubt,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    /// For how long it has listened to the forger alone.
+    alone: Option<u8>,
+    is_let_in: bool,
+    claim: Option<u8>,
+    /// The forged checkpoint, as a peer has shown it.
+    page: Option<u8>,
+    sequel: Option<u8>,
+    /// The strangers' hearing, and which checkpoints they have shown.
+    strangers: Option<u8>,
+    has_truth: bool,
+    has_rival: bool,
+    outcome: Option<Outcome>,
+}
+
+pub struct Hearing {
+    pub has_node_key: bool,
+    pub flaw: Option<Flaw>,
+}
+
+impl Rules for Hearing {
+    type State = State;
+
+    fn start(&self) -> State {
+        State::default()
+    }
+
+    fn moves(&self, state: &State) -> Vec<Move<State>> {
+        let is = |flaw| self.flaw == Some(flaw);
+        let mut moves = Vec::new();
+        let mut add = |is_possible: bool, who, does, change: &dyn Fn(&mut State)| {
+            let mut next = *state;
+            change(&mut next);
+            if who == "the forger" {
+                next.alone.get_or_insert(0);
+            }
+            moves.extend((is_possible && state.outcome.is_none()).then_some(Move {
+                who,
+                does,
+                fair: false,
+                next,
+            }));
+        };
+        let begin =
+            |wait: &mut Option<u8>, waits: bool| _ = wait.get_or_insert(if waits { HEARING } else { 0 });
+        let tick = |wait: &mut Option<u8>| *wait = wait.map(|left| left.saturating_sub(1));
+        let is_peer = self.has_node_key || state.is_let_in;
+
+        add(!is_peer, "the forger", "claims a seat", &|next| {
+            begin(&mut next.claim, !is(Flaw::ClaimDoesNotWait))
+        });
+        add(is_peer, "the forger", "shows its rival as a peer", &|next| begin(&mut next.page, true));
+        add(is_peer, "the forger", "carries the old epoch on", &|next| {
+            begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait))
+        });
+        add(true, "the forger", "shows its rival as a stranger", &|next| {
+            begin(&mut next.strangers, true);
+            (next.has_rival, next.outcome) = (true, next.has_truth.then_some(Outcome::InDoubt));
+        });
+        add(true, "an honest stranger", "shows the true checkpoint", &|next| {
+            begin(&mut next.strangers, true);
+            (next.has_truth, next.outcome) = (true, next.has_rival.then_some(Outcome::InDoubt));
+        });
+
+        add(state.has_truth || state.alone < Some(HEARING - 1), "the validator", "listens", &|next| {
+            [&mut next.claim, &mut next.page, &mut next.sequel, &mut next.strangers]
+                .into_iter()
+                .for_each(tick);
+            next.alone = next.alone.map(|alone| HEARING.min(alone + 1));
+        });
+        add(is(Flaw::PauseCountsForClaims), "the validator", "is paused", &|next| tick(&mut next.claim));
+        let is_unopposed = |flaw| state.strangers.is_none() || is(flaw);
+        let may_let_in = state.claim == Some(0) && is_unopposed(Flaw::ClaimPassesACheckpoint);
+        add(may_let_in, "the validator", "lets the claimant in", &|next| next.is_let_in = true);
+        let may_execute =
+            state.sequel == Some(0) && state.page.is_none() && is_unopposed(Flaw::SequelIgnoresStrangers);
+        add(may_execute, "the validator", "executes the sequel", &|next| {
+            next.outcome = Some(Outcome::Forged)
+        });
+        add(state.page == Some(0), "the validator", "has heard its peers out", &|next| {
+            let is_contested = next.has_truth && !is(Flaw::PeersOutrankStrangers);
+            next.outcome = Some(if is_contested { Outcome::InDoubt } else { Outcome::Forged });
+        });
+        add(
+            state.strangers == Some(0) && state.page.is_none(),
+            "the validator",
+            "follows strangers",
+            &|next| {
+                next.outcome = Some(if next.has_truth { Outcome::True } else { Outcome::Forged });
+            },
+        );
+        moves
+    }
+
+    fn broken(&self, state: &State) -> Option<&'static str> {
+        (state.outcome == Some(Outcome::Forged)).then_some(LED_AWAY).or(state.is_let_in.then_some(LET_IN))
+    }
+
+    fn settled(&self, _: &State) -> bool {
+        true
+    }
+
+    fn headway(&self, _: &State) -> Vec<usize> {
+        Vec::new()
+    }
+}
