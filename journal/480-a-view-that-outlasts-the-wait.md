@@ -10,7 +10,7 @@ and only after that was the second honest voter shown the block. It had been hea
 **Fix.** The two seconds run from the last message of a seat whose timeout is missing, and the validator pings the seats before they end. A Byzantine seat could prolong that for ever, so it ends
 two seconds after the ceiling on a turn, counted from when the validator entered the view. The rule still only delays a timeout by a bounded time, so the models are unchanged.
 
-**What remains.** The ceiling is the validator's own, about four seconds. The others' is higher if they have longer settings, or if leaders with a third of the stake have needed more. That is part of N1.
+**What remained.** The ceiling is the validator's own, about four seconds. The others' is higher if they have longer settings, or if leaders with a third of the stake have needed more. [594](594-a-view-of-any-length.md) has closed that.
 
 **Tests.** In `old_keys_disk.rs`: `nor_does_it_in_a_view_that_lasts_over_two_seconds`, and `a_seat_that_is_heard_and_never_times_out_costs_a_start_no_more_than_a_dead_one`.
 In T10's test the Byzantine leader had itself kept to the new rule, and it no longer does.

@@ -509,6 +509,7 @@ impl Replica {
                 self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
                 self.epoch.view_timer.on_challenged(&self.cx, &from);
                 self.startup.on_challenged(&self.cx, &from);
+                self.epoch.view_timer.on_reminder(&self.cx, &from, nonce);
             }
             Message::Report { nonce, certificates, has_timed_out, .. } => {
                 certificates
@@ -2135,6 +2136,9 @@ impl Replica {
         }
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
+        }
+        if let Some(reminder) = self.startup.reminder(&self.cx, &self.safety) {
+            self.out.send_all(self.peers.connected_seats(&self.cx), reminder);
         }
         let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || self.hearing.is_asking();
         self.ping(if wants_all { self.peers.connected() } else { watched });

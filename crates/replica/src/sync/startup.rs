@@ -88,6 +88,8 @@ pub(crate) struct Startup {
     times_out_at: Time,
     /// When it ends whatever is heard, since an honest seat would have timed out by then.
     times_out_by: Time,
+    /// When the view has outlasted the longest turn that this node would allow.
+    turn_ends: Time,
 }
 
 #[derive(Debug)]
@@ -143,6 +145,7 @@ impl Startup {
             starting: BTreeSet::new(),
             times_out_at: Time(0),
             times_out_by: Time(0),
+            turn_ends: Time(0),
         }
     }
 
@@ -221,7 +224,9 @@ impl Startup {
     ///
     /// A Byzantine leader may hold a vote of an earlier life, and complete a commit with it after the others have reported.
     /// A quorum of the others has an honest member in common with that commit, whose timeout brings the forgotten QC.
-    /// That member can vote for as long as its view lasts, so it is waited for while it is heard.
+    /// That member can vote for as long as its view lasts, so it is waited for while it is heard. Its view may be of any
+    /// length, so the wait has no limit until our timeout is all that a TC lacks. By then the honest timeouts and our
+    /// [reminder](Self::reminder) are a blocking stake, which makes it time out too.
     pub fn holds_timeout(
         &mut self,
         cx: &Context,
@@ -240,6 +245,11 @@ impl Startup {
         let Some(heard) = awaited.map(|peer| peers.last_heard(&peer).unwrap_or_default()).max() else {
             return false;
         };
+        let with_own: BTreeSet<_> = done.iter().copied().chain(safety.seat()).collect();
+        // What ends the first of the two views brings that QC.
+        if safety.sits_out(safety.view().next()) && cx.committee.weigh(with_own) < cx.committee.quorum() {
+            self.times_out_by = self.times_out_by.max(cx.now + WAIT_FOR_TIMEOUTS);
+        }
         self.times_out_at = self.times_out_at.max(self.times_out_by.min(heard + WAIT_FOR_TIMEOUTS));
         cx.committee.weigh(done.iter().copied()) < cx.committee.quorum() && !out.poll(self.times_out_at)
     }
@@ -248,6 +258,14 @@ impl Startup {
     pub fn wants_to_hear(&self, safety: &Safety, now: Time) -> bool {
         let is_running_out = now < self.times_out_at && self.times_out_at < now + WAIT_FOR_TIMEOUTS / 2;
         is_running_out && safety.seat().is_some() && safety.is_sitting_out() && !safety.has_timed_out()
+    }
+
+    /// What to tell the seats if the timeout is still held when the turn should be over: that this node votes on nothing here.
+    /// It is a challenge whose nonce is the view.
+    pub fn reminder(&self, cx: &Context, safety: &Safety) -> Option<Message> {
+        let is_held = safety.seat().is_some() && safety.is_sitting_out() && !safety.has_timed_out();
+        (is_held && (self.turn_ends..self.times_out_at).contains(&cx.now))
+            .then(|| Message::Challenge { epoch: cx.epoch(), nonce: safety.view().0 })
     }
 
     pub fn on_message(&mut self, from: &PublicKey) {
@@ -306,7 +324,8 @@ impl Startup {
             self.earlier_life =
                 if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
             self.times_out_at = cx.now + WAIT_FOR_TIMEOUTS;
-            self.times_out_by = turn_ends() + WAIT_FOR_TIMEOUTS;
+            self.turn_ends = turn_ends();
+            self.times_out_by = self.turn_ends + WAIT_FOR_TIMEOUTS;
             self.stage = Stage::CatchingUp(safety.committed_height());
             self.in_doubt = Some(safety.high_qc().vote_data.block.height);
             out.reached(Milestone::Recovered);
