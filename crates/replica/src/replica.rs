@@ -2143,7 +2143,8 @@ impl Replica {
         let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || self.hearing.is_asking();
         self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
-        let heeds_slowest = view_timer.on_present(&self.peers.present_seats(&self.cx), self.cx.now);
+        let (present, slowest) = (self.peers.present_seats(&self.cx), self.peers.slowest_seat(&self.cx));
+        let heeds_slowest = view_timer.on_present(&present, slowest, self.cx.now);
         self.timing.measure_quorum(&self.cx, &self.peers, heeds_slowest, view_timer.clock_allowance());
         let shortest = self.peers.quorum_round_trip(&self.cx);
         self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);

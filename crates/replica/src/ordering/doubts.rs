@@ -7,6 +7,8 @@
 //! as soon as it is back. So failures count only against the seats that were present for them, and the slowest is heeded
 //! only while every seat that is present is in doubt. A Byzantine seat can put that off, but only by coming under doubt itself.
 //!
+//! The slowest seat itself need not be in doubt. If it is the one that has returned, the timeouts that follow it are just what it needs.
+//!
 //! The validator that returns may have seen earlier failures, while another was away. So a return clears a seat's record.
 //! Byzantine seats can come and go too, so it does that again only once the failures have lasted twice as long.
 
@@ -35,8 +37,8 @@ pub(crate) struct Doubts {
 }
 
 impl Doubts {
-    /// Notes the seats that are present now, and returns whether all of them are in doubt.
-    pub fn on_present(&mut self, seats: &[MemberId], now: Time) -> bool {
+    /// Notes the seats that are present now, and returns whether all of them but the slowest are in doubt.
+    pub fn on_present(&mut self, seats: &[MemberId], slowest: Option<MemberId>, now: Time) -> bool {
         if self.rounds.is_empty() {
             self.began = now;
             self.next_clearing.clear();
@@ -49,7 +51,8 @@ impl Doubts {
             }
         }
         self.witnesses.extend(seats);
-        seats.iter().all(|seat| self.rounds.get(seat) >= Some(&IN_DOUBT))
+        let is_in_doubt = |seat| self.rounds.get(seat) >= Some(&IN_DOUBT);
+        seats.iter().all(|seat| is_in_doubt(seat) || (Some(*seat) == slowest && seats.len() > 1))
     }
 
     /// The view of this leader has ended in a TC.
@@ -83,10 +86,10 @@ mod tests {
         let committee = Fixture::new().cx.committee;
         let present = Vec::from_iter(present.iter().copied().map(MemberId));
         for &leader in leaders {
-            doubts.on_present(&present, Time(0));
+            doubts.on_present(&present, None, Time(0));
             doubts.on_failed(&committee, MemberId(leader));
         }
-        doubts.on_present(&present, Time(0))
+        doubts.on_present(&present, None, Time(0))
     }
 
     #[test]
@@ -104,17 +107,26 @@ mod tests {
     }
 
     #[test]
+    fn the_return_of_the_slowest_seat_does_not_end_the_doubt() {
+        let mut doubts = Doubts::default();
+        assert!(fail(&mut doubts, &[0, 1].repeat(100), &[1, 2]));
+        let mut is_heeded =
+            |slowest| doubts.on_present(&[1, 2, 3].map(MemberId), Some(MemberId(slowest)), Time(0));
+        assert!(is_heeded(3) && !is_heeded(2));
+    }
+
+    #[test]
     fn a_seat_that_comes_and_goes_is_cleared_once_each_time_that_the_failures_have_doubled() {
         let (committee, mut doubts) = (Fixture::new().cx.committee, Doubts::default());
         let [without, with] =
             [&[1, 2][..], &[1, 2, 3]].map(|seats| Vec::from_iter(seats.iter().copied().map(MemberId)));
         let cleared_at = (0..100).filter(|&now| {
             for leader in [0, 1].repeat(4) {
-                doubts.on_present(&with, Time(now));
+                doubts.on_present(&with, None, Time(now));
                 doubts.on_failed(&committee, MemberId(leader));
             }
-            assert!(doubts.on_present(&without, Time(now)));
-            !doubts.on_present(&with, Time(now))
+            assert!(doubts.on_present(&without, None, Time(now)));
+            !doubts.on_present(&with, None, Time(now))
         });
         assert_eq!(Vec::from_iter(cleared_at), [0, 1, 3, 7, 15, 31, 63]);
     }

@@ -224,8 +224,8 @@ impl ViewTimer {
     }
 
     /// Notes the seats that are present, and returns whether timeouts should follow the slowest of them.
-    pub fn on_present(&mut self, seats: &[MemberId], now: Time) -> bool {
-        self.doubts.on_present(seats, now)
+    pub fn on_present(&mut self, seats: &[MemberId], slowest: Option<MemberId>, now: Time) -> bool {
+        self.doubts.on_present(seats, slowest, now)
     }
 
     /// A peer has challenged us, as it does when it starts.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochal_ledger::Contact;
 use epochal_ledger::limits::MAX_OBSERVERS;
-use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, SeededRng, Stake, Time, View};
+use epochal_protocol::{Committee, Epoch, MemberId, PublicKey, Seat, SeededRng, Stake, Time, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -445,6 +445,12 @@ impl Peers {
     pub fn slowest_delay(&self, cx: &Context) -> Duration {
         let seats = cx.committee.seats().iter().filter_map(|seat| self.answering(cx, &seat.node_key));
         seats.map(PeerState::longest_step).max().unwrap_or_default()
+    }
+
+    /// The member whose delay that is.
+    pub fn slowest_seat(&self, cx: &Context) -> Option<MemberId> {
+        let delay_of = |seat: &Seat| Some((self.answering(cx, &seat.node_key)?.longest_step(), seat.member));
+        cx.committee.seats().iter().filter_map(delay_of).max().map(|(_, member)| member)
     }
 
     /// The members whose seats are present.
