@@ -173,6 +173,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         view: View(1),
         can_lead: true,
         is_whole: true,
+        can_vote: true,
         delay_ms: 0,
         clock: Time(0),
     };

@@ -70,6 +70,7 @@ impl ByzantineNode {
             checkpoint: last.digest(),
             view: View(1),
             can_lead: true,
+            can_vote: true,
             delay_ms: 0,
             clock: Time(0),
             is_whole: true,

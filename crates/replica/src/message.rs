@@ -156,18 +156,14 @@ pub struct PeerStatus {
     pub view: View,
     /// Whether it would propose if it were the leader. If not, others time out of its views at once.
     pub can_lead: bool,
-    /// The longest that its disk, its workers or its executor have lately taken for one step, in milliseconds. It is
-    /// [`Self::NO_VOTE`] if it cannot vote at all.
+    /// Whether it would vote. If not, it is in no quorum however quick it is.
+    pub can_vote: bool,
+    /// The longest that its disk, its workers or its executor have lately taken for one step, in milliseconds.
     pub delay_ms: u32,
     /// What its clock shows.
     pub clock: Time,
     /// Whether it has made up for anything that it lost, and so counts towards the margin. Only operators act on it.
     pub is_whole: bool,
-}
-
-impl PeerStatus {
-    /// The delay of a node that cannot vote, and so is in no quorum however quick it is.
-    pub const NO_VOTE: u32 = u32::MAX;
 }
 
 impl Message {

@@ -88,12 +88,12 @@ impl Mode {
             return Ok(Some(ReplayEnd::Abandoned));
         }
         replay.shift();
-        while !out.has_pledges() && !out.is_log_congested() && executor.wants_entries() {
+        while !out.awaits_barrier() && !out.is_log_congested() && executor.wants_entries() {
             let blocks = replay.take_blocks();
             if blocks.is_empty() {
                 break;
             }
-            blocks.into_iter().for_each(|entries| executor.replay(entries, out));
+            blocks.into_iter().for_each(|entries| executor.replay(entries, cx.now, out));
         }
         if executor.position() < replay.goal().position {
             // A fetch has its own back-off. Byzantine leaders must not lengthen its waits by slow rounds or failed views.

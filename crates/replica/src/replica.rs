@@ -507,7 +507,6 @@ impl Replica {
             Message::Pong(number, status) => self.on_pong(from, number, status),
             Message::Challenge { nonce, .. } => {
                 self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
-                self.epoch.view_timer.on_challenged(&self.cx, &from);
                 self.startup.on_challenged(&self.cx, &from);
                 self.epoch.view_timer.on_reminder(&self.cx, &from, nonce);
             }
@@ -631,7 +630,9 @@ impl Replica {
                     }
                 }
             }
-            (Report::Replayed(execution, update), Some(executor)) => executor.on_replayed(execution, update),
+            (Report::Replayed(execution, update), Some(executor)) => {
+                self.timing.on_step(executor.on_replayed(execution, update, self.cx.now), self.cx.now)
+            }
             (Report::Pages(pages), Some(executor)) => {
                 pages.into_iter().for_each(|(page, content)| executor.directory().supply(page, content));
                 self.reads.mark_dirty();
@@ -1182,13 +1183,7 @@ impl Replica {
                 self.epoch.budget.on_failed();
                 self.epoch.view_timer.on_failed(&self.cx, tc.view);
             }
-            ViewCertificate::Qc(qc) if qc.vote_data.last => {
-                self.epoch.budget.on_handed_over();
-                if !self.safety.has_timed_out_since(qc.vote_data.view) {
-                    self.epoch.view_timer.on_handed_over(&self.cx, qc.vote_data.view);
-                    self.timing.on_handed_over();
-                }
-            }
+            ViewCertificate::Qc(qc) if qc.vote_data.last => self.epoch.budget.on_handed_over(),
             ViewCertificate::Qc(_) => {}
         }
         self.timing.on_views_ended(
@@ -1346,7 +1341,7 @@ impl Replica {
     /// Follows up on what the ledger has just committed, from blocks or from a replay.
     fn on_committed(&mut self, committed: Committed) {
         if let Some(CommitProof::Commit(qc)) = &committed.commit_proof {
-            self.epoch.on_commit(qc, &committed.executions, self.cx.now);
+            self.epoch.on_commit(&self.cx, qc, &committed.executions, &mut self.timing);
         }
         if !committed.executions.is_empty() {
             self.out.reached(Milestone::Committed(self.mode.position()));
@@ -1853,7 +1848,7 @@ impl Replica {
         replay.follows_sync = self.has_just_synced;
         self.roll_back_to(0);
         // Between two commit proofs the ledger is of no use, so the signing record must remember the one ahead.
-        self.out.pledge(self.safety.save());
+        self.out.pledge_as_barrier(self.safety.save());
         if replay.goal().position > self.mode.position() {
             self.out.reached(Milestone::ReplayBegan);
         }
@@ -1875,7 +1870,7 @@ impl Replica {
         self.epoch.governance = epoch::Governance::default();
         self.mode = Mode::StateSync(None);
         // When this pledge comes back, the log lane has drained.
-        self.out.pledge(self.safety.save());
+        self.out.pledge_as_barrier(self.safety.save());
         self.out.reached(Milestone::StateSyncBegan);
         self.out.wake();
     }
@@ -1883,7 +1878,7 @@ impl Replica {
     fn sync_state(&mut self) {
         let now = self.cx.now;
         if matches!(self.mode, Mode::StateSync(None))
-            && !self.out.has_pledges()
+            && !self.out.awaits_barrier()
             && !self.out.is_closing_ledger()
         {
             let mut client =
@@ -2098,6 +2093,7 @@ impl Replica {
             self.prober.on_new_peer(peer);
         }
         self.peers.on_connected(peer);
+        self.epoch.view_timer.on_connected(&self.cx, &peer);
         self.participation.set_whole(peer, false);
         self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
         self.ping(vec![peer]);
@@ -2394,16 +2390,13 @@ impl Replica {
 
     fn peer_status(&self) -> PeerStatus {
         let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
-        let delay_ms = match self.can_vote() {
-            true => self.timing.own_delay().as_millis().min((PeerStatus::NO_VOTE - 1).into()) as u32,
-            false => PeerStatus::NO_VOTE,
-        };
         PeerStatus {
             epoch,
             checkpoint,
             view: self.safety.view(),
             can_lead: self.can_lead(),
-            delay_ms,
+            can_vote: self.can_vote(),
+            delay_ms: self.timing.own_delay().as_millis().try_into().unwrap_or(u32::MAX),
             clock: self.cx.now,
             is_whole: self.is_whole(),
         }

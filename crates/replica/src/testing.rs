@@ -119,6 +119,7 @@ impl Fixture {
             view: self.safety.view(),
             can_lead: true,
             is_whole: true,
+            can_vote: true,
             delay_ms: 0,
             clock: self.cx.now,
         }

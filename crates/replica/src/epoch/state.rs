@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use epochal_consensus::{BlockSizeLimit, BlockTree, Safety};
 use epochal_ledger::Execution;
-use epochal_protocol::{
-    BlockId, CommitProof, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex, Time,
-};
+use epochal_protocol::{BlockId, CommitProof, Equivocation, Evidence, Invalid, Operation, Qc, SeatIndex};
 
 use super::carryover::Carryover;
 use super::checkpoints::CheckpointFetcher;
@@ -17,7 +15,7 @@ use super::own_requests::OwnRequests;
 use super::roll_call::RollCallState;
 use crate::blocks::{BlockBuilder, BlockFetcher, PendingBlocks};
 use crate::context::Context;
-use crate::ordering::{Collector, Proposer, UnverifiedQcs, ViewBudget, ViewTimer, Voter};
+use crate::ordering::{Collector, Proposer, Timing, UnverifiedQcs, ViewBudget, ViewTimer, Voter};
 use crate::outbox::Outbox;
 
 /// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
@@ -103,8 +101,22 @@ impl EpochState {
     }
 
     /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
-    pub fn on_commit(&mut self, qc: &Qc, executions: &[(Option<BlockId>, Execution)], now: Time) {
-        let commit = qc.vote_data.commits.expect("a commit certificate commits");
+    ///
+    /// A handover keeps timeouts short only now that its `last` block is committed. A QC is not enough: the view may have a TC as
+    /// well, on which the next leader can abandon that block.
+    pub fn on_commit(
+        &mut self,
+        cx: &Context,
+        qc: &Qc,
+        executions: &[(Option<BlockId>, Execution)],
+        timing: &mut Timing,
+    ) {
+        let (commit, now) = (qc.vote_data.commits.expect("a commit certificate commits"), cx.now);
+        for node in self.tree.path_to(commit.block).into_iter().filter_map(|at| self.tree.get(at)) {
+            if node.header().last && self.view_timer.on_handed_over(cx, node.header().view) {
+                timing.on_handed_over();
+            }
+        }
         self.tree.commit(commit.block, commit.ledger_head);
         self.voter.on_committed(commit.block.height);
         if !executions.is_empty() || qc.vote_data.last {

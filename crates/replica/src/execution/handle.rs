@@ -35,7 +35,7 @@ pub(crate) struct ExecutorHandle {
     next_serial: u64,
     /// Since when the executor has been at work on the next result, if one is to come.
     busy_since: Option<Time>,
-    /// The bytes of replayed entries that have been sent and not yet taken back, and the results that have come.
+    /// The bytes of replayed entries that are with the executor, and the results that have come.
     replaying: usize,
     replayed: Vec<(Execution, DirectoryUpdate)>,
     flush: Option<Flush>,
@@ -231,7 +231,7 @@ impl ExecutorHandle {
 impl ExecutorHandle {
     /// Whether entries have been sent whose results have yet to be [taken](Self::take_replayed).
     pub fn is_replaying(&self) -> bool {
-        self.replaying > 0
+        self.replaying > 0 || !self.replayed.is_empty()
     }
 
     /// Whether more entries may be sent.
@@ -240,15 +240,19 @@ impl ExecutorHandle {
     }
 
     /// Sends one block's worth of entries that a quorum has certified. The executor commits them if its outcome is the same.
-    pub fn replay(&mut self, entries: Vec<Entry>, out: &mut Outbox) {
+    pub fn replay(&mut self, entries: Vec<Entry>, now: Time, out: &mut Outbox) {
         assert!(self.last_sent().is_none(), "a replay starts from the committed ledger");
         self.commit_proof = None;
+        self.busy_since.get_or_insert(now);
         self.replaying += limits::bytes_of(&entries);
         out.command(Command::Replay(entries));
     }
 
-    pub fn on_replayed(&mut self, execution: Execution, update: DirectoryUpdate) {
+    /// Takes a result, and returns when the executor began on it.
+    pub fn on_replayed(&mut self, execution: Execution, update: DirectoryUpdate, now: Time) -> Time {
+        self.replaying -= limits::bytes_of(&execution.entries);
         self.replayed.push((execution, update));
+        std::mem::replace(&mut self.busy_since, (self.replaying > 0).then_some(now)).unwrap_or(now)
     }
 
     /// Moves the committed ledger past the replayed blocks whose results have come, and returns them.
@@ -257,7 +261,6 @@ impl ExecutorHandle {
         for (execution, update) in self.replayed.drain(..) {
             self.directory.push(update);
             self.directory.commit();
-            self.replaying -= limits::bytes_of(&execution.entries);
             self.committed_at = now;
             executions.push((None, execution));
         }

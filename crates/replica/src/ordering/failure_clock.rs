@@ -5,7 +5,7 @@
 //! with the first good view.
 //!
 //! Byzantine leaders can have good views while all honest ones fail. So each leader stops the clock only once, until a
-//! blocking set has done so. A validator that starts may be what the quorum lacked, and stops it on the same terms.
+//! blocking set has done so. A validator that connects may be what the quorum lacked, and stops it on the same terms.
 //!
 //! They can hide a slow clock, by showing true ones and not voting. So after a long run of failures leaders heed the slowest clock of all, further
 //! back the longer the run. That clock may be a Byzantine one, so this lasts only for a few views after the run.
@@ -47,7 +47,7 @@ impl FailureClock {
         };
     }
 
-    /// The `last` block of this leader has been certified. Returns whether that counts.
+    /// The `last` block of this leader has been committed. Returns whether that counts.
     pub fn on_handed_over(&mut self, committee: &Committee, leader: MemberId) -> bool {
         let counts = take_turn(&mut self.have_reset, committee, leader);
         if counts {
@@ -56,7 +56,7 @@ impl FailureClock {
         counts
     }
 
-    /// This validator has just started. The views that it sits out must fail if it is needed, so they should be short.
+    /// This validator has just connected. The views that it sits out must fail if it is needed, so they should be short.
     pub fn on_started(&mut self, committee: &Committee, member: MemberId) {
         // While all is well there is nothing to reset, and a turn would be wasted.
         if self.allowance() >= WORTH_A_TURN && take_turn(&mut self.have_started, committee, member) {

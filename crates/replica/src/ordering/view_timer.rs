@@ -211,11 +211,13 @@ impl ViewTimer {
         self.pacemaker.enter(view, cx.now);
     }
 
-    /// The `last` block of this view was certified before we had timed out.
-    pub fn on_handed_over(&mut self, cx: &Context, view: View) {
-        if self.failures.on_handed_over(&cx.committee, leading_member(cx, view)) {
+    /// The `last` block of this view has been committed. Returns whether that counts, as Byzantine leaders' do only once each.
+    pub fn on_handed_over(&mut self, cx: &Context, view: View) -> bool {
+        let counts = self.failures.on_handed_over(&cx.committee, leading_member(cx, view));
+        if counts {
             self.doubts.on_handed_over();
         }
+        counts
     }
 
     /// This view has ended in a TC.
@@ -228,8 +230,9 @@ impl ViewTimer {
         self.doubts.on_present(seats, slowest, now)
     }
 
-    /// A peer has challenged us, as it does when it starts.
-    pub fn on_challenged(&mut self, cx: &Context, peer: &PublicKey) {
+    /// A peer has connected, as it does when it starts. Its challenge would not show that, since one that attackers keep behind
+    /// sends another in every epoch.
+    pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey) {
         if let Some(seat) = cx.committee.seat_of(peer) {
             self.failures.on_started(&cx.committee, cx.committee[seat].member);
         }

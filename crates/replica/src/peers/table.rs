@@ -90,10 +90,9 @@ struct PeerState {
 }
 
 impl PeerState {
-    /// The longer of its round trip and what it says that one step of its own takes, which it says only if it can vote.
+    /// The longer of its round trip and what it says that one step of its own takes.
     fn longest_step(&self) -> Duration {
-        let own = if self.cannot_vote { Duration::ZERO } else { self.delay };
-        own.max(self.latest_round_trips[0])
+        self.delay.max(self.latest_round_trips[0])
     }
 }
 
@@ -204,7 +203,7 @@ impl Peers {
     pub fn on_status(&mut self, peer: &PublicKey, status: PeerStatus, now: Time) {
         self.update(peer, |known| known.cannot_lead = (!status.can_lead).then_some((status.epoch, now)));
         self.update(peer, |known| known.delay = Duration::from_millis(status.delay_ms.into()));
-        self.update(peer, |known| known.cannot_vote = status.delay_ms == PeerStatus::NO_VOTE);
+        self.update(peer, |known| known.cannot_vote = !status.can_vote);
     }
 
     pub fn on_relayed(&mut self, peer: &PublicKey, now: Time) {

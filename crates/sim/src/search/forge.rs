@@ -165,7 +165,8 @@ impl Forge {
                     view: View(known.view.0 + u64::from(views_ahead)),
                     can_lead: !declines,
                     // The worst that it can claim.
-                    delay_ms: PeerStatus::NO_VOTE - 1,
+                    can_vote: true,
+                    delay_ms: u32::MAX,
                     clock: Time(0),
                     is_whole: true,
                 };

@@ -272,7 +272,6 @@ fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
 /// Every fetch is still read, and a seat's are served at the full rate whenever the log stands still.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
 fn nor_does_a_crowd() -> Verdict {
     is_prompt_on_a_slow_host(800, &["crowd"])
 }

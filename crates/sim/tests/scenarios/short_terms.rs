@@ -32,6 +32,7 @@ fn status_of(world: &World, id: MachineId, can_lead: bool) -> PeerStatus {
         checkpoint: status.checkpoint,
         view: status.view,
         can_lead,
+        can_vote: true,
         delay_ms: 0,
         clock: Time::NEVER,
         is_whole: true,

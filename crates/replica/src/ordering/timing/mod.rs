@@ -83,7 +83,7 @@ impl Timing {
         self.own_delay.note(began, now);
     }
 
-    /// A view has ended in good order.
+    /// A leader that may be honest has handed over.
     pub fn on_handed_over(&mut self) {
         self.own_delay.on_handed_over();
     }

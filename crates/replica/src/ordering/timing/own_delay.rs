@@ -29,7 +29,7 @@ impl OwnDelay {
         }
     }
 
-    /// A view has ended in good order. While views fail, nothing is forgotten.
+    /// A leader that may be honest has handed over. While those fail, nothing is forgotten.
     pub fn on_handed_over(&mut self) {
         self.earlier = std::mem::take(&mut self.present);
     }
