@@ -1,6 +1,6 @@
 # 199. K20: floods hold a transfer for longer than the limit where processors are short
 
-Partly fixed: `crowd` passes on eight cores. `stuff+censor` is open, and so is a crowd on a slower machine.
+Partly fixed: `crowd` passes on eight cores. [615](615-a-leader-reads-all-that-is-forwarded.md), [616](616-a-crowd-comes-back-in-a-lull.md) and [617](617-answers-that-all-come-too-late.md) go on from here, and say what is open now.
 
 **How it showed.** `taskset -c 0-7 bench/liars/run DIR crowd stuff+censor` failed its limit of 5 s. No promise of safety was broken.
 These are the longest waits, in seconds, of three alternating runs on an idle EPYC:
@@ -35,7 +35,7 @@ One run each. Other work kept the machine's load between 108 and 260, so each ro
 **Cost.** While a server is short of processors, an observer or a seat that is behind may get only five answers a second from it, shared with the others that ask. So in a long overload it may not catch up until that ends, and such a seat may miss a roll call.
 A seat that the quorum comes to need waits for up to 2 s more. No format changed.
 
-## Still open
+## What this left open
 
 - **Stuffing.** A leader reads and decodes all that is forwarded to it, and only then drops what is beyond a member's share. Nothing but the link bounds that work. One honest node received 11 MB/s on average, all of it around its own terms, against 0.4 without the attack.
   In a simulation of twenty validators the peer threads took 206 µs for each transfer, against 26. The flood also counts as a backlog, so terms are long and each censor costs 1.4 s. Clients time out meanwhile: in a run that got three cores, the median

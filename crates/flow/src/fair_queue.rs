@@ -50,6 +50,11 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         self.queues.is_empty()
     }
 
+    /// How many flows have something waiting.
+    pub fn flows(&self) -> usize {
+        self.queues.len()
+    }
+
     /// Adds an item, and returns those that were dropped to make room, which may include this one.
     pub fn push(&mut self, flow: Flow<K>, item: T, size: usize) -> Vec<T> {
         self.push_or_pass(flow, item, size, false)

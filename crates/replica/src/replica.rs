@@ -21,7 +21,10 @@ use crate::context::Context;
 use crate::epoch::{self, CheckpointFetcher, EpochState, Heard, Hearing, Wait};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
-use crate::mempool::{Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, ProposalQueue, Unchecked};
+use crate::mempool::{
+    Forwarder, Leader, Mempool, OverdueRequests, OverdueSender, Payer, ProposalQueue, ReadAllowances,
+    SendAllowances, Unchecked,
+};
 use crate::mode::{Mode, ReplayEnd};
 use crate::ordering::{
     self, Collector, Content, Election, Expiry, HandoverBlock, Lagging, Source, Standing, Supply, Throttle,
@@ -79,6 +82,8 @@ pub struct Replica {
     mempool: Mempool,
     forwarder: Forwarder,
     proposal_queue: ProposalQueue,
+    may_read: ReadAllowances,
+    may_send: SendAllowances,
     overdue_sender: OverdueSender,
     overdue: OverdueRequests,
     timing: Timing,
@@ -158,6 +163,8 @@ impl Replica {
             mempool,
             forwarder: Forwarder::default(),
             proposal_queue: ProposalQueue::default(),
+            may_read: ReadAllowances::default(),
+            may_send: SendAllowances::default(),
             overdue_sender: OverdueSender::default(),
             overdue: OverdueRequests::default(),
             timing: Timing::default(),
@@ -254,6 +261,26 @@ impl Replica {
     pub fn flow_of(&self, peer: &PublicKey) -> epochal_flow::Flow<u64> {
         let flow = self.peers.flow(peer);
         epochal_flow::Flow { key: flow.key.number(), weight: flow.weight }
+    }
+
+    /// A shell tells of each message that it has read from a link, before that is handled. It keeps the link's credit for
+    /// one that has [forwarded](Message::forwarded) requests while the peer is [overdrawn](Self::overdrawn_until).
+    pub fn charge(&mut self, now: Time, peer: &PublicKey, message: &Message) {
+        if let Some(requests) = message.forwarded() {
+            self.may_read.charge(now, self.payer(peer), requests.bytes().len());
+        }
+    }
+
+    /// Until when a peer has forwarded more than it may. That time can come nearer with any turn.
+    pub fn overdrawn_until(&self, peer: &PublicKey) -> Time {
+        self.may_read.overdrawn_until(self.payer(peer))
+    }
+
+    fn payer(&self, peer: &PublicKey) -> Payer {
+        match self.deferred.is_observer(peer) {
+            true => Payer::Observers(self.peers.flow(peer).key),
+            false => Payer::Node(*peer),
+        }
     }
 
     /// The settings, which may be changed while the replica runs.
@@ -374,6 +401,9 @@ impl Replica {
     }
 
     fn on_message(&mut self, peer: PublicKey, message: Message) {
+        if matches!(message, Message::Forward { .. }) && self.overdrawn_until(&peer) > self.cx.now {
+            return self.proposal_queue.drop_unchecked(self.peers.flow(&peer).key);
+        }
         match (&message, self.stand_ins.name_of(peer)) {
             // These speak of the sender's own key.
             (Message::StandIn(_) | Message::Answer(_) | Message::Lagging, Some(_)) => {
@@ -727,10 +757,13 @@ impl Replica {
         }
         // Votes queue behind what we forward, so a leader that makes small blocks gets as much less.
         let scale = |full| self.epoch.block_size.of(full);
-        for message in self.mempool.take_forwards(self.cx.now, self.cx.seats(), scale) {
+        let room =
+            if leader.key == self.cx.me { usize::MAX } else { self.may_send.room(self.cx.now, &leader.key) };
+        for message in self.mempool.take_forwards(self.cx.now, self.cx.seats(), room, scale) {
             self.send_forward(leader, message);
             self.forwarder.on_forwarded(&self.cx, self.timing.pace(&self.cx));
         }
+        self.out.poll(self.may_send.ready_at(&leader.key));
     }
 
     /// If the leader may have handed over by the time that the requests arrive, whoever will lead by then gets a copy.
@@ -738,11 +771,18 @@ impl Replica {
         if self.is_term_ending() {
             let passed = self.epoch.view_timer.terms_in_transit(&self.cx, &self.timing);
             let later = self.cx.leader(View(self.safety.view().next().0.saturating_add(passed)));
-            if later != leader.key {
-                self.deliver(later, message.clone());
+            if later != leader.key && self.may_send.room(self.cx.now, &later) > 0 {
+                self.forward_to(later, message.clone());
             }
         }
-        self.deliver(leader.key, message);
+        self.forward_to(leader.key, message);
+    }
+
+    fn forward_to(&mut self, leader: PublicKey, message: Message) {
+        if let Some(requests) = message.forwarded().filter(|_| leader != self.cx.me) {
+            self.may_send.charge(self.cx.now, leader, requests.bytes().len());
+        }
+        self.deliver(leader, message);
     }
 
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
@@ -918,6 +958,7 @@ impl Replica {
         let published = self.epoch.proposer.publish(self.safety.view(), proposal, &self.peers, &mut self.out);
         let Some(Block { proposal, payload }) = published else { return };
         let at = proposal.header.reference();
+        self.may_read.on_proposed(self.cx.now, payload.bytes().len());
         if self.on_header(at, &proposal) == Ok(true) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload));
         }
@@ -1012,6 +1053,10 @@ impl Replica {
         self.verify_qc(&header.justify)?;
         self.timing.on_header(at, header, self.safety.view(), self.cx.now);
         self.epoch.view_timer.on_header(header, self.cx.now);
+        // What an old block added to our bucket at its leader may have overflowed long ago.
+        if header.view >= self.safety.view() {
+            self.may_send.on_proposed(&self.cx.leader(header.view), header.payload_len as usize);
+        }
         self.epoch.pending.admit(&self.cx, at, proposal, &sighting, &self.safety, &self.epoch.tree);
         if let Some(payload) = self.epoch.carryover.get(header) {
             self.epoch.pending.on_checked(at, Verdict::Valid(payload.clone()));
@@ -2064,7 +2109,10 @@ impl Replica {
 
     fn choose_peers(&mut self) {
         let members = self.mode.executor().map(|executor| executor.committed().members());
-        self.deferred.set_observers(members.into_iter().flatten().flat_map(|member| member.observers));
+        let observers = Vec::from_iter(members.into_iter().flatten().map(|member| member.observers));
+        self.may_send
+            .share_among(observers.iter().find(|keys| keys.contains(&self.cx.me)).map_or(1, Vec::len));
+        self.deferred.set_observers(observers.into_iter().flatten());
         let contacts = self.mode.executor().map(|executor| executor.committed().contacts());
         let mut contacts = contacts.unwrap_or_else(|| epoch::leavers(&self.cx, &self.trust));
         // Nobody dials a waiting key, so two stand-ins would never meet.

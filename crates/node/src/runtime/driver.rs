@@ -1,13 +1,14 @@
 //! The replica's thread. Each turn takes all the node's own events and a [fair part](super::shares) of its peers', advances
 //! the replica, carries out its actions, and sleeps until its deadline or the next event.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use epochal_flow::Flow;
 use epochal_protocol::{PublicKey, Time};
-use epochal_replica::{Action, Event, Milestone, Replica, Task};
+use epochal_replica::{Action, Event, Message, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::p2p::{Channel, Peers, WireVersion};
@@ -34,6 +35,12 @@ pub trait Machine {
     fn flow_of(&self, _peer: &PublicKey) -> Flow<u64> {
         Flow { key: 0, weight: 1 }
     }
+    /// Counts a message that has been read against what its sender may forward. By default nothing is counted.
+    fn charge(&mut self, _now: Time, _peer: &PublicKey, _message: &Message) {}
+    /// Until when a peer's forwarded requests keep their credit. By default they give it back once they are handled.
+    fn overdrawn_until(&self, _peer: &PublicKey) -> Time {
+        Time(0)
+    }
 }
 
 impl Machine for Replica {
@@ -51,6 +58,14 @@ impl Machine for Replica {
 
     fn flow_of(&self, peer: &PublicKey) -> Flow<u64> {
         self.flow_of(peer)
+    }
+
+    fn charge(&mut self, now: Time, peer: &PublicKey, message: &Message) {
+        self.charge(now, peer, message);
+    }
+
+    fn overdrawn_until(&self, peer: &PublicKey) -> Time {
+        self.overdrawn_until(peer)
     }
 }
 
@@ -78,6 +93,7 @@ impl Driver {
     /// Drives the machine until it halts, or the node is told to stop.
     pub fn run(mut self, mut machine: impl Machine) -> Result<()> {
         let (mut inputs, mut shares, mut credits) = (Vec::new(), Shares::default(), Vec::new());
+        let mut forwarded = BTreeMap::<PublicKey, Vec<_>>::new();
         loop {
             let (began, now) = (Instant::now(), self.clock.now());
             // A node that has been told to stop must not start again.
@@ -88,6 +104,7 @@ impl Driver {
             for input in inputs {
                 match input {
                     Input::Message { from, message, credit } => {
+                        machine.charge(now, &from, &message);
                         shares.push(
                             from,
                             machine.flow_of(&from),
@@ -112,8 +129,13 @@ impl Driver {
             }
             let mut since = Instant::now();
             shares.serve(|(event, credit)| {
+                match &event {
+                    Event::Message { from, message } if message.forwarded().is_some() => {
+                        forwarded.entry(*from).or_default().extend(credit)
+                    }
+                    _ => credits.extend(credit),
+                }
                 machine.handle(now, event);
-                credits.extend(credit);
                 let before = std::mem::replace(&mut since, Instant::now());
                 since - before
             });
@@ -121,9 +143,13 @@ impl Driver {
             self.dispatch(now, actions)?;
             // Backpressure: the links that these messages came from are read further only once the work is done.
             credits.clear();
+            forwarded.retain(|peer, _| machine.overdrawn_until(peer) > now);
+            let due = forwarded
+                .keys()
+                .map(|peer| machine.overdrawn_until(peer))
+                .fold(machine.deadline(), Time::min);
             self.metrics.record_turn(began.elapsed());
-            let deadline =
-                if shares.is_empty() { self.clock.instant_of(machine.deadline()) } else { Some(began) };
+            let deadline = if shares.is_empty() { self.clock.instant_of(due) } else { Some(began) };
             inputs = self.inbox.take_all(deadline);
         }
     }

@@ -5,6 +5,7 @@
 //! What is overdue also goes to every validator, a few requests at a time, and [that](overdue) is what progress rests on.
 
 mod admission;
+mod allowance;
 mod forwarder;
 mod name;
 pub(crate) mod overdue;
@@ -13,6 +14,7 @@ pub(crate) mod proposal_queue;
 mod window;
 
 pub(crate) use admission::{Mempool, Unchecked};
+pub(crate) use allowance::{Payer, ReadAllowances, SendAllowances};
 pub(crate) use forwarder::{Forwarder, Leader};
 pub(crate) use overdue::{OverdueRequests, OverdueSender};
 pub(crate) use proposal_queue::{BatchCheck, CheckedBatch, ProposalQueue};

@@ -3,7 +3,7 @@
 //! The servers' rates are in bytes, and add up to about a core. A node that has less than that to spare would spend on a
 //! crowd the time that its votes need. So observers' fetches then wait here. So do a seat's for entries, for the state, or for
 //! blocks that it has been sent already, but only while the log grows, which shows that no quorum needs that seat. They are let
-//! through to the servers one at a time, in turn by member, and further apart the longer blocks wait for a processor.
+//! through to the servers one at a time, in equal turns by member, and further apart the longer blocks wait for a processor.
 //!
 //! A newcomer never waits here, since it must keep up to answer the roll call.
 
@@ -15,7 +15,7 @@ use epochal_protocol::{Position, PublicKey, Time};
 
 use super::state::limits::REQUESTS_PER_PEER;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
-use crate::{Message, StateSyncMessage, limits};
+use crate::{Message, StateSyncMessage, Want, limits};
 
 /// Once the log has stood still for this long, a quorum may be waiting for a seat that is behind.
 const STALL: Duration = Duration::from_secs(2);
@@ -24,19 +24,23 @@ const SHORTAGE: Duration = Duration::from_millis(2);
 /// Fetches are then this many such waits apart, as blocks are.
 const WAITS_APART: u32 = 10;
 /// However short processors are, fetches go on at this pace.
-const LONGEST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_GAP: Duration = Duration::from_millis(600);
+/// And however many members ask, each has a turn in this time. The three requests that a state sync has open at a server are
+/// then answered within its longest timeout. A later answer would be of no use.
+const LONGEST_ROUND: Duration = Duration::from_secs(8);
 /// All that an honest peer has open: its reads, its requests for chunks and for effects, and one for blocks.
 const PER_PEER: usize = limits::READS_PER_PEER + 2 * REQUESTS_PER_PEER + 1;
 /// A request for a chunk holds up to 8 KiB of hashes.
 const MAX_WAITING: usize = 2048;
 
-/// What a fetch is for. A peer's later fetch takes the place of its earlier one for the same.
+/// What a fetch is for. A peer's later fetch takes the place of its earlier one for the same, on which it has given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Subject {
     Blocks,
     Checkpoints,
     Entries { from: u64 },
-    State { id: u64 },
+    Chunk,
+    Effects,
 }
 
 impl Subject {
@@ -45,9 +49,15 @@ impl Subject {
             Message::FetchBlocks { .. } => Self::Blocks,
             Message::FetchCheckpoints { .. } => Self::Checkpoints,
             Message::FetchEntries { from, .. } => Self::Entries { from: from.0 },
-            Message::StateSync(StateSyncMessage::Ask { id, .. }) => Self::State { id: *id },
+            Message::StateSync(StateSyncMessage::Ask { want: Want::Chunk(..), .. }) => Self::Chunk,
+            Message::StateSync(StateSyncMessage::Ask { .. }) => Self::Effects,
             _ => return None,
         })
+    }
+
+    /// How many of these an honest peer has open at once.
+    fn most_open(self) -> usize {
+        if self == Self::Chunk { REQUESTS_PER_PEER } else { 1 }
     }
 }
 
@@ -105,7 +115,8 @@ impl DeferredFetches {
         if waited < SHORTAGE || may_be_needed {
             Duration::ZERO
         } else {
-            (WAITS_APART * waited).min(LONGEST_GAP)
+            let members = self.queues[asker as usize].waiting.flows().max(1);
+            (WAITS_APART * waited).min(LONGEST_GAP).min(LONGEST_ROUND / members as u32)
         }
     }
 
@@ -126,9 +137,10 @@ impl DeferredFetches {
         let own = waiting.waiting(flow.key).filter(|(key, ..)| *key == peer);
         let own = Vec::from_iter(own.map(|(_, subject, _)| *subject));
         let oldest = own.first().filter(|_| own.len() >= PER_PEER);
+        let is_replacing = own.iter().filter(|earlier| **earlier == subject).count() >= subject.most_open();
         // The earlier one goes only afterwards, since a flow that became empty would lose its place in the round.
-        waiting.push(flow, (peer, subject, message), 1);
-        if let Some(unwanted) = own.iter().find(|earlier| **earlier == subject).or(oldest) {
+        waiting.push(Flow { weight: MEAN_WEIGHT, ..flow }, (peer, subject, message), 1);
+        if let Some(unwanted) = is_replacing.then_some(&subject).or(oldest) {
             waiting.remove(flow.key, |(key, earlier, _)| (*key, earlier) == (peer, unwanted));
         }
         None

@@ -1,6 +1,7 @@
 //! Open-loop load on finite hardware. Every assertion is on simulated time.
 
-use epochal_sim::{Load, Report, Resource, Verdict};
+use epochal_replica::{Message, Role};
+use epochal_sim::{Load, Report, Resource, Verdict, World, seconds};
 
 /// The bytes of one transfer as its client signs it.
 const TRANSFER_BYTES: f64 = 159.0;
@@ -238,11 +239,18 @@ fn terms_grow_where_processors_are_scarce() -> Verdict {
     Ok(())
 }
 
+/// The flags that have these validators attack from the start.
+fn lies(liars: &[usize], attacks: &[&str]) -> String {
+    attacks
+        .iter()
+        .flat_map(|attack| liars.iter().map(move |id| format!(" --event 0,lie,{id},{attack}")))
+        .collect()
+}
+
 /// Ten validators share four cores of this slowness, and three of them attack. The limit is that of `bench/liars/run`.
 fn is_prompt_on_a_slow_host(cpu_percent: u16, attacks: &[&str]) -> Verdict {
     let host = format!("--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent {cpu_percent}");
-    let lies = attacks.iter().flat_map(|attack| [1, 2, 3].map(|id| format!(" --event 0,lie,{id},{attack}")));
-    let lies = String::from_iter(lies);
+    let lies = lies(&[1, 2, 3], attacks);
     let report = run(&format!("{host} --tune direct_bytes=1048576 --rate 2000 --seconds 6{lies}"))?;
     assert!(report.whole.max_ms < 5000.0, "{report}");
     Ok(())
@@ -261,7 +269,7 @@ fn censors_hold_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
     is_prompt_on_a_slow_host(800, &["censor"])
 }
 
-/// A leader reads all that is forwarded to it, and only then drops what is beyond a member's share.
+/// The host has nothing to spare for the first 2 MiB that each leader reads of each liar, or for the liars' own sending.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 #[epochal_known_bug::known_bug("K20")]
@@ -269,9 +277,80 @@ fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
     is_prompt_on_a_slow_host(800, &["stuff", "censor"])
 }
 
-/// Every fetch is still read, and a seat's are served at the full rate whenever the log stands still.
+/// No block needs checking for seconds at a time here, and the crowd must go on giving way meanwhile.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn nor_does_a_crowd() -> Verdict {
     is_prompt_on_a_slow_host(800, &["crowd"])
+}
+
+/// Seats are served at the full rate while the log stands still, since a quorum may be waiting for one.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn nor_does_a_crowd_that_has_the_host_to_itself_in_a_lull() -> Verdict {
+    let host =
+        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 800 --tune direct_bytes=1048576";
+    let report =
+        run(&format!("{host} --rate 2000 --seconds 14 --burst 2:8:0{}", lies(&[1, 2, 3], &["crowd"])))?;
+    assert!(report.whole.max_ms < 5000.0, "{report}");
+    Ok(())
+}
+
+/// The liars' own turns add entries, so it may seem that no quorum needs the seat that is behind.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_crowd_that_votes_only_for_its_own_leaders_keeps_no_seat_behind() -> Verdict {
+    const LIARS: [usize; 3] = [1, 4, 7];
+    let host =
+        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 500 --tune direct_bytes=1048576";
+    let events = format!("--event 1000,kill,9{}", lies(&LIARS, &["crowd"]));
+    let load = Load::from_flags(&format!(
+        "--clients 200 --accounts 10000 --warm-up 1 {host} --rate 2000 --seconds 8 {events}"
+    ));
+    let mut world = World::new(load.plan())?;
+    load.run_in(&mut world, |_| ())?;
+    world.lose_messages(Box::new(|from, to, message| {
+        matches!(message, Message::Vote(_)) && LIARS.contains(&from) && !LIARS.contains(&to)
+    }));
+    world.offer(2000);
+    world.start(9)?;
+    world.run_until("it has caught up", seconds(10), |world| {
+        world
+            .status(9)
+            .is_some_and(|status| status.role == Role::Voting && status.position >= world.history.position())
+    })
+}
+
+/// The liar sends each leader 10 MB/s, and 15 MB in all fit in the queues on the way.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_leader_reads_little_of_what_it_has_no_use_for() -> Verdict {
+    let report = run("--stakes 10 --rate 200 --seconds 20 --link-mbit 1000 --event 0,lie,3,stuff")?;
+    assert!(report.utilisation[&Resource::Ingress].mean < 0.015, "{report}");
+    Ok(())
+}
+
+/// The committee and the liars of `bench/liars/run`.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five_seconds() -> Verdict {
+    let host = "--validators 20 --hosts 1 --cores 8 --cpu-percent 250 --tune direct_bytes=1048576";
+    let report = run(&format!(
+        "{host} --rate 2000 --seconds 12{}",
+        lies(&[1, 2, 3, 6, 9, 12, 16], &["stuff", "censor"])
+    ))?;
+    assert!(report.whole.max_ms < 5000.0, "{report}");
+    Ok(())
+}
+
+/// The node sends its window again and again, and none of it is placed. Every run fails if an honest node's link is held up.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage() -> Verdict {
+    let outage = "--event 1500,pause,2 --event 1500,pause,3 --event 20000,resume,2";
+    let report =
+        one_client(&format!("--rate 100 --burst 1:1:60000 --seconds 22 --round-trip-ms 80 {outage}"))?;
+    assert!(report.whole.max_ms < 22_000.0, "{report}");
+    Ok(())
 }

@@ -24,6 +24,9 @@ use super::voter::commits_entries;
 use crate::context::Context;
 use crate::peers::{ONE_SITE, Peers};
 
+/// Blocks are empty in a lull, and after views have failed. That does not show that there are processors to spare.
+const LONGEST_LULL: Duration = Duration::from_secs(30);
+
 /// Takes what was seen when, and gives the pace of blocks and the allowances for timeouts.
 #[derive(Debug, Default)]
 pub(crate) struct Timing {
@@ -143,9 +146,9 @@ impl Timing {
         self.check_delay.at(now)
     }
 
-    /// The mean of those waits. It is nothing while no blocks come, since there is then no ordering to give way to.
+    /// The mean of those waits. It is nothing once no block has long needed checking, since there is then no ordering to give way to.
     pub fn processor_wait(&self, now: Time) -> Duration {
-        if now - self.last_checked < 2 * LONGEST_ROUND { self.pacer.starved() } else { Duration::ZERO }
+        if now - self.last_checked < LONGEST_LULL { self.pacer.starved() } else { Duration::ZERO }
     }
 
     /// The recent mean time from a block's header to its QC.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochal_replica::{Event, Message};
 
 use super::limits::{LINK_INBOX_BYTES, LINK_OUTBOX_BYTES, MESSAGE_OVERHEAD_BYTES};
-use super::runtime::{Channel, Frame, LinkQueues, Stage, Step, Thread};
+use super::runtime::{Channel, Frame, Held, LinkQueues, Stage, Step, Thread};
 use crate::{MachineId, World};
 
 /// What the sockets of one connection hold, beside the node's own queue. It is Linux's default for sending.
@@ -112,8 +112,17 @@ impl World {
         if self.connection(channel.peer, id) != Some(frame.connection) {
             return self.release_inbox(id, channel, credit);
         }
-        self.runtime(id).credits.push((channel, credit));
-        let from = self.machines[channel.peer].node_key;
+        self.runtime(id).credits.push(Held {
+            channel,
+            bytes: credit,
+            is_forwarded: frame.message.forwarded().is_some(),
+        });
+        let (from, now) = (self.machines[channel.peer].node_key, self.clock(id));
+        // As in the lab, an attacker reads all that it is sent.
+        if let Some(process) = self.machines[id].process.as_mut().filter(|process| process.attacker.is_none())
+        {
+            process.replica.charge(now, &from, &frame.message);
+        }
         self.post(id, self.incarnation(id), Event::Message { from, message: *frame.message });
     }
 

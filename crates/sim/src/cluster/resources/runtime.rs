@@ -48,7 +48,9 @@ pub(crate) struct Runtime {
     /// Whether the ordering thread is still paying for a turn.
     pub(super) is_in_turn: bool,
     /// The room in their links' inboxes that is held by the messages waiting for the next turn.
-    pub(super) credits: Vec<(Channel, usize)>,
+    pub(super) credits: Vec<Held>,
+    /// The room that forwarded requests keep, because their senders are overdrawn.
+    pub(super) kept: Vec<Held>,
     /// Each with the time at which it was handed over.
     pub(super) jobs: VecDeque<(Job, Time)>,
     pub(super) idle_workers: Vec<usize>,
@@ -63,6 +65,7 @@ impl Runtime {
             queues: BTreeMap::new(),
             is_in_turn: false,
             credits: Vec::new(),
+            kept: Vec::new(),
             jobs: VecDeque::new(),
             idle_workers: (0..workers).collect(),
             api_threads: Self::api_threads(workers),
@@ -96,6 +99,13 @@ impl Runtime {
 pub(crate) struct Channel {
     pub(super) peer: MachineId,
     pub(super) is_bulk: bool,
+}
+
+/// The room in a link's inbox that one message holds.
+pub(crate) struct Held {
+    pub(super) channel: Channel,
+    pub(super) bytes: usize,
+    pub(super) is_forwarded: bool,
 }
 
 /// What waits at this end of a connection to a peer.
@@ -148,7 +158,7 @@ pub(crate) enum Step {
 
     TurnTaken {
         actions: Vec<Action>,
-        credits: Vec<(Channel, usize)>,
+        credits: Vec<Held>,
         next_turn: Time,
     },
     JobDone {

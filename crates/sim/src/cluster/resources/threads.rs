@@ -7,7 +7,7 @@ use epochal_protocol::{BatchVerifier, Time};
 use epochal_replica::{Action, Event, Job, JobStep, Lane, TaskResult};
 use epochal_storage::FaultyDisk;
 
-use super::runtime::{Batch, Channel, Stage, Step, Thread};
+use super::runtime::{Batch, Held, Stage, Step, Thread};
 use crate::cluster::executor::ExecutorEvent;
 use crate::{MachineId, Verdict, World};
 
@@ -45,12 +45,28 @@ impl World {
         &mut self,
         id: MachineId,
         actions: Vec<Action>,
-        credits: Vec<(Channel, usize)>,
+        mut credits: Vec<Held>,
         next_turn: Time,
     ) -> Verdict {
         self.runtime(id).is_in_turn = false;
-        for (channel, bytes) in credits {
-            self.release_inbox(id, channel, bytes);
+        credits.append(&mut self.runtime(id).kept);
+        let (clock, mut next_turn) = (self.clock(id), next_turn);
+        for held in credits {
+            let replica = &self.machines[id].process.as_ref().expect("running").replica;
+            let until = replica.overdrawn_until(&self.machines[held.channel.peer].node_key);
+            if held.is_forwarded && until > clock {
+                let peer = held.channel.peer;
+                ensure!(
+                    self.machines[peer].has_attacked,
+                    Progress,
+                    "m{id} holds up the link of m{peer}, which is honest"
+                );
+                self.coverage.note("link left unread for what it forwarded");
+                next_turn = next_turn.min(self.now + (until - clock));
+                self.runtime(id).kept.push(held);
+            } else {
+                self.release_inbox(id, held.channel, held.bytes);
+            }
         }
         let next_turn = if self.has_events(id) { self.now } else { next_turn.max(self.now) };
         self.end_turn(id, actions, next_turn)

@@ -1,0 +1,233 @@
+//! How much one node may forward to another, so that the work of reading it is bounded by the work that it leads to.
+//!
+//! A leader must read and decode a batch before it can tell that it is useless. So each sender has a token bucket at each
+//! recipient, in bytes. Time refills it slowly, and the recipient's own blocks refill it by several times their size. A
+//! recipient drops what an overdrawn sender has forwarded, and reads no further.
+//!
+//! That would hold up the sender's votes too, so an honest one never does. It keeps a smaller bucket for each recipient,
+//! refilled more slowly, and leaves in its pool what that has no room for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochal_protocol::{PublicKey, Time};
+
+use crate::peers::FlowKey;
+
+/// Each byte that a leader proposes lets every sender forward so many more. A window is sent again to each new leader.
+const PER_PROPOSED_BYTE: usize = 4;
+/// A recipient halves what is left of that so often.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// The size of a bucket, and what time adds to it each second.
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    burst: usize,
+    rate: usize,
+}
+
+/// Two full blocks, with which to begin a term.
+const SENT: Limit = Limit { burst: 1 << 20, rate: 64 << 10 };
+/// This leaves room for a sender's overdue lists and own requests, for its restart, and for what a link held up.
+const READ: Limit = Limit { burst: 2 << 20, rate: 256 << 10 };
+
+impl Limit {
+    fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_micros(1_000_000 * bytes as u64 / self.rate as u64)
+    }
+
+    /// When a bucket that will be `full` at that time holds so many bytes.
+    fn holds_at(self, full: Time, bytes: usize) -> Time {
+        Time((full + self.time_for(bytes)).0.saturating_sub(self.time_for(self.burst).as_micros() as u64))
+    }
+
+    fn take(self, full: &mut Time, now: Time, bytes: usize) {
+        *full = now.max(*full) + self.time_for(bytes);
+    }
+
+    fn refill(self, full: &mut Time, bytes: usize) {
+        full.0 = full.0.saturating_sub(self.time_for(bytes).as_micros() as u64);
+    }
+
+    /// How much a bucket lacks.
+    fn missing(self, full: Time, now: Time) -> usize {
+        ((full - now).as_micros() * self.rate as u128 / 1_000_000) as usize
+    }
+}
+
+/// Whose bucket a peer draws on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Payer {
+    /// A node that may come to vote. No other key can spend what it has.
+    Node(PublicKey),
+    /// All the observers of one member.
+    Observers(FlowKey),
+}
+
+/// The recipient's side. A payer that has a full bucket, and has used none of the credit, need not be listed.
+#[derive(Debug, Default)]
+pub(crate) struct ReadAllowances {
+    buckets: BTreeMap<Payer, Bucket>,
+    /// What our recent blocks have granted to each payer. It does not overflow, since what a distant sender forwards on the
+    /// strength of a block comes long after that block. It fades instead.
+    credit: usize,
+    next_halving: Time,
+}
+
+#[derive(Debug, Default)]
+struct Bucket {
+    /// When it will be full again.
+    full: Time,
+    used_credit: usize,
+}
+
+impl ReadAllowances {
+    /// So many bytes of requests have been read.
+    pub fn charge(&mut self, now: Time, payer: Payer, bytes: usize) {
+        self.fade(now);
+        let bucket = self.buckets.entry(payer).or_default();
+        let covered = bytes.min(self.credit - bucket.used_credit);
+        bucket.used_credit += covered;
+        READ.take(&mut bucket.full, now, bytes - covered);
+    }
+
+    /// We have proposed a payload of so many bytes.
+    pub fn on_proposed(&mut self, now: Time, bytes: usize) {
+        self.fade(now);
+        self.credit += PER_PROPOSED_BYTE * bytes;
+        for bucket in self.buckets.values_mut() {
+            let refill = READ.missing(bucket.full, now).min(PER_PROPOSED_BYTE * bytes);
+            bucket.used_credit += refill;
+            READ.refill(&mut bucket.full, refill);
+        }
+    }
+
+    /// Until then the payer is overdrawn, unless we propose first.
+    pub fn overdrawn_until(&self, payer: Payer) -> Time {
+        self.buckets.get(&payer).map_or(Time(0), |bucket| READ.holds_at(bucket.full, 0))
+    }
+
+    fn fade(&mut self, now: Time) {
+        if now >= self.next_halving {
+            self.next_halving = now + HALF_LIFE;
+            self.credit /= 2;
+            self.buckets.retain(|_, bucket| {
+                bucket.used_credit /= 2;
+                bucket.full > now || bucket.used_credit > 0
+            });
+        }
+    }
+}
+
+/// The sender's side, by recipient.
+#[derive(Debug)]
+pub(crate) struct SendAllowances {
+    full: BTreeMap<PublicKey, Time>,
+    limit: Limit,
+}
+
+impl Default for SendAllowances {
+    fn default() -> Self {
+        Self { full: BTreeMap::new(), limit: SENT }
+    }
+}
+
+impl SendAllowances {
+    /// So many nodes draw on our bucket at each recipient, this one among them.
+    pub fn share_among(&mut self, nodes: usize) {
+        self.limit = Limit { burst: SENT.burst / nodes, rate: SENT.rate / nodes };
+    }
+
+    /// The bytes that may be forwarded to a leader now. The last request may go beyond them.
+    pub fn room(&self, now: Time, leader: &PublicKey) -> usize {
+        self.limit
+            .burst
+            .saturating_sub(self.full.get(leader).map_or(0, |&full| self.limit.missing(full, now)))
+    }
+
+    /// When there is room for a few requests, unless the leader proposes first.
+    pub fn ready_at(&self, leader: &PublicKey) -> Time {
+        self.full.get(leader).map_or(Time(0), |&full| self.limit.holds_at(full, 1 << 10))
+    }
+
+    /// So many bytes of requests have been forwarded.
+    pub fn charge(&mut self, now: Time, leader: PublicKey, bytes: usize) {
+        if !self.full.contains_key(&leader) {
+            self.full.retain(|_, full| *full > now);
+        }
+        self.limit.take(self.full.entry(leader).or_insert(now), now, bytes);
+    }
+
+    /// A leader has proposed a payload of so many bytes.
+    pub fn on_proposed(&mut self, leader: &PublicKey, bytes: usize) {
+        if let Some(full) = self.full.get_mut(leader) {
+            self.limit.refill(full, PER_PROPOSED_BYTE * bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::millis;
+
+    const START: Time = Time(1_000_000_000);
+    const LEADER: PublicKey = PublicKey([0; 32]);
+    const SENDER: Payer = Payer::Node(PublicKey([1; 32]));
+    const MESSAGE: usize = 64 << 10;
+
+    /// What a sender that never stops has had read in a minute, from a leader that proposes so much every 10 ms.
+    fn read_of_a_flood(proposed: usize) -> usize {
+        let (mut allowances, mut read) = (ReadAllowances::default(), 0);
+        for now in (0..6000).map(|step| START + millis(10 * step)) {
+            allowances.on_proposed(now, proposed);
+            while allowances.overdrawn_until(SENDER) <= now {
+                allowances.charge(now, SENDER, MESSAGE);
+                read += MESSAGE;
+            }
+            assert!(allowances.overdrawn_until(Payer::Node(LEADER)) <= now);
+        }
+        read
+    }
+
+    #[test]
+    fn a_flood_is_read_in_proportion_to_time_and_to_what_is_proposed() {
+        for proposed in [0, 1000, 500_000] {
+            let bound = READ.burst + 60 * READ.rate + 6000 * PER_PROPOSED_BYTE * proposed;
+            assert!((bound * 9 / 10..=bound + MESSAGE).contains(&read_of_a_flood(proposed)), "{proposed}");
+        }
+    }
+
+    #[test]
+    fn what_a_distant_sender_forwards_on_the_strength_of_a_term_may_all_come_after_it() {
+        let (mut sender, mut leader, mut sent) = (SendAllowances::default(), ReadAllowances::default(), 0);
+        for now in (0..100).map(|step| START + millis(10 * step)) {
+            leader.on_proposed(now, 512 << 10);
+            sender.on_proposed(&LEADER, 512 << 10);
+            let room = sender.room(now, &LEADER);
+            sender.charge(now, LEADER, room);
+            sent += room;
+        }
+        let arrival = START + millis(1900);
+        leader.charge(arrival, SENDER, sent);
+        assert!(sent >= 100 << 20 && leader.overdrawn_until(SENDER) <= arrival);
+    }
+
+    #[test]
+    fn observers_together_never_overdraw_and_each_goes_on_sending_though_nothing_is_placed() {
+        let mut senders: [SendAllowances; 8] = Default::default();
+        let (mut leader, mut sent_late) = (ReadAllowances::default(), [0; 8]);
+        for now in (0..6000).map(|step| START + millis(10 * step)) {
+            for (sender, sent_late) in senders.iter_mut().zip(&mut sent_late) {
+                sender.share_among(8);
+                if sender.room(now, &LEADER) > 0 {
+                    sender.charge(now, LEADER, MESSAGE);
+                    leader.charge(now, SENDER, MESSAGE);
+                    *sent_late += usize::from(now > START + millis(30_000));
+                }
+            }
+            assert!(leader.overdrawn_until(SENDER) <= now);
+        }
+        assert!(sent_late.iter().all(|&messages| messages >= 3));
+    }
+}
