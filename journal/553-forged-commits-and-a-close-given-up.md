@@ -14,4 +14,4 @@ An operator without a ledger can check no plan, and relies on a survivor that ha
 
 **Tests.** `nor_are_forged_commits_kept_if_that_close_is_given_up`, and the random reports of [580](580-entries-that-the-reports-prove-together.md).
 
-**Cost.** When a close is given up, a survivor that is behind the others has to name one of them, though all are honest. If no report in the plan has that close, nothing shows that the keys have retired.
+**Cost.** When a close is given up, a survivor that is behind the others has to name one of them, though all are honest. If no report in the plan has that close, nothing shows that the keys have retired. [675](675-a-close-that-is-left-out-of-the-plan.md) narrows that.

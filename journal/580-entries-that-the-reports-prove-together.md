@@ -11,5 +11,6 @@ and entries that began after another survivor's uncommitted blocks.
 **Fix.** One search, in `proof.rs`, replaces the three. It tries each report's entries and each branch of blocks, alone and followed by another report's entries, against every certified head in any report.
 
 **Tests.** `blocks_and_entries_are_joined_and_a_certificate_proves_them_from_any_report` and `a_plan_from_any_reports_keeps_what_honest_ones_prove_and_nothing_forged`. Its histories have no failed views beyond those of one absent leader.
+Those of `honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted` have many, and it found nothing more.
 
 **Cost.** Every reported commit certificate from the drafter's position on is verified, and reported blocks are executed again at each step.

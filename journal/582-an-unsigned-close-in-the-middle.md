@@ -9,6 +9,6 @@ It also wrote the first checkpoint without signatures, which peers accept only j
 
 **Fix.** A signed close proves those before it, and the plan goes on from there. An unsigned checkpoint is written only if it is the recovery's parent. A node fetches any other from its peers, like one that it has lost.
 
-**Test.** `the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept`. It checks the plan, and not the fetching.
+**Test.** `the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept`. It checks the plan, and that the node fetches the checkpoint.
 
 **Cost.** None.

@@ -108,8 +108,8 @@ pub struct SurvivorArgs {
     /// Go on even if too few have survived to rule out the loss of saved transfers
     #[arg(long)]
     accept_loss: bool,
-    /// Take this node's word for the end of an epoch whose close is given up, although retired keys could have forged it
-    #[arg(long, value_name = "NODE_KEY", requires = "accept_loss")]
+    /// Take this node's word for what retired keys could have forged, and for an earlier recovery
+    #[arg(long, value_name = "NODE_KEY")]
     believe: Vec<PublicKey>,
 }
 

@@ -42,7 +42,8 @@ pub enum Error {
     /// A report claims more of the log than this node can rebuild.
     #[error(
         "node {0} reports more of the log than can be rebuilt here; use its home, or let this node catch up with it; \
-         if its operator cannot show that log, leave the report out"
+         if it has no state, have it report more with --entries-from, or give up what lies between with --accept-loss; \
+         if you doubt the report, leave it out"
     )]
     Behind(PublicKey),
     /// The reports show two checkpoints for one epoch.
@@ -71,19 +72,30 @@ pub enum Error {
         /// The position that its certificate commits.
         position: Position,
     },
-    /// The plan gives up a close, and the end of its log rests on certificates that this operator has no reason to trust.
+    /// Keys may have retired, and the end of its log rests on certificates that this operator has no reason to trust.
     #[error(
-        "the keys of epoch {epoch} have retired, so what only these nodes report of it, after position {after}, may be saved or may be forged: {}; \
+        "the keys of epoch {epoch} may have retired, so what only these nodes report after position {after} may be saved or may be forged: {}; \
          give --believe with a node whose operator you trust, or else have the plan leave out all of their reports",
         Vec::from_iter(nodes.iter().map(PublicKey::to_string)).join(", ")
     )]
     Doubtful {
-        /// The epoch whose close is given up.
+        /// The first epoch that is in doubt.
         epoch: Epoch,
-        /// The last position that this node's own ledger, or a signed close, proves.
+        /// The last position that this node's own ledger, or a believed report, proves.
         after: Position,
         /// The nodes whose reports hold those certificates.
         nodes: Vec<PublicKey>,
+    },
+    /// A report holds a checkpoint of an earlier recovery, and this operator has no reason to trust it.
+    #[error(
+        "node {node} reports an earlier recovery, with the checkpoint {digest} that no committee signed; \
+         give --believe with that node if you trust its operator, or else have the plan leave its report out"
+    )]
+    UnknownRecovery {
+        /// The node.
+        node: PublicKey,
+        /// The digest of the recovery checkpoint, or of its parent if that is unsigned too.
+        digest: Hash,
     },
     /// A signed checkpoint is in the reports, and the entries that lead to it are not.
     #[error(

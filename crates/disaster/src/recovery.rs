@@ -3,7 +3,7 @@
 //! The result depends only on the reports and the time. So every survivor whose ledger is near enough to the end of the
 //! log gets the same checkpoint, and none need take the drafter's word.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ pub struct Survivor<'a> {
     pub recovered: Recovered,
     /// Its node key.
     pub node_key: PublicKey,
-    /// The other nodes whose word its operator takes for certificates by keys that are known to have retired.
+    /// The other nodes whose word its operator takes for certificates by keys that may have retired, and for earlier recoveries.
     pub believed: &'a [PublicKey],
 }
 
@@ -147,6 +147,11 @@ impl Recovery {
         {
             return Err(Error::TooFewWitnesses { epoch, witnessed, needed });
         }
+        // Only a blocking set of witnesses shows that a committee has signed no close, and so that its keys have not retired.
+        let may_have_retired = log.is_cut_short || tallies.iter().any(|it| it.margin().is_none());
+        if let Some(doubt) = log.doubt.take().filter(|_| may_have_retired) {
+            return Err(doubt);
+        }
 
         let time = date(log.ledger.tip().ledger_head.time + Duration::from_micros(1))?;
         if time + MAX_CLOCK_SKEW < own.time {
@@ -154,9 +159,14 @@ impl Recovery {
         }
         let before_close = (loss == Loss::Accepted).then(|| log.ledger.committed().clone());
         let checkpoint = log.close(&reports, time)?;
-        let Rebuilt { ledger, executions, mut checkpoints, opening, given_up, .. } = log;
-        // Only the recovery's parent may go unsigned. Any other that no report holds is left for the node to fetch.
-        checkpoints.retain(|kept| !kept.is_unsigned() || checkpoint.recovers_from(kept.checkpoint.digest()));
+        let Rebuilt { ledger, executions, mut checkpoints, opening, is_cut_short, .. } = log;
+        // Only a recovery and its parent may go unsigned. Any other that no report holds is left for the node to fetch.
+        let chain =
+            [&opening].into_iter().chain(&checkpoints).map(|kept| &kept.checkpoint).chain([&checkpoint]);
+        let chain = Vec::from_iter(chain);
+        let recoveries = chain.windows(2).filter(|pair| pair[1].recovers_from(pair[0].digest()));
+        let excused = BTreeSet::from_iter(recoveries.flatten().map(|it| it.epoch()));
+        checkpoints.retain(|kept| !kept.is_unsigned() || excused.contains(&kept.checkpoint.epoch()));
         let (plan, members) = (Plan { checkpoint, reports: signed }, ledger.committed().members());
         Ok(Self {
             plan,
@@ -166,7 +176,7 @@ impl Recovery {
             before_close,
             executions,
             checkpoints,
-            falls_back_to: given_up.map(|_| opening),
+            falls_back_to: is_cut_short.then_some(opening),
         })
     }
 
@@ -253,6 +263,10 @@ struct Rebuilt {
     opening: CertifiedCheckpoint,
     /// A signed checkpoint that ends the epoch that is being rebuilt, and that no survivor can reach.
     given_up: Option<Checkpoint>,
+    /// Whether a report holds a checkpoint that is given up: that one, or any later.
+    is_cut_short: bool,
+    /// The refusal that is due if keys may have retired, because no believed report has the last certificate that was followed.
+    doubt: Option<Error>,
     /// The checkpoint that began the epoch that is being rebuilt.
     seating: Checkpoint,
     /// The last block of that epoch that is committed. A ledger that was found in the middle of a replay does not know it.
@@ -289,6 +303,8 @@ impl Rebuilt {
             seating: opening.checkpoint.clone(),
             opening,
             given_up: None,
+            is_cut_short: false,
+            doubt: None,
             committed,
             found,
             settled: found.position,
@@ -308,10 +324,12 @@ impl Rebuilt {
         loss: Loss,
     ) -> Result<Vec<Committee>, Error> {
         let mut unsigned = Vec::new();
-        let (mut rival, mut unreached, mut doubt) = (None, None, None);
+        let (mut rival, mut unreached, mut doubted_from) = (None, None, None);
         loop {
             let committee = self.seating.next_committee()?;
-            let close = signed_close(reports, &committee);
+            let recovered = unsigned_close(believed, &self.seating);
+            let close = recovered.map(|(node, held)| (node, held.ledger_head));
+            let close = close.or_else(|| signed_close(reports, &committee));
             // No honest witness has voted in an epoch that no report shows to have begun, so it has no QC.
             if close.is_none() && !unsigned.is_empty() {
                 unsigned.push(committee);
@@ -328,54 +346,65 @@ impl Rebuilt {
                 rival = rival.or(left_out.clone().find(is_rival).copied());
                 unreached = unreached.or(left_out.next().copied());
             }
-            if !is_closed {
-                let branch = self.highest(reports, reports, &committee, loss)?;
-                // The keys that signed a close have retired, and may have certified anything since.
-                let is_shown_by = |holders: &[&Report]| {
-                    let holds = |held: &HeldCommit| {
-                        Some(held.commit) == last && holders.iter().any(|it| it.node_key == held.node)
-                    };
-                    self.highest(reports, holders, &committee, loss).unwrap_or_default() == branch
-                        && (!branch.is_empty() || last.is_none() || commits.iter().any(holds))
+            let branch =
+                if is_closed { Vec::new() } else { self.highest(reports, reports, &committee, loss)? };
+            // Each certificate covers all before it, so only the last one needs to be believed.
+            let is_shown_by = |holders: &[&Report]| {
+                let holds = |held: &HeldCommit| {
+                    Some(held.commit) == last && holders.iter().any(|it| it.node_key == held.node)
                 };
-                if close.is_some() && !is_shown_by(believed) {
-                    let others = Vec::from_iter(reports.iter().copied().filter(|it| !believed.contains(it)));
-                    let suffices = |other: &&Report| is_shown_by(&[believed, &[*other]].concat());
-                    // It may take several of them together.
-                    let is_any = others.iter().any(suffices);
-                    let holders = others.iter().filter(|other| !is_any || suffices(other));
-                    let nodes = holders.map(|report| report.node_key).collect();
-                    doubt = Some(Error::Doubtful { epoch: committee.epoch(), after, nodes });
+                if is_closed {
+                    let is_last = last.is_some_and(|it| it.ledger_head.position == self.settled);
+                    return recovered.is_some()
+                        || signed_close(holders, &committee).is_some()
+                        || (is_last && commits.iter().any(holds));
                 }
-                for block in branch {
-                    let header = block.header();
-                    let execution =
-                        self.ledger.execute(header.epoch, header.time, block.payload.requests())?;
-                    // A closing block can be certified and then abandoned, and the signed close shows that it was.
-                    if is_close(&execution) && close.is_some_and(|(_, head)| head != execution.ledger_head) {
-                        self.ledger.roll_back();
-                        break;
-                    }
-                    self.keep(execution)?;
-                }
+                self.highest(reports, holders, &committee, loss).unwrap_or_default() == branch
+                    && (!branch.is_empty() || commits.iter().any(holds))
+            };
+            let has_grown = self.settled > after || last.is_some() || !branch.is_empty();
+            let is_believed =
+                if has_grown { is_shown_by(believed) } else { signed_close(believed, &committee).is_some() };
+            if is_believed {
+                (self.doubt, doubted_from) = (None, None);
+            } else if has_grown {
+                let others = Vec::from_iter(reports.iter().copied().filter(|it| !believed.contains(it)));
+                let suffices = |other: &&Report| is_shown_by(&[believed, &[*other]].concat());
+                // It may take several of them together.
+                let is_any = others.iter().any(suffices);
+                let holders = others.iter().filter(|other| !is_any || suffices(other));
+                let nodes = holders.map(|report| report.node_key).collect();
+                let (epoch, after) = *doubted_from.get_or_insert((committee.epoch(), after));
+                self.doubt = Some(Error::Doubtful { epoch, after, nodes });
             }
-            let Some(checkpoint) = self.closing_checkpoint() else {
+            for block in branch {
+                let header = block.header();
+                let execution = self.ledger.execute(header.epoch, header.time, block.payload.requests())?;
+                // A closing block can be certified and then abandoned, and the signed close shows that it was.
+                if is_close(&execution) && close.is_some_and(|(_, head)| head != execution.ledger_head) {
+                    self.ledger.roll_back();
+                    break;
+                }
+                self.keep(execution)?;
+            }
+            let Some(mut checkpoint) = self.closing_checkpoint() else {
                 unsigned.push(committee);
                 break;
             };
+            let recovered =
+                recovered.map(|(_, held)| held).filter(|it| it.ledger_head == checkpoint.ledger_head);
+            checkpoint.previous = recovered.map_or(checkpoint.previous, |held| held.previous);
             let held = reports.iter().flat_map(|report| report.checkpoints());
             let mut copies = held.filter(|copy| copy.checkpoint == checkpoint);
-            match copies.find_map(|copy| copy.clone().verify(&committee).ok()) {
-                Some(signed) => {
-                    // It proves the checkpoints before it too.
-                    unsigned.clear();
-                    self.checkpoints.push(signed.into_inner());
-                }
-                None => {
-                    self.checkpoints.push(checkpoint.certified_by(QuorumSignature::NONE));
-                    unsigned.push(committee);
-                }
+            let signed = copies.find_map(|copy| copy.clone().verify(&committee).ok());
+            if signed.is_some() || recovered.is_some() {
+                // It proves the checkpoints before it too.
+                unsigned.clear();
+            } else {
+                unsigned.push(committee);
             }
+            let signed = signed.map(|signed| signed.into_inner());
+            self.checkpoints.push(signed.unwrap_or_else(|| checkpoint.certified_by(QuorumSignature::NONE)));
             (self.committed, self.seating) = (Some(checkpoint.root()), checkpoint);
         }
 
@@ -391,29 +420,50 @@ impl Rebuilt {
         if let Some(report) = reports.iter().find(is_further) {
             return Err(Error::Behind(report.node_key));
         }
-        // A newcomer takes up a checkpoint without its last blocks, which may have been lost with the committee that signed it.
-        for report in
-            reports.iter().filter(|report| report.checkpoint.checkpoint.epoch() > self.seating.epoch())
+        unsigned.extend(self.give_up(reports, believed, loss)?);
+        match unreached.filter(|_| loss == Loss::Refused) {
+            Some(held) => Err(Error::Behind(held.node)),
+            None => Ok(unsigned),
+        }
+    }
+
+    /// Gives up the reported checkpoints that the ledger has not reached. A node takes them up ahead of its log, whose end may have
+    /// been lost with the committee that signed. Returns the committees that they seat, which may have voted, and so must approve too.
+    fn give_up(
+        &mut self,
+        reports: &[&Report],
+        believed: &[&Report],
+        loss: Loss,
+    ) -> Result<Vec<Committee>, Error> {
+        if let Some((node, held)) = unsigned_close(reports, &self.seating)
+            && unsigned_close(believed, &self.seating).is_none()
         {
-            let close = report.checkpoint.clone().verify(&self.seating.next_committee()?).ok();
-            let close = close.map(|close| close.into_inner().checkpoint);
-            let close = close.filter(|close| close.previous == self.seating.digest());
-            let close = close.ok_or(Error::Behind(report.node_key))?;
-            if let Some(holder) = reports.iter().find(|it| it.position >= close.ledger_head.position) {
-                return Err(Error::Behind(holder.node_key));
-            }
-            if loss == Loss::Refused {
-                return Err(Error::UnreachableClose(close.epoch()));
-            }
-            self.given_up = Some(close);
+            return Err(Error::UnknownRecovery { node, digest: held.digest() });
         }
-        if let Some(held) = unreached.filter(|_| loss == Loss::Refused) {
-            return Err(Error::Behind(held.node));
+        let committee = self.seating.next_committee()?;
+        let mut later = BTreeMap::new();
+        for report in reports {
+            for held in report.checkpoints().filter(|held| held.checkpoint.epoch() >= committee.epoch()) {
+                let (close, behind) = (&held.checkpoint, || Error::Behind(report.node_key));
+                if close.epoch() == committee.epoch() && !held.is_unsigned() {
+                    held.clone().verify(&committee).map_err(|_| behind())?;
+                    if let Some(holder) = reports.iter().find(|it| it.position >= close.ledger_head.position)
+                    {
+                        return Err(Error::Behind(holder.node_key));
+                    }
+                    if loss == Loss::Refused {
+                        return Err(Error::UnreachableClose(close.epoch()));
+                    }
+                    self.given_up = Some(close.clone());
+                } else if loss == Loss::Refused || close.epoch() == Epoch(u64::MAX) {
+                    return Err(behind());
+                }
+                // Any other is taken unchecked, since it seats nobody here and only makes the plan harder to adopt.
+                later.insert((close.epoch(), close.digest()), close.next_committee().map_err(|_| behind())?);
+            }
         }
-        doubt.map_or(Ok(()), Err)?;
-        // The committee that it seats may have voted, so it is counted and must approve too.
-        unsigned.extend(self.given_up.as_ref().map(Checkpoint::next_committee).transpose()?);
-        Ok(unsigned)
+        self.is_cut_short = !later.is_empty();
+        Ok(later.into_values().collect())
     }
 
     /// Fails if a report holds another checkpoint from the one at which the rebuilding began, or two hold different ones for the next.
@@ -559,6 +609,14 @@ fn signed_close(reports: &[&Report], committee: &Committee) -> Option<(PublicKey
         .filter(|(_, held)| held.checkpoint.epoch() == committee.epoch())
         .find(|&(_, held)| held.clone().verify(committee).is_ok())
         .map(|(node, held)| (node, held.checkpoint.ledger_head))
+}
+
+/// A node whose report has a checkpoint of an earlier recovery, or that one's unsigned parent, just after `seating`.
+fn unsigned_close<'a>(reports: &[&'a Report], seating: &Checkpoint) -> Option<(PublicKey, &'a Checkpoint)> {
+    (reports.iter().flat_map(|report| report.checkpoints().map(|held| (report.node_key, held))))
+        .filter(|(_, held)| held.is_unsigned() && held.checkpoint.epoch() == seating.epoch().next())
+        .map(|(node, held)| (node, &held.checkpoint))
+        .find(|(_, held)| held.descends_from(seating.digest()))
 }
 
 /// Fails unless these members are a quorum whichever of the pending changes of seats were made.

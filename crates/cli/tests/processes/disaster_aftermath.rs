@@ -190,3 +190,93 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     assert!(!cluster.path().join("ok").exists());
     cluster.succeeds(&format!("{sign} --give-up {seated}"));
 }
+
+/// Has these operators sign a plan, giving up whatever close their trust file has seen.
+fn sign_with_loss(cluster: &Cluster, digest: &str, operators: usize) {
+    for bank in 0..operators {
+        let sign = format!("disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}");
+        let (_, _, said) = crate::command::run(cluster.path(), &sign);
+        if let Some(later) = said.lines().find_map(|line| line.strip_prefix("checkpoint")) {
+            cluster.succeeds(&format!("{sign} --give-up {}", later.trim()));
+        }
+    }
+}
+
+/// Its data comes from a backup, and its keys and its trust are two closes further on.
+#[test]
+fn the_only_survivor_recovers_from_a_state_that_is_two_closes_behind_its_checkpoint() {
+    let mut cluster = Cluster::running(&[1000], "");
+    cluster.succeeds("transfer --from 0 --to 1 --amount 7");
+    cluster.kill(0);
+    cluster.succeeds("backup --home node-0 --to early");
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    (0..2).for_each(|_| cluster.close_epoch());
+    cluster.succeeds("transfer --from 0 --to 1 --amount 100");
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.path().join("node-0/data")).unwrap();
+    cluster.succeeds("restore --home node-0 --from early");
+
+    assert_eq!(cluster.json("disaster report --home node-0 --erase-voting-keys --out report")["epoch"], 3);
+    cluster.fails("disaster plan report --home node-0 --out plan", 1, "--accept-loss");
+    let digest = cluster.json("disaster plan report --home node-0 --out plan --accept-loss")["digest"].take();
+    let digest = digest.as_str().unwrap();
+    sign_with_loss(&cluster, digest, 1);
+    cluster.succeeds(&format!("disaster adopt plan ok-0 --digest {digest} --home node-0 --accept-loss"));
+    cluster.genesis = digest.parse().unwrap();
+    cluster.use_nodes([0]);
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.succeeds(&format!("trust renew {digest}"));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_008);
+    cluster.close_epoch();
+    cluster.succeeds(&format!("audit genesis.json --recovery {digest}"));
+}
+
+/// Node 0 has the log and no state, and is too small a witness. Node 2 has no seat, and a state that lags.
+#[test]
+fn a_node_without_a_seat_believes_the_only_survivor_that_has_one_and_gives_it_the_state() {
+    let mut cluster = Cluster::running(&[300, 700], "");
+    crate::membership::admit(&cluster, 2, 100);
+    cluster.join(2, 0);
+    cluster.await_role(2, Role::Observing);
+    cluster.kill(2);
+    cluster.use_nodes([0, 1]);
+    cluster.succeeds("transfer --from 0 --to 1 --amount 7");
+    let position = cluster.status(1).position;
+    until("node 0 has it too", || cluster.status(0).position >= position);
+    assert_eq!(cluster.terminate(0), Some(0));
+    cluster.kill(1);
+    fs::remove_file(cluster.path().join("node-0/data/ledger.pages")).unwrap();
+
+    let [holder, drafter] = [0, 2].map(|node| {
+        let report = format!("disaster report --home node-{node} --erase-voting-keys --out report-{node}");
+        cluster.json(&report)["node_key"].as_str().unwrap().to_owned()
+    });
+    let plan = "disaster plan report-0 report-2 --home node-2 --out plan --accept-loss";
+    cluster.fails(plan, 1, &format!("may be saved or may be forged: {holder}"));
+    let digest = cluster.json(&format!("{plan} --believe {holder}"))["digest"].take();
+    let digest = digest.as_str().unwrap();
+    sign_with_loss(&cluster, digest, 3);
+    let adopt = format!("disaster adopt plan ok-0 ok-1 ok-2 --digest {digest} --home node-2 --accept-loss");
+    cluster.fails(&adopt, 1, "--believe");
+    cluster.succeeds(&format!("{adopt} --believe {holder}"));
+
+    cluster.genesis = digest.parse().unwrap();
+    cluster.use_nodes([2]);
+    cluster.start(2);
+    cluster.status(2);
+    cluster.succeeds(&format!("trust renew {digest} --home node-0 --endpoint {}", cluster.endpoint(2)));
+    let runbook = include_str!("../../../../docs/disaster.md");
+    let seed = runbook.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap_or_default();
+    let seed = seed.replace("NODE_KEY", &drafter).replace("HOST:PORT", &cluster.address(2));
+    let config = cluster.path().join("node-0/config.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &seed).unwrap();
+    cluster.start(0);
+    cluster.await_role(0, Role::Voting);
+    cluster.use_nodes([0, 2]);
+    cluster.succeeds(&format!("trust renew {digest}"));
+    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_008);
+}

@@ -14,7 +14,7 @@ use epochal_protocol::{
 use epochal_replica::{Message, Task};
 use epochal_sim::{Crash, MachineId, Plan, Rng, Verdict, World, ms};
 
-use crate::disaster::{open, stand_down};
+use crate::disaster::{carry_on, open, stand_down};
 use crate::script::*;
 
 /// It goes down early, and is the only one to draft plans.
@@ -30,14 +30,27 @@ struct Chain {
 
 /// Seven steps follow the laggard's crash. Runs have the same keys, and are the same until the step at which one `forks`.
 fn run(forks: Option<usize>) -> Verdict<(World, Chain)> {
-    let mut world = running(Plan { load: None, ..Plan::calm(&[10; 7]) })?;
+    run_in(running(Plan { load: None, ..Plan::calm(&[10; 7]) })?, forks, 0)
+}
+
+/// In so many views, a leader that has the QC of a block with requests is cut off until another leads, so that block is abandoned.
+fn run_in(mut world: World, forks: Option<usize>, cuts: u32) -> Verdict<(World, Chain)> {
     let seen = Rc::new(RefCell::new(BTreeMap::new()));
     let blocks = Rc::clone(&seen);
-    world.lose_messages(Box::new(move |_, _, message| {
+    let state = RefCell::new((None, cuts));
+    world.lose_messages(Box::new(move |from, _, message| {
+        let (cut, cuts) = &mut *state.borrow_mut();
         if let Message::Block(block) = message {
-            blocks.borrow_mut().insert(block.header().id(), Block::clone(block));
+            let (header, mut blocks) = (block.header(), blocks.borrow_mut());
+            let is_new = blocks.insert(header.id(), Block::clone(block)).is_none();
+            cut.take_if(|leader| is_new && *leader != from);
+            let certified = blocks.get(&header.justify.vote_data.block.id).filter(|_| is_new && *cuts > 0);
+            let has_requests = certified.is_some_and(|it: &Block| !it.payload.requests().is_empty());
+            if has_requests && cut.is_none() && blocks.len().is_multiple_of(3) {
+                (*cut, *cuts) = (Some(from), *cuts - 1);
+            }
         }
-        false
+        *cut == Some(from)
     }));
     settle(&mut world, Some(LAGGARD))?;
     world.run_for(ms(100))?;
@@ -381,6 +394,24 @@ fn a_forgery_is_compared_with_entries_that_follow_another_reports() -> Verdict {
     Ok(())
 }
 
+/// The second report's blocks begin at the first one's commit, so they link only if the ledger stops there.
+#[test]
+fn so_it_is_with_blocks_that_follow_a_commit_which_the_forgery_passes() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(2))?);
+    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    let first = truth.piece(&templates[0], 0, fork - 1);
+    let base = first.certificates[0].vote_data.commits.unwrap().block.height;
+    let is_between = |block: &&Block| {
+        block.header().height > base && block.header().time <= truth.entries[fork as usize].time
+    };
+    let blocks = truth.blocks.iter().filter(is_between).cloned().collect();
+    let second = Report { blocks, ..truth.piece(&templates[1], fork + 1, fork + 2) };
+    let reports = [first, second, rival.piece(&templates[2], 0, fork + 1)];
+    let verdict = kept_from(&world, &templates, &reports, Loss::Accepted).map(|it| it.len());
+    assert!(matches!(verdict, Err(Error::RivalCommit { .. })), "{verdict:?}");
+    Ok(())
+}
+
 /// One survivor stopped before the first checkpoint was signed, and the other's entries begin just after that close.
 #[test]
 fn the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept() -> Verdict {
@@ -395,6 +426,20 @@ fn the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept() -> Verdi
     for loss in [Loss::Refused, Loss::Accepted] {
         assert_eq!(kept_from(&world, &templates, &reports, loss).unwrap().last(), truth.entries.last());
     }
+
+    // The laggard has no copy of that checkpoint, and fetches one.
+    let reports = [&reports[0], &reports[1], &templates[LAGGARD]].into_iter().zip([0, 1, LAGGARD]);
+    let signed = Vec::from_iter(reports.map(|(report, id)| world.sign_report(id, report.clone())));
+    let plan = world.draft_plan(LAGGARD, &signed, Loss::Refused).unwrap();
+    world.adopt_plan(LAGGARD, &plan, &world.approvals(&plan, world.machines()), Loss::Refused)?.unwrap();
+    let earliest = |world: &World| open(world, LAGGARD).unwrap().1.checkpoints.unwrap().1.checkpoint.epoch();
+    assert_eq!(earliest(&world), Epoch(2));
+    (0..2).for_each(|id| world.give_digest(id, &plan));
+    world.renew_clients_trust(&plan.checkpoint);
+    carry_on(&mut world, &[0, 1, LAGGARD], &plan)?;
+    world.run_for(ms(3000))?;
+    world.crash(LAGGARD, Crash::Kill);
+    assert_eq!(earliest(&world), Epoch(0));
     Ok(())
 }
 
@@ -415,4 +460,156 @@ fn blocks_and_entries_are_joined_and_a_certificate_proves_them_from_any_report()
         assert_eq!(entries.last(), truth.entries.get(end as usize - 1));
     }
     Ok(())
+}
+
+/// The laggard's verdict on these reports of the first machines, if it believes only so many of them.
+fn kept_believing(
+    world: &World,
+    own: &Report,
+    others: &[Report],
+    believed: usize,
+) -> Result<Vec<Entry>, Error> {
+    let reports = [std::slice::from_ref(own), others].concat();
+    let signed =
+        [LAGGARD].into_iter().chain(0..).zip(&reports).map(|(id, it)| world.sign_report(id, it.clone()));
+    kept(world, &Vec::from_iter(signed), &reports[..=believed], Loss::Accepted, false)
+}
+
+/// Reports of a forged history that end within its first epoch, at its first close, and within its second epoch.
+fn lies(rival: &Chain, template: &Report, fork: u64) -> [Report; 3] {
+    let checkpoint = rival.checkpoints[1].clone();
+    let close = checkpoint.checkpoint.ledger_head.position.0;
+    let at_close = Report { checkpoint, certificates: Vec::new(), ..rival.piece(template, 0, close) };
+    [rival.piece(template, 0, fork + 1), at_close, rival.piece(template, 0, close + 1)]
+}
+
+fn doubts(verdict: &Result<Vec<Entry>, Error>, liar: &Report) -> bool {
+    matches!(verdict, Err(Error::Doubtful { nodes, .. }) if *nodes == [liar.node_key])
+}
+
+/// The drafter is the forger, and leaves out the report that has the close.
+#[test]
+fn with_too_few_witnesses_a_survivor_takes_no_certificate_on_trust() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
+    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    for lie in lies(&rival, &templates[0], fork) {
+        let lie = [lie];
+        let verdict = kept_believing(&world, &templates[LAGGARD], &lie, 0);
+        assert!(doubts(&verdict, &lie[0]), "{:?}", verdict.map(|it| it.len()));
+        // It might as well be true.
+        let entries = kept_believing(&world, &templates[LAGGARD], &lie, 1).unwrap();
+        assert_eq!(entries.last(), lie[0].entries.last());
+    }
+    Ok(())
+}
+
+/// Nobody has the entries in between. Without that report, the liars would be witnesses enough, and need no accepted loss.
+#[test]
+fn a_report_that_is_two_closes_ahead_stays_in_the_plan_and_keeps_forgeries_out() -> Verdict {
+    let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
+    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    let (own, end) = (&templates[LAGGARD], truth.entries.len() as u64);
+    let ahead = truth.piece(&templates[0], end, end);
+    assert_eq!(ahead.checkpoint.checkpoint.epoch(), Epoch(2));
+    let refusal = kept_from(&world, &templates, std::slice::from_ref(&ahead), Loss::Refused).unwrap_err();
+    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+
+    let alone = kept_believing(&world, own, &[], 0).unwrap();
+    assert_eq!(kept_believing(&world, own, std::slice::from_ref(&ahead), 0).unwrap(), alone);
+    // A survivor that was catching up has such a checkpoint itself, and cannot leave its own report out.
+    let catching_up = Report { checkpoint: ahead.checkpoint.clone(), ..own.clone() };
+    assert_eq!(kept_believing(&world, &catching_up, &[], 0).unwrap(), alone);
+
+    let accomplice = Report { certificates: Vec::new(), ..truth.piece(&templates[2], fork, fork) };
+    for (nth, lie) in lies(&rival, &templates[1], fork).into_iter().enumerate() {
+        let verdict = kept_believing(&world, own, &[ahead.clone(), lie.clone(), accomplice.clone()], 1);
+        // After a forged close, the true checkpoint does not verify.
+        let is_refused =
+            if nth == 0 { doubts(&verdict, &lie) } else { matches!(verdict, Err(Error::Behind(_))) };
+        assert!(is_refused, "{nth}: {:?}", verdict.map(|it| it.len()));
+    }
+    Ok(())
+}
+
+/// It may be going on with the log.
+#[test]
+fn the_committee_of_a_checkpoint_that_is_two_closes_ahead_must_approve() -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let (templates, end) = (templates(&mut world, &truth), truth.entries.len() as u64);
+    let mut ahead = truth.piece(&templates[0], end, end);
+    ahead.checkpoint.checkpoint.next.truncate(1);
+    let reports = [world.sign_report(0, ahead), world.sign_report(LAGGARD, templates[LAGGARD].clone())];
+    let plan = world.draft_plan(LAGGARD, &reports, Loss::Accepted).unwrap();
+    let refused = world.adopt_plan(LAGGARD, &plan, &world.approvals(&plan, 1..7), Loss::Accepted)?;
+    assert!(matches!(refused, Err(Error::TooFewApprovals { epoch: Epoch(3), .. })), "{refused:?}");
+    Ok(())
+}
+
+/// Leaders are cut off, so views fail and blocks are abandoned, with or without a QC. All reports are honest.
+fn abandon_branches(histories: Range<u64>, draws: u64) -> Verdict {
+    let (mut plans, mut abandoned, mut certified, mut wrong) = (0, 0, 0, Vec::new());
+    for seed in histories.clone() {
+        let world = running(Plan { seed, load: Some(ms(40)), ..Plan::calm(&[10; 7]) })?;
+        let (mut world, all) = run_in(world, None, 8)?;
+        let templates = templates(&mut world, &all);
+        let mut committed = BTreeSet::from_iter(all.commits().iter().map(|(_, it)| it.block.id));
+        for header in all.blocks.iter().rev().map(Block::header) {
+            committed.extend(committed.contains(&header.id()).then_some(header.parent));
+        }
+        let is_committed = |block: &Block| committed.contains(&block.header().id());
+        let justified =
+            BTreeSet::from_iter(all.blocks.iter().map(|it| it.header().justify.vote_data.block.id));
+        let place = |block: &Block| (block.header().epoch, block.header().height);
+        let taken = BTreeSet::from_iter(all.blocks.iter().filter(|it| is_committed(it)).map(place));
+        let rivals = all.blocks.iter().filter(|it| !is_committed(it) && taken.contains(&place(it)));
+        let rivals = Vec::from_iter(rivals);
+        abandoned += rivals.len();
+        certified += rivals.iter().filter(|it| justified.contains(&it.header().id())).count();
+        let start = templates[LAGGARD].position;
+        for draw in 0..draws {
+            let rng = &mut Rng::new(draw, "reports");
+            let others = Vec::from_iter((0..=below(rng, 4)).map(|id| all.cut(&templates[id], start, rng)));
+            let mut useful = [&templates[LAGGARD..], &others].concat();
+            let (_, known) = all.proved_by(&useful, false);
+            useful.iter_mut().for_each(|report| report.blocks.retain(is_committed));
+            let (proved, _) = all.proved_by(&useful, false);
+            for (loss, due) in [(Loss::Refused, known), (Loss::Accepted, proved)] {
+                let flaw = match kept_from(&world, &templates, &others, loss) {
+                    Ok(entries) => {
+                        plans += 1;
+                        let true_ones = entries.iter().zip(&all.entries[start.0 as usize..]);
+                        let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
+                        (end < due.0).then(|| format!("is true up to {end}, and not {due}"))
+                    }
+                    Err(
+                        Error::Behind(_)
+                        | Error::MissingBlock(..)
+                        | Error::UnreachableClose(_)
+                        | Error::TooFewWitnesses { .. },
+                    ) if loss == Loss::Refused => None,
+                    Err(error) => Some(format!("is refused: {error}")),
+                };
+                wrong.extend(
+                    flaw.map(|flaw| format!("history {seed}, draw {draw}, {loss:?}: the plan {flaw}")),
+                );
+            }
+        }
+    }
+    println!("{plans} plans, {abandoned} blocks abandoned, {certified} of them with a QC");
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong[..wrong.len().min(40)].join("\n"));
+    // About one block in each history is abandoned with its QC.
+    assert!(abandoned > 0 && (certified > 0 || histories.count() == 1));
+    Ok(())
+}
+
+#[test]
+fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted() -> Verdict {
+    abandon_branches(0..1, 40)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted_over_many_seeds() -> Verdict
+{
+    abandon_branches(1..13, 150)
 }
