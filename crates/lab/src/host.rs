@@ -40,6 +40,7 @@ const READY_LIMIT: Duration = Duration::from_secs(120);
 const CLOSE_LIMIT: Duration = Duration::from_secs(10);
 /// How long the host that gathers waits for a host that should have drained, before it goes on without.
 const STRAGGLER_LIMIT: Duration = Duration::from_secs(30);
+const LEARNING_LIMIT: Duration = Duration::from_secs(5);
 const EXPORT_LIMIT: Duration = Duration::from_secs(600);
 /// A validator with no seat need not follow the log, so little time is spent waiting for it to.
 const UNSEATED_PATIENCE: Duration = Duration::from_secs(2);
@@ -151,7 +152,12 @@ impl Host {
         let clock = Clock::with_zero_at(zero);
 
         let everyone = plan.layout.validators().map(|validator| plan.layout.endpoint(validator));
-        let client = Client::new(network, everyone.collect(), Options::default());
+        let client = Client::new(network.clone(), everyone.collect(), Options::default());
+        let governors = Client::new(network, seated_endpoints(plan, &client), Options::default());
+        let following = coordinator.is_some().then(|| {
+            let learner = load.is_none().then(|| client.clone());
+            tokio::spawn(follow_committee(plan.clone(), governors.clone(), learner))
+        });
         let meter = Arc::new(Meter::new(self.fleet.clone(), self.probes.clone()));
         let director = Arc::new(Director {
             plan: plan.clone(),
@@ -164,7 +170,7 @@ impl Host {
             client: client.clone(),
             chair: coordinator
                 .clone()
-                .map(|coordinator| (coordinator, Governance::new(plan.clone(), client.clone(), clock))),
+                .map(|coordinator| (coordinator, Governance::new(plan.clone(), governors, clock))),
             failures: Default::default(),
         });
         let missed = plan.workload.events.partition_point(|event| resumed && event.at_us < clock.now());
@@ -183,7 +189,7 @@ impl Host {
             director.run(missed),
             meter.measure(clock, plan.workload.length_us)
         );
-        progress.inspect(|task| task.abort());
+        progress.into_iter().chain(following).for_each(|task| task.abort());
         let two_phase = two_phase.transpose().unwrap_or_else(|error| {
             director.failures.lock().push(format!("the two-phase payments stopped: {error:#}"));
             None
@@ -447,6 +453,29 @@ impl Host {
             .filter_map(std::future::ready)
             .collect()
             .await
+    }
+}
+
+fn seated_endpoints(plan: &Plan, client: &Client) -> Vec<String> {
+    let seated = plan.validators_in(client.network().light_client().committee().seats());
+    seated.into_iter().map(|validator| plan.layout.endpoint(validator)).collect()
+}
+
+/// Keeps the client's endpoints those of the committee. It needs half of them, and most of the others may be yet to join, or gone.
+///
+/// A host with no load hears of no close by itself, so there the `learner` asks every validator.
+async fn follow_committee(plan: Arc<Plan>, client: Client, learner: Option<Client>) {
+    let mut named = Vec::new();
+    loop {
+        let seated = seated_endpoints(&plan, &client);
+        if std::mem::replace(&mut named, seated.clone()) != seated {
+            client.set_endpoints(seated);
+        }
+        if let Some(learner) = &learner {
+            let epoch = learner.network().light_client().committee().epoch();
+            let _ = learner.checkpoints(epoch, LEARNING_LIMIT).await;
+        }
+        sleep(load::COMMITTEE_POLL).await;
     }
 }
 

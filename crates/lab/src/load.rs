@@ -37,7 +37,7 @@ const STEPS_PER_THREAD_OF_ONE_CLIENT: usize = 70_000;
 const SPARE_THREADS: usize = 4;
 const CONNECTING_AT_ONCE: usize = 128;
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
-const COMMITTEE_POLL: Duration = Duration::from_millis(100);
+pub const COMMITTEE_POLL: Duration = Duration::from_millis(100);
 
 pub struct Load {
     plan: Arc<Plan>,

@@ -127,6 +127,14 @@ fn a_leave_and_a_cut_that_wait_for_an_absent_newcomer_are_reported() {
 }
 
 #[test]
+fn the_committee_is_changed_while_most_of_the_validators_that_the_events_name_are_not_running() {
+    let folder = tempfile::tempdir().unwrap();
+    write_events(folder.path(), "0,kill,3,\n500,join,4 5 6,100\n");
+    let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
+    assert_eq!(summary_of(lab(folder.path(), &flags).output().unwrap())["failures"], json!([]));
+}
+
+#[test]
 fn a_split_run_is_gathered_on_one_host_and_merged_there() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
