@@ -1,8 +1,8 @@
 //! Answers a query with a page of a statement, of a feed or of a client's accounts.
 
 use epochal_protocol::{
-    AccountId, ClientId, Item, ListId, ListProof, Notice, Position, Posting, Receipt, Reference, Slot,
-    SlotProof, codec,
+    AccountId, ClientId, Item, Line, ListId, ListProof, Notice, Position, Posting, Receipt, Reference, Slot,
+    SlotProof, codec, lines_of,
 };
 use epochal_replica::{Call, CallError, Response};
 use futures_util::{StreamExt, stream};
@@ -37,6 +37,8 @@ pub struct Query {
 pub struct Page {
     /// Each entry that moved the account's money, with its receipt.
     pub postings: Vec<Posting>,
+    /// What those entries did to it.
+    pub lines: Vec<Line>,
     /// How far the index had read the log.
     pub through: Position,
     /// Where the next page begins, unless this is the last.
@@ -55,13 +57,19 @@ impl Index {
             Ok(found) => found,
             Err(problem) => return Some(Err(problem)),
         };
-        let receipts =
-            prove(caller, rows.iter().take(limit).map(|row| row.position).collect(), due, LINE_BYTES).await;
-        Some(receipts.map(|receipts| {
-            let next = rows.get(receipts.len()).map(|row| row.position);
-            let posting = |(receipt, Row { before, after, .. })| Posting { receipt, before, after };
-            Page { postings: receipts.into_iter().zip(rows).map(posting).collect(), through, next }
-        }))
+        let positions = rows.iter().take(limit).map(|row| row.position).collect();
+        let receipts = match prove(caller, positions, due, LINE_BYTES).await {
+            Ok(receipts) => receipts,
+            Err(problem) => return Some(Err(problem)),
+        };
+        let next = rows.get(receipts.len()).map(|row| row.position);
+        let posting = |(receipt, Row { before, after, .. })| Posting { receipt, before, after };
+        let postings = Vec::from_iter(receipts.into_iter().zip(rows).map(posting));
+        let lines = lines_of(&postings, account, from, reference).inspect_err(|error| {
+            tracing::warn!(%error, %account, "the index's rows disagree with the log");
+            self.damaged.notify_one();
+        });
+        Some(Ok(Page { postings, lines: lines.ok()?, through, next }))
     }
 
     /// A page of a client's feed, and the proof that it leaves nothing out.

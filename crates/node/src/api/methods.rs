@@ -75,7 +75,7 @@ pub async fn get_statement(caller: Caller, call: GetStatementRequest) -> Stateme
         Some(index) => index.page(&caller, Query { account, reference, from, limit, min_position }).await,
         None => None,
     };
-    from_index(&caller, page, |epoch, page| responses::statement(account, reference, epoch, page))
+    from_index(&caller, page, |epoch, page| responses::statement(account, epoch, page))
 }
 
 /// The response to a query of the account index, whose answer is `None` if there is no working index.

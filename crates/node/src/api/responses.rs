@@ -6,8 +6,7 @@ use epochal_api::{
 };
 use epochal_protocol::state_tree::{LeafProof, RECORDS_PER_LEAF};
 use epochal_protocol::{
-    Account, AccountId, CommitProof, Epoch, Hash, Line, Position, Reference, Sender, Sequences, codec,
-    lines_of,
+    Account, AccountId, CommitProof, Epoch, Hash, Line, Position, Sender, Sequences, codec,
 };
 use epochal_replica::{CallError, Reply, Response};
 
@@ -86,12 +85,7 @@ pub fn log(reply: Reply) -> LogResponse {
 }
 
 /// The response that carries a page of a statement.
-pub fn statement(
-    account: AccountId,
-    reference: Option<Reference>,
-    epoch: Epoch,
-    page: Page,
-) -> StatementResponse {
+pub fn statement(account: AccountId, epoch: Epoch, page: Page) -> StatementResponse {
     let plain = |Line { position, time, movement, change, balance, .. }| statement_response::Line {
         position: position.0,
         debit: u64::try_from(-change).unwrap_or(0),
@@ -104,13 +98,12 @@ pub fn statement(
         hold: movement.hold.map(|hold| hold.0),
         time: time.0,
     };
-    let lines = lines_of(&page.postings, account, Position(0), reference).unwrap_or_default();
     StatementResponse {
         epoch: epoch.0,
         position: page.through.0,
         problem: None,
         postings: codec::encode(&page.postings).into(),
-        lines: lines.into_iter().map(plain).collect(),
+        lines: page.lines.into_iter().map(plain).collect(),
         next: page.next.map_or(0, |next| next.0),
     }
 }

@@ -53,6 +53,25 @@ fn an_index_of_a_longer_log_is_not_served_and_is_built_again() {
     assert!(lines.len() == 6 && lines.iter().all(|line| line["credit"] == "1"), "{lines:?}");
 }
 
+#[test]
+fn rows_that_disagree_with_the_log_give_no_statement_and_are_built_again() {
+    let mut solo = keeping_statements();
+    solo.start();
+    pay(&solo, 0..1, 1);
+    let lines = lines_through(&solo, 1);
+    solo.halt();
+    {
+        let database = fjall::Database::builder(solo.home.path().join("statements")).open().unwrap();
+        let rows = database.keyspace("by_account", fjall::KeyspaceCreateOptions::default).unwrap();
+        let (key, row) = rows.prefix(1u64.to_be_bytes()).next().unwrap().into_inner().unwrap();
+        let mut row = row.to_vec();
+        *row.last_mut().unwrap() ^= 1;
+        rows.insert(key, row).unwrap();
+    }
+    solo.start();
+    assert_eq!(lines_through(&solo, 1), lines);
+}
+
 /// A lock that is held stands for any want of space, descriptors or rights.
 #[test]
 fn an_index_that_fails_for_a_while_says_so_and_comes_back() {
