@@ -628,6 +628,7 @@ impl Replica {
                 self.backfill.on_checkpoint_lost(run, &self.cx.checkpoint, &mut self.out)
             }
             TaskResult::Archives(archives) => self.backfill.on_archives(archives),
+            TaskResult::Reread(through) => self.backfill.on_reread(through),
             TaskResult::StateSync(result) => self.on_state_sync_stored(result),
             TaskResult::StateSynced(state) => self.on_state_synced(state.map(|state| *state)),
         }
@@ -1565,6 +1566,12 @@ impl Replica {
         roll_call.summon(&self.cx, executor.position(), &mut self.out);
         let directory = executor.directory();
         let has_changed = own_requests.refresh(&self.cx, directory, self.backfill.vouchable(), &mut self.out);
+        if has_changed
+            && let Some(member) = own_requests.member()
+            && let Some((_, through)) = directory.committed().history_wanted(member)
+        {
+            self.backfill.reread(through, &mut self.out);
+        }
         if self.safety.seat().is_none() || self.cx.stands_in() {
             own_requests.ask_for_rekeying(&self.cx, &self.safety, directory.committed(), &mut self.out);
         }

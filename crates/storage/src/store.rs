@@ -29,7 +29,7 @@ use crate::log::backfill::Backfill;
 use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
-use crate::log::scrub::Scrub;
+use crate::log::scrub::{Reread, Scrub};
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
 use crate::log::{effects_reader, maintenance};
@@ -61,6 +61,7 @@ pub struct Store {
     archiver: Mutex<Option<Archiver>>,
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
+    reread: Mutex<Reread>,
     public: Mutex<PublicState>,
 }
 
@@ -74,6 +75,8 @@ struct PublicState {
     /// Each keeper's latest conclusions, and what the caller was last told.
     standings: Vec<Standing>,
     reported: ArchiveReport,
+    /// The end of a [`Task::Reread`] that is done, and has yet to be reported.
+    reread: Option<Position>,
 }
 
 impl Store {
@@ -188,6 +191,7 @@ impl Store {
             archiver: Mutex::new(None),
             keepers,
             scrub: Mutex::default(),
+            reread: Mutex::default(),
             public: Mutex::new(PublicState { standings, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
@@ -275,6 +279,15 @@ impl Store {
         self.scrub.lock().step(&self.dir, is_within_reach)
     }
 
+    /// Reads a few more megabytes for a [`Task::Reread`], and says whether there are more. Call it at least once a second.
+    pub fn reread(&self) -> Result<bool, StoreError> {
+        let mut reread = self.reread.lock();
+        if let Some(through) = reread.step(&self.dir)? {
+            self.public.lock().reread = Some(through);
+        }
+        Ok(reread.is_busy())
+    }
+
     /// How many public archives are configured.
     pub fn public_archives(&self) -> usize {
         self.keepers.len()
@@ -307,6 +320,7 @@ impl Store {
         let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
         let has_gap = gaps.iter().any(|gap| !public.policy.waives(gap));
+        let reread = public.reread.take().map(TaskResult::Reread);
         drop((catalog, public));
         // The caller may act between the two reports, and must not find its history complete meanwhile. So a gap is
         // reported first, and the absence of one last.
@@ -317,7 +331,7 @@ impl Store {
         if has_gap {
             results.reverse();
         }
-        results.into_iter().flatten().for_each(report);
+        results.into_iter().flatten().chain(reread).for_each(report);
     }
 
     /// Prunes the next segment if the archive still has it. False if none is due.
@@ -443,6 +457,11 @@ impl Store {
                 Task::Policy(policy) => {
                     self.public.lock().policy = policy;
                     self.report_history(false, &mut report);
+                }
+                Task::Reread(through) => {
+                    self.reread.lock().wanted = Some(through);
+                    // That is all of a short log.
+                    self.reread()?;
                 }
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
                 _ => return Err(WRONG_LANE),

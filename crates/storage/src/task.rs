@@ -99,6 +99,8 @@ pub enum Task<T: Tags> {
     Backfill(ProvedEntries),
     /// Says which public archives and waived ranges the committed ledger names.
     Policy(HistoryPolicy),
+    /// Has the entries up to this position read again, where the disk has their only copy. [`TaskResult::Reread`] follows.
+    Reread(Position),
     /// Does one step of a state sync, for this node or for a peer.
     StateSync(StateSyncTask<T>),
 }
@@ -110,7 +112,9 @@ impl<T: Tags> Task<T> {
             Self::Append(..) | Self::Commit(_) | Self::Pledge(_) | Self::Sync | Self::Keep(_) => Lane::Log,
             Self::FindReceipt { .. } | Self::ReadEntries { .. } | Self::ReadCheckpoints { .. } => Lane::Read,
             Self::StateSync(StateSyncTask::ReadEffects { .. }) => Lane::Read,
-            Self::Flush(_) | Self::Backfill(_) | Self::Policy(_) | Self::StateSync(_) => Lane::Background,
+            Self::Flush(_) | Self::Backfill(_) | Self::Policy(_) | Self::Reread(_) | Self::StateSync(_) => {
+                Lane::Background
+            }
         }
     }
 }
@@ -274,6 +278,8 @@ pub enum TaskResult<T: Tags> {
     CheckpointLost(Option<(Arc<CertifiedCheckpoint>, Arc<CertifiedCheckpoint>)>),
     /// What is known of the archives has changed. It comes before any [`Self::Gaps`] that it has closed.
     Archives(ArchiveReport),
+    /// For [`Task::Reread`], or for the latest of several. Whatever damage it met has been reported first.
+    Reread(Position),
     /// Answers any [`StateSyncTask`] but the last.
     StateSync(StateSyncResult<T>),
     /// Answers [`StateSyncTask::Finish`], after reporting its gap. `None` if the pages were not the tip's state.

@@ -260,8 +260,13 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inb
 
 fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
     while !stop.is_closed() {
-        store.scrub().map_err(Error::DiskFailed)?;
-        stop.take_all(Some(Instant::now() + limits::UPKEEP));
+        let is_rereading = store.reread().map_err(Error::DiskFailed)?;
+        if !is_rereading {
+            store.scrub().map_err(Error::DiskFailed)?;
+        }
+        stop.take_all(Some(
+            Instant::now() + if is_rereading { limits::REREAD_PAUSE } else { limits::UPKEEP },
+        ));
     }
     Ok(())
 }

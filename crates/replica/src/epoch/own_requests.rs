@@ -121,7 +121,8 @@ impl OwnRequests {
         let wanted = ledger.history_wanted(member).map(|(_, through)| through);
         if self.vouchable.history {
             self.withdrew_at = None;
-            return Some(Operation::HoldHistory { epoch, through: wanted?, revision });
+            let through = wanted?.min(self.vouchable.reread);
+            return (through > holds).then_some(Operation::HoldHistory { epoch, through, revision });
         }
         // A claim that was signed before the loss may still be on its way, so one withdrawal is due even with none logged.
         let is_due = holds > Position(0)
@@ -233,7 +234,7 @@ mod tests {
         own.refresh(
             &fixture.cx,
             &mut fixture.ledger.directory().unwrap(),
-            Vouchable { history: holds_history, archives: None },
+            Vouchable { history: holds_history, reread: Position(u64::MAX), archives: None },
             &mut fixture.out,
         );
     }

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use epochal_protocol::Epoch;
+use epochal_protocol::{Epoch, Position};
 
 use crate::data_dir::DataDir;
 use crate::error::Result;
@@ -70,5 +70,43 @@ impl Scrub {
             self.rest = ARCHIVE_REST_STEPS;
         }
         Ok(())
+    }
+}
+
+/// One quick pass over the entries of which the disk has this node's only copy, before it claims to hold them.
+#[derive(Default)]
+pub struct Reread {
+    /// The leaves that the present pass has yet to read. It is never begun anew, or frequent departures could keep it from ending.
+    pass: Option<Range<u64>>,
+    /// Where the next pass is to end.
+    pub wanted: Option<Position>,
+}
+
+impl Reread {
+    /// Whether there is more to read.
+    pub fn is_busy(&self) -> bool {
+        self.pass.is_some() || self.wanted.is_some()
+    }
+
+    /// Reads a little more. If that ends a pass, it gives how far that went.
+    pub fn step(&mut self, dir: &DataDir) -> Result<Option<Position>> {
+        let pass = self.pass.take().or_else(|| self.wanted.take().map(|through| 0..through.0));
+        let Some(Range { start: mut next, end: until }) = pass else { return Ok(None) };
+        let mut reader = Reader::new(dir);
+        while next < until && reader.bytes_read() < STEP_BYTES {
+            let catalog = dir.catalog();
+            let Some(segment) = catalog.holding(next).or_else(|| catalog.at_or_after(next)).cloned() else {
+                return Ok(Some(Position(until)));
+            };
+            drop(catalog);
+            let leaves = next.max(segment.leaves.start)..segment.leaves.end.min(until);
+            let reached = match segment.stage {
+                Stage::Archived | Stage::Pruned => None,
+                _ => reader.scrub(leaves, STEP_BYTES)?,
+            };
+            next = reached.unwrap_or(segment.leaves.end).max(next + 1);
+        }
+        self.pass = Some(next..until).filter(|left| !left.is_empty());
+        Ok(self.pass.is_none().then_some(Position(until)))
     }
 }

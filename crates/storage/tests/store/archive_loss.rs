@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use epochal_protocol::{Certifiable, Checkpoint, Position, QuorumSignature};
-use epochal_storage::{Archive, ArchivedLog, Disk, DiskFile, FaultyDisk, Lane, Options, Task};
+use epochal_storage::{Archive, ArchivedLog, Disk, DiskFile, FaultyDisk, Lane, Options, Task, TaskResult};
 
 use crate::archive::{archived, indexes, local_name, pruning};
 use crate::chain::{BLOCKS, CHAIN};
@@ -356,6 +356,31 @@ fn the_scrub_finds_an_object_that_has_rotted_in_the_archive() {
         node.store.scrub().unwrap();
         maintain(&mut node);
     }
+    assert!(node.gap.is_some());
+}
+
+#[test]
+fn a_history_is_read_again_without_its_archive_and_its_damage_is_reported_first() {
+    let end = CHAIN.ledger_head(BLOCKS).position;
+    let reread = |node: &mut Node| {
+        let reports = node.run(Lane::Background, vec![Task::Reread(end)]).unwrap();
+        assert!(matches!(reports.last(), Some(&TaskResult::Reread(through)) if through == end));
+    };
+    let (disk, archive) = pruned();
+    let flaky = Flaky::new(&archive);
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    maintain(&mut node);
+    flaky.bad_reads.store(1, Relaxed);
+    reread(&mut node);
+    assert_eq!((flaky.bad_reads.load(Relaxed), node.gap), (1, None));
+
+    let disk = crate::node::finished();
+    let mut node = Node::open(&disk).unwrap();
+    reread(&mut node);
+    assert_eq!(node.gap, None);
+    let rotten = local_name(&segment(&archive, 1));
+    (0..8000).step_by(1000).for_each(|offset| _ = disk.corrupt(&rotten, offset));
+    reread(&mut node);
     assert!(node.gap.is_some());
 }
 

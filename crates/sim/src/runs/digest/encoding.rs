@@ -107,6 +107,7 @@ impl Encoder {
             }
             Task::Backfill(proved) => self.put((9u8, proved)),
             Task::Policy(policy) => self.put((11u8, policy)),
+            Task::Reread(through) => self.put((12u8, through)),
             Task::StateSync(task) => {
                 self.put(10u8);
                 self.state_sync_task(task);
