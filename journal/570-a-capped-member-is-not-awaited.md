@@ -10,6 +10,6 @@ It also needed a motion to come back.
 
 **Fix.** A recovery lifts the cap of a member that it unseats. Its ceiling stays the stake with which it sat.
 
-**Test.** `a_member_whose_rise_was_once_cancelled_is_awaited_like_the_others`, in `ledger/tests/rules/disaster.rs`.
+**Test.** `a_member_whose_rise_was_once_cancelled_is_awaited_like_the_others`, in `ledger/tests/rules/disaster.rs`. The model `gains.rs` has this flaw.
 
 **Cost.** A Byzantine member that was capped can force one more cancellation for each disaster.

@@ -19,5 +19,5 @@ That member could have held up the same gains by staying away, and cancelling it
 **Tests.** In `ledger/tests/rules/absences.rs`, `a_gain_waits_for_the_successor_of_a_newcomer_that_withdrew`, `a_withdrawal_holds_up_no_gain_once_it_is_cancelled_or_a_close_has_lacked_no_stake`, and
 [the search](573-a-search-of-the-seating-rules.md). The model `gains.rs` has whole withdrawals, and this flaw. Both checkers follow the rule.
 
-**Cost.** Availability: after a withdrawal, a later request that is unanswered holds up the gains that counted on the withdrawn one. A member's status does not show a withdrawal, so the governors must find it in the log,
-or cancel each absentee in turn. Formats: a third case of one field in a member's record. Every record from before has the same bytes.
+**Cost.** Availability: after a withdrawal, a later request that is unanswered holds up the gains that counted on the withdrawn one. The governors cancel its member, which [the status names](691-the-status-names-nobody.md),
+or each absentee in turn. Formats: a third case of one field in a member's record. Every record from before has the same bytes.

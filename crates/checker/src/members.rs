@@ -35,6 +35,8 @@ pub(crate) struct Members {
     being_removed: BTreeSet<MemberId>,
     /// Those of them whose removal was decided before the open roll call, if that is an ordinary one.
     removals_due: BTreeSet<MemberId>,
+    /// The newcomers that were removed during the open roll call, which had called them.
+    dropped: BTreeSet<MemberId>,
     /// The ceilings that the log has set. The history does not give those of genesis.
     ceilings: BTreeMap<MemberId, Stake>,
     /// How many roll calls have opened that could change a stake.
@@ -138,23 +140,22 @@ impl Members {
             } else {
                 self.ceilings.insert(member, Stake(0));
                 self.asked.remove(&member);
-                self.forget_withdrawal(member);
             }
         }
+        self.dropped.clear();
         self.removals_due.clear();
         self.frozen.clear();
         self.answers.clear();
         (&self.capped & &self.called).into_iter().for_each(|member| self.cap(member));
     }
 
-    fn forget_withdrawal(&mut self, member: MemberId) {
-        if self.withdrawn.remove(&member).is_some() {
-            self.awaited_since.remove(&member);
-        }
+    fn ask(&mut self, member: MemberId, stake: Stake) {
+        self.withdraw_to(member, stake);
+        self.asked.insert(member, stake);
     }
 
-    fn ask(&mut self, member: MemberId, stake: Stake) {
-        if self.asked.insert(member, stake) > Some(stake.max(self.stake(member)))
+    fn withdraw_to(&mut self, member: MemberId, stake: Stake) {
+        if self.asked.get(&member) > Some(&stake.max(self.stake(member)))
             && let Some(&since) = self.awaited_since.get(&member)
         {
             self.withdrawn.entry(member).or_insert(since);
@@ -162,7 +163,6 @@ impl Members {
     }
 
     fn cap(&mut self, member: MemberId) {
-        self.forget_withdrawal(member);
         let stake = self.stake(member);
         for wishes in [&mut self.asked, &mut self.frozen] {
             wishes.retain(|&of, wish| of != member || *wish <= stake);
@@ -198,17 +198,27 @@ impl Members {
                 self.answers.retain(|&of, answer| of != member || answer.node_key == key);
             }
             (_, Operation::RequestRekey { .. }) => self.rekey_requested = true,
-            (_, Operation::Approve(Motion::Remove { member })) if !self.seats.contains_key(&member) => {
-                self.cap(member)
+            (_, Operation::Approve(Motion::Remove { member })) => {
+                self.withdraw_to(member, Stake(0));
+                if self.seats.contains_key(&member) {
+                    self.being_removed.insert(member);
+                } else {
+                    self.dropped.extend(self.frozen.get(&member).filter(|wish| wish.0 > 0).map(|_| member));
+                    self.cap(member);
+                }
             }
-            (_, Operation::Approve(Motion::Remove { member })) => _ = self.being_removed.insert(member),
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
                 self.capped.remove(&member);
+                self.dropped.remove(&member);
                 self.ceilings.insert(member, ceiling);
                 self.ceiling_dates.insert(member, self.roll_calls + 1);
             }
             (_, Operation::Approve(Motion::CancelJoin { member })) => {
                 self.capped.insert(member);
+                self.dropped.remove(&member);
+                if self.withdrawn.remove(&member).is_some() {
+                    self.awaited_since.remove(&member);
+                }
                 self.cap(member);
             }
             (_, Operation::Accuse(evidence)) => {
@@ -256,6 +266,7 @@ impl Members {
         };
         let gains = || self.gains().filter(|member| !is_expelled(member));
         let mut missing: BTreeSet<_> = gains().filter(|member| !self.answers.contains_key(member)).collect();
+        missing.extend(self.dropped.difference(&self.evicted));
         let weigh = |stake: Stake| u128::from(stake.0);
         let answered = gains().filter(|member| !missing.contains(member));
         let gained: u128 =

@@ -227,6 +227,11 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Ve
     note_if(member.evicted, "evicted on evidence");
     note_if(member.accused, "accused with a retired key; its deposit is frozen until the governors decide");
     note_if(member.being_removed, "being removed by the governors");
+    note_if(member.awaited, "its stake is awaited");
+    note_if(
+        member.withdrew,
+        "WITHDREW stake that was awaited, which holds up joins while any other is missing",
+    );
     note_if(member.ceiling.0 == 0, "cannot take a seat until the governors set a ceiling");
     let (usage, quota) = (member.usage, member.quota);
     for (what, used, allowed) in [

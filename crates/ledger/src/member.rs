@@ -73,8 +73,8 @@ pub enum Awaited {
     /// The epoch of the first of the ordinary roll calls in a row that have frozen a join or a rise, and not made it.
     /// It is 0 once a gain has been made whose ceiling may count on it.
     Since(Epoch),
-    /// The same, but it has since asked for less, perhaps because another was coming in its place. This lasts until an
-    /// ordinary close at which no stake is missing.
+    /// The same, but it has since asked for less or is removed, perhaps because another was coming in its place. This lasts
+    /// until an ordinary close at which no stake is missing.
     Withdrawn(Epoch),
 }
 
@@ -267,7 +267,15 @@ impl Member {
     pub fn remove(&mut self) {
         self.set_ceiling(Stake(0));
         (self.asked, self.sanction) = (None, Some(Sanction::Removed));
-        self.awaited.forget_withdrawal();
+    }
+
+    /// Notes a withdrawal if stake of its is awaited, and it is now to have only `stake`, which is less than it had asked for.
+    pub fn withdraw_to(&mut self, stake: Stake) {
+        if let Awaited::Since(epoch) = self.awaited
+            && self.asked.or(self.frozen()).is_some_and(|latest| latest.stake > stake.max(self.stake()))
+        {
+            self.awaited = Awaited::Withdrawn(epoch);
+        }
     }
 
     /// Drops any request for more stake than it has, and lowers its ceiling to that stake.
@@ -400,6 +408,8 @@ impl Member {
                 (stake, Some(_)) => Change::Restake(stake),
             }),
             waits_for: request.map(|request| request.waits_for),
+            awaited: self.awaited != Awaited::Not && self.stake_at_most() > self.stake(),
+            withdrew: self.awaited.is_withdrawn(),
             absences: self.absences,
             being_removed: self.removal.is_some(),
             evicted: self.evicted,

@@ -126,6 +126,13 @@ pub struct MemberStatus {
     pub asked: Option<Change>,
     /// Why that change has not taken effect.
     pub waits_for: Option<Wait>,
+    /// Whether a roll call has already frozen a join or a rise of its, and it still asks for one. Asking for another stake
+    /// resets `waits_for`, but not this.
+    #[serde(default)]
+    pub awaited: bool,
+    /// Whether stake of its that was awaited is withdrawn, and still holds up joins and rises while any other is missing.
+    #[serde(default)]
+    pub withdrew: bool,
     /// How many roll calls in a row it has missed.
     pub absences: u32,
     /// Whether the governors have decided to take its seat, unless it answers first.

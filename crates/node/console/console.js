@@ -153,6 +153,7 @@ function notesOn(id, member, status) {
     change && tag("warn", change === "leave" ? "leaving" : `asks for ${whole(stake)}`),
     status.roll_call?.answered.includes(id) && tag("good", "answered"),
     member?.absences > 0 && tag("warn", `missed ${member.absences} roll call${member.absences > 1 ? "s" : ""}`),
+    member?.withdrew && tag("warn", "withdrew awaited stake"),
     member?.being_removed && tag("bad", "being removed"),
     member?.accused && tag("warn", "accused"),
     member?.evicted && tag("bad", "evicted"),

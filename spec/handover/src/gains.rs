@@ -3,7 +3,7 @@
 //! A Byzantine member has 30 of 100. Two honest members ask for stake at any time, one of them twice, and so do two
 //! Byzantine ones. Any of them may miss any roll call. The governors raise ceilings at any time, and count on all the
 //! honest stake that has been asked for, whether or not it sits. Each member may take its request back, but an honest one
-//! only if the other has asked for enough.
+//! only if the other has asked for enough. On the same terms the governors may remove one that has no seat. They may also cap the second honest one once it sits.
 //!
 //! A close may also make all the gains that were answered if the Byzantine members then stay under a third. That covers any
 //! test of harmless gains that is sound for one close.
@@ -42,6 +42,10 @@ pub enum Flaw {
     HarmlessGainsAreForgotten,
     /// Stake is no longer awaited once its request has been taken back.
     WithdrawalsAreForgotten,
+    /// Nor is it once its member has been removed.
+    RemovalsAreForgotten,
+    /// A capped member stays so when a recovery unseats it.
+    RecoveryKeepsCaps,
     /// A recovery leaves the dates of the ceilings as they are.
     RecoveryKeepsDates,
     /// The same, but every ceiling counts on the stake that it unseats.
@@ -59,6 +63,8 @@ struct Member {
     awaited_since: Option<usize>,
     /// It has taken back a gain that was awaited, and stake has been missing at every close since.
     withdrew: bool,
+    /// Its ceiling and its request follow its stake down at each close.
+    is_capped: bool,
     /// For the promises only: it has asked for its gain ever since the first roll call after the last raised ceiling or recovery.
     is_early: bool,
 }
@@ -120,6 +126,7 @@ impl Gains {
         for (member, is_lost) in state.members.iter_mut().zip(lost) {
             if is_lost && member.stake > 0 {
                 member.stake = 0;
+                member.is_capped &= self.has(Flaw::RecoveryKeepsCaps);
                 if self.has(Flaw::OnlyReturnsAreAwaited) {
                     (member.awaited_since, member.is_early) = (Some(0), true);
                 }
@@ -166,6 +173,9 @@ impl Gains {
             {
                 member.awaited_since = Some(0);
             }
+            if member.is_capped {
+                (member.wants, member.ceiling) = (member.stake, member.stake);
+            }
         }
     }
 }
@@ -194,7 +204,7 @@ impl Rules for Gains {
                 next
             };
             if let Some(&ceiling) = STEPS[m].iter().find(|&&ceiling| ceiling > member.ceiling) {
-                let next = with(Member { ceiling, ceiling_dates_from: None, ..member });
+                let next = with(Member { ceiling, ceiling_dates_from: None, is_capped: false, ..member });
                 if next.is_sound(|member| member.wants, |member| member.ceiling) {
                     step(who, "has its ceiling raised", next);
                 }
@@ -204,6 +214,15 @@ impl Rules for Gains {
             let next = with(Member { wants: member.stake, withdrew, ..member });
             if member.wants > member.stake && next.is_sound(|member| member.wants, |member| member.ceiling) {
                 step(who, "takes its request back", next);
+            }
+            // It keeps its ceiling here, which only allows more.
+            let withdrew = member.awaited_since.is_some() && !self.has(Flaw::RemovalsAreForgotten);
+            let next = with(Member { wants: 0, withdrew, ..member });
+            if member.stake == 0 && next.is_sound(|member| member.wants, |member| member.ceiling) {
+                step(who, "is removed", next);
+            }
+            if m == HONEST[1] && member.stake > 0 && !member.withdrew {
+                step(who, "is capped", with(Member { is_capped: true, ..member }));
             }
         }
         for lost in 1..1 << MEMBERS {

@@ -117,6 +117,8 @@ fn check_gains(cases: &mut Cases) {
         (OnlyUnansweredIsMissing, THIRD),
         (HarmlessGainsAreForgotten, THIRD),
         (WithdrawalsAreForgotten, THIRD),
+        (RemovalsAreForgotten, THIRD),
+        (RecoveryKeepsCaps, THIRD),
         (RecoveryKeepsDates, THIRD),
         (OnlyReturnsAreAwaited, THIRD),
     ] {

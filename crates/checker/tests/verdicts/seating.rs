@@ -136,6 +136,7 @@ fn a_rise_without_the_stake_that_replaces_a_withdrawn_one_is_named() {
     let count = |end: Content| complaints(&[&first[..], &[end], &second].concat()).len();
     assert_eq!(count(ask(0, seat(0).stake.0)), 1);
     assert_eq!(count(governors(Motion::CancelJoin { member: MemberId(0) })), 0);
+    assert!(count(governors(Motion::Remove { member: MemberId(0) })) > 0);
 }
 
 #[test]

@@ -237,7 +237,7 @@ fn moves_node(member: &Member, rekeys_only: bool) -> bool {
 fn candidate(member: &Member, epoch: Epoch, rekeys_only: bool) -> Candidate {
     let (frozen, answered) = (member.frozen(), member.offer().is_some());
     let is_removed = member.removal == Some(Removal::Due) && !answered && !rekeys_only;
-    Candidate {
+    let candidate = Candidate {
         stake: member.stake(),
         wants: if is_removed { Stake(0) } else { frozen.map_or(member.stake(), |request| request.stake) },
         answered,
@@ -246,7 +246,12 @@ fn candidate(member: &Member, epoch: Epoch, rekeys_only: bool) -> Candidate {
         ceiling_dates_from: member.ceiling_dates_from.unwrap_or(epoch),
         awaited_since: member.awaited.since().unwrap_or(NEVER),
         withdrew: member.awaited.is_withdrawn(),
+    };
+    // A newcomer that was removed during this roll call is missing from it, since its successor may have asked too late to be called.
+    if candidate.withdrew && member.call.is_some() && member.sanction == Some(Sanction::Removed) {
+        return Candidate { wants: Stake(1), answered: false, ..candidate };
     }
+    candidate
 }
 
 /// Applies the seating decision to one member.

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochal_protocol::limits::MAX_CURRENCIES;
-use epochal_protocol::{CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Time};
+use epochal_protocol::{
+    CurrencyStatus, Domain, GovernorId, Hash, Motion, Outcome, Position, Refusal, Stake, Time,
+};
 
 use crate::context::{ExecutionContext, Verdict, require};
 use crate::epoch::{evidence, history, roll_call};
@@ -202,7 +204,7 @@ fn check(registry: &Registry, motion: &Motion) -> Result<(), Refusal> {
             let member = registry.member(*member).ok_or(Refusal::UnknownMember)?;
             // It needs no open request, or a member could withdraw its own before each approval, and ask again.
             require(!member.evicted, Refusal::Evicted)?;
-            require(member.sanction.is_none(), Refusal::AlreadyApproved)
+            require(member.sanction.is_none() || member.awaited.is_withdrawn(), Refusal::AlreadyApproved)
         }
         Motion::Evict { member } | Motion::Acquit { member } => {
             require(registry.member(*member).ok_or(Refusal::UnknownMember)?.accused, Refusal::NotAccused)
@@ -240,14 +242,18 @@ fn enact(context: &mut ExecutionContext, digest: Hash, motion: Motion) -> Outcom
             let id = registry.add_member(Member::new(name, operator_key, node_key, address, ceiling));
             return Outcome::Created(id.0.into());
         }
-        Motion::Remove { member } => match &mut registry[member] {
-            member if member.seat.is_some() => member.removal = Some(Removal::Decided),
-            member => {
+        Motion::Remove { member } => {
+            let member = &mut registry[member];
+            // Another may be coming in its place. Only a cancellation says to go on without the stake.
+            member.withdraw_to(Stake(0));
+            if member.seat.is_some() {
+                member.removal = Some(Removal::Decided);
+            } else {
                 member.remove();
                 member.cap();
                 member.settle_bond(unbonded_at);
             }
-        },
+        }
         Motion::EarlyClose { .. } => match &mut registry.header.roll_call {
             Phase::Pending { called } | Phase::Open { next_called: called, .. } => *called = true,
             Phase::Requested => unreachable!("a requested roll call opens before the next request"),

@@ -7,7 +7,7 @@ use epochal_protocol::{Account, AccountId, MemberId, Outcome, Refusal, Stake, Ti
 
 use crate::Unbonding;
 use crate::context::{ExecutionContext, Failure, Verdict, require};
-use crate::member::{Awaited, Member, MembershipRequest, Sanction};
+use crate::member::{Member, MembershipRequest, Sanction};
 use crate::operations::accounts;
 
 /// Asks to sit with `stake` from the next epoch, and takes whatever the bond lacks from the account `from`.
@@ -42,7 +42,7 @@ pub fn leave(context: &mut ExecutionContext, id: MemberId) -> Verdict {
 
 /// Cancels the member's join or rise, for the governors. What it had bonded for that unbonds until `until`.
 pub fn cancel_join(member: &mut Member, until: Time) {
-    member.sanction = Some(Sanction::Capped);
+    member.sanction.get_or_insert(Sanction::Capped);
     member.set_ceiling(member.stake());
     member.cap();
     member.awaited.forget_withdrawal();
@@ -66,14 +66,9 @@ pub fn withdraw(context: &mut ExecutionContext, id: MemberId, to: AccountId) -> 
 fn ask(context: &mut ExecutionContext, id: MemberId, stake: Stake) {
     let until = context.unbonded_at();
     let member = &mut context.edit()[id];
-    let latest = member.asked.or(member.frozen()).map(|request| request.stake);
-    if let Awaited::Since(epoch) = member.awaited
-        && latest > Some(stake.max(member.stake()))
-    {
-        member.awaited = Awaited::Withdrawn(epoch);
-    }
+    member.withdraw_to(stake);
     // Asking again for the same does not make it wait again.
-    if latest != Some(stake) {
+    if member.asked.or(member.frozen()).is_none_or(|latest| latest.stake != stake) {
         member.asked = Some(MembershipRequest::new(stake));
         member.settle_bond(until);
     }

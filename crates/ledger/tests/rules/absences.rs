@@ -1,5 +1,6 @@
 //! Byzantine members decide who is absent from each roll call, and try to reach a third of the stake.
 
+use epochal_ledger::{MemberStatus, Wait};
 use epochal_protocol::*;
 use rand::{RngExt, SeedableRng};
 
@@ -171,6 +172,46 @@ fn a_removal_waits_for_the_stake_that_was_to_replace_it() {
         assert_eq!(net.seats()[3..], Vec::from_iter((!is_cancelled).then_some((successor, 15))));
         assert_eq!((net.member(3).ceiling, net.member(3).asked), (Stake(0), None));
     }
+}
+
+/// The governors remove the honest newcomer once another bank has asked for as much, whether or not it has withdrawn.
+#[test]
+fn a_gain_waits_for_the_successor_of_a_newcomer_that_was_removed() {
+    for (withdraws, in_roll_call, is_cancelled) in (0..8).map(|n| (n & 1 > 0, n & 2 > 0, n & 4 > 0)) {
+        let (mut net, [byzantine, honest]) = while_an_honest_newcomer_is_missing();
+        let member = MemberId(honest);
+        in_roll_call.then(|| net.open_roll_call());
+        let successor = net.newcomer(50);
+        withdraws.then(|| net.does(operator(honest), Operation::Leave));
+        assert_eq!(net.enact(Motion::Remove { member }), Outcome::Done);
+        in_roll_call.then(|| net.close_without(&[honest]));
+        net.hand_over_without(&[successor]);
+        assert_eq!(net.seats().len(), 4, "{:?}", net.seats());
+        if is_cancelled {
+            assert_eq!(net.enact(Motion::CancelJoin { member }), Outcome::Done);
+        }
+        net.hand_over_without(&Vec::from_iter(is_cancelled.then_some(successor)));
+        let expected = [(byzantine, 20), (successor, 50)];
+        assert_eq!(net.seats()[4..], expected[..if is_cancelled { 1 } else { 2 }]);
+        // It is still removed, and there is nothing more to cancel.
+        net.refuses(governor(0), Operation::Approve(Motion::Remove { member }), Refusal::NotSeated);
+        net.refuses(governor(0), Operation::Approve(Motion::CancelJoin { member }), Refusal::AlreadyApproved);
+    }
+}
+
+/// Member 0 has 25 of 100. A newcomer's 20 are allowed it because member 3 rises by 50. That is kept out, and replaced.
+#[test]
+fn a_gain_waits_for_the_successor_of_a_removed_member_whose_rise_it_counted_on() {
+    let mut net = Net::new(&[25; 4]);
+    net.does(operator(3), set_stake(75, 3));
+    let byzantine = net.newcomer(20);
+    (0..2).for_each(|_| net.hand_over_without(&[3]));
+    let successor = net.newcomer(75);
+    assert_eq!(net.enact(Motion::Remove { member: MemberId(3) }), Outcome::Done);
+    net.hand_over_without(&[3, successor]);
+    assert_eq!(net.seats(), [(0, 25), (1, 25), (2, 25), (3, 25)]);
+    net.hand_over_without(&[3]);
+    assert_eq!(net.seats()[3..], [(byzantine, 20), (successor, 75)]);
 }
 
 /// One history. Members that have no seat at first are admitted, with a ceiling of 0.
@@ -406,6 +447,61 @@ fn a_minority_also_stays_one_through_withdrawals_removals_evictions_new_keys_and
             }
             let (byzantine, honest) = (game.weigh(&game.byzantine), game.weigh(&game.honest));
             assert!(2 * byzantine < honest, "seed {seed}: {:?}", game.net.seats());
+        }
+    }
+}
+
+/// The members that the status shows to hold others up.
+fn named_by_status(net: &Net) -> Vec<MemberId> {
+    let holds_up = |member: &MemberStatus| {
+        member.withdrew || member.awaited && member.waits_for != Some(Wait::AbsentNewcomers)
+    };
+    net.ledger.committed().members().into_iter().filter(holds_up).map(|member| member.id).collect()
+}
+
+/// Three Byzantine members sit and two do not. They ask for more and for less at any time, and stay away. After each close that
+/// holds up a healthy bank or a leaver, the governors cancel or remove one member, going by the status alone.
+#[test]
+fn governors_that_go_by_the_status_end_every_wait_with_two_motions_for_each_attacker() {
+    const BYZANTINE: [u32; 5] = [0, 1, 2, 6, 7];
+    for seed in 0..100 {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let mut net = Net::new(&[3, 3, 3, 100, 100, 100]);
+        for _ in 0..2 {
+            let id = net.newcomer(1_000);
+            net.does(operator(id), Operation::Leave);
+            net.does(client(1), pay(7, Game::account(6, id), 1_000));
+        }
+        let healthy = net.newcomer(100);
+        net.does(operator(5), Operation::Leave);
+        let (mut motions, meddle) = (0, |net: &mut Net, rng: &mut SeededRng| {
+            for id in BYZANTINE {
+                match rng.random_range(0..8) {
+                    0 => _ = net.send(operator(id), Operation::Leave),
+                    1..3 => {}
+                    stake => _ = net.send(operator(id), set_stake(stake, Game::account(6, id))),
+                }
+            }
+        });
+        loop {
+            meddle(&mut net, &mut rng);
+            net.open_roll_call();
+            meddle(&mut net, &mut rng);
+            net.close_without(&Vec::from_iter(BYZANTINE.into_iter().filter(|_| rng.random_bool(0.8))));
+            if net.member(healthy).stake.is_some() && net.member(5).stake.is_none() {
+                break;
+            }
+            meddle(&mut net, &mut rng);
+            let named = named_by_status(&net);
+            assert!(!named.is_empty(), "seed {seed}: the status names nobody");
+            assert!(named.iter().all(|id| BYZANTINE.contains(&id.0)), "seed {seed}: {named:?}");
+            let member = named[rng.random_range(0..named.len())];
+            let status = net.member(member.0);
+            let removes = status.stake.is_none() && status.ceiling > Stake(0) && rng.random();
+            let motion = if removes { Motion::Remove { member } } else { Motion::CancelJoin { member } };
+            assert_eq!(net.enact(motion), Outcome::Done);
+            motions += 1;
+            assert!(motions <= 2 * BYZANTINE.len(), "seed {seed}");
         }
     }
 }

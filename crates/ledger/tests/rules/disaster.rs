@@ -146,6 +146,17 @@ fn a_recovered_committee_replaces_members_that_are_lost_for_good() {
     assert_waits_for(&mut net, &absent);
 }
 
+/// The governors shut out the lost members, whose node keys may have been stolen, once their successors have asked.
+#[test]
+fn a_return_waits_for_the_successors_of_lost_members_that_were_removed() {
+    let mut net = Net::new(&[10; 10]);
+    lose_five(&mut net);
+    net.hand_over_without(&[7, 8, 9]);
+    let successors = [10; 3].map(|stake| net.newcomer(stake));
+    (7..10).for_each(|id| _ = net.enact(Motion::Remove { member: MemberId(id) }));
+    assert_waits_for(&mut net, &successors);
+}
+
 #[test]
 fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
     let mut net = Net::new(&[10, 20, 30, 40]);

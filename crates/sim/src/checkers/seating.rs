@@ -47,7 +47,7 @@ struct RollCall {
     waited: BTreeMap<MemberId, u32>,
     /// The voting key that each offered, and the node that has it.
     answers: BTreeMap<MemberId, (VotingKey, PublicKey)>,
-    /// Those that answered, and then asked for another node key.
+    /// Those that answered, and then asked for another node key, and the newcomers that were removed.
     voided: BTreeSet<MemberId>,
     said_close: BTreeSet<MemberId>,
 }
@@ -158,7 +158,6 @@ impl Seating {
         let stays =
             |member| !self.removals.contains_key(&member) || attended(member) || stake_of(next, member) > 0;
         self.asked.retain(|&member, _| stays(member));
-        self.withdrawn.retain(|&member, _| stays(member));
         self.removals.retain(|member, _| self.absences.contains_key(member));
     }
 
@@ -192,7 +191,12 @@ impl Seating {
     }
 
     fn ask(&mut self, member: MemberId, stake: u64, sitting: &[Seat]) {
-        if self.asked.insert(member, stake) > Some(stake.max(stake_of(sitting, member)))
+        self.withdraw_to(member, stake, sitting);
+        self.asked.insert(member, stake);
+    }
+
+    fn withdraw_to(&mut self, member: MemberId, stake: u64, sitting: &[Seat]) {
+        if self.asked.get(&member) > Some(&stake.max(stake_of(sitting, member)))
             && let Some(&since) = self.awaited_since.get(&member)
         {
             self.withdrawn.entry(member).or_insert(since);
@@ -209,7 +213,9 @@ impl Seating {
             (Sender::Node(member), Operation::Answer { key, .. }, Some(call)) => {
                 let may_answer = self.node_keys.get(&member).is_none_or(|&named| named == signer);
                 ensure!(may_answer, Committees, "a replaced node key answered for member {member}");
-                call.answers.insert(member, (key, signer));
+                if !call.voided.contains(&member) {
+                    call.answers.insert(member, (key, signer));
+                }
             }
             (Sender::Operator(member), Operation::RotateNodeKey { key, .. }, open) => {
                 self.node_keys.insert(member, key);
@@ -224,8 +230,19 @@ impl Seating {
                 let is_absent = self.absences.get(&member) >= Some(&Rules::default().absences_to_remove);
                 ensure!(is_absent, Committees, "member {member} is removed, though it has not been absent");
                 self.removals.insert(member, self.roll_calls);
+                self.withdraw_to(member, 0, sitting);
             }
-            (_, Operation::Approve(Motion::CancelJoin { member } | Motion::Remove { member }), open) => {
+            (_, Operation::Approve(Motion::Remove { member }), open) => {
+                // If its join is frozen, that is now an unanswered one.
+                if let Some(call) = open {
+                    call.answers.remove(&member);
+                    call.voided.insert(member);
+                }
+                self.withdraw_to(member, 0, sitting);
+                self.capped.insert(member);
+                self.asked.remove(&member);
+            }
+            (_, Operation::Approve(Motion::CancelJoin { member }), open) => {
                 self.capped.insert(member);
                 if self.withdrawn.remove(&member).is_some() {
                     self.awaited_since.remove(&member);
@@ -233,9 +250,19 @@ impl Seating {
                 for wishes in open.iter_mut().map(|call| &mut call.frozen).chain([&mut self.asked]) {
                     wishes.retain(|&of, stake| of != member || *stake <= stake_of(sitting, member));
                 }
+                // A leave or a cut that was frozen stands again.
+                if let Some(&stake) = open.as_ref().and_then(|call| call.frozen.get(&member)) {
+                    self.asked.entry(member).or_insert(stake);
+                }
             }
-            (_, Operation::Approve(Motion::SetCeiling { member, .. }), _) => {
-                self.capped.remove(&member);
+            (_, Operation::Approve(Motion::SetCeiling { member, .. }), open) => {
+                // The join of one that was removed during the roll call is no longer missing from it.
+                if self.capped.remove(&member)
+                    && stake_of(sitting, member) == 0
+                    && let Some(call) = open
+                {
+                    call.frozen.remove(&member);
+                }
                 self.allowed_at.insert(member, self.roll_calls + 1);
             }
             (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
