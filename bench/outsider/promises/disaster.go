@@ -159,9 +159,9 @@ func (s *script) givenUpClose() {
 	}
 	// believing runs a command of the survivor that is behind, which must refuse until it names the other.
 	believing := func(command ...any) map[string]any {
-		for _, flags := range [][]any{nil, {"--accept-loss"}, {"--accept-loss", "--believe", keys[2]}} {
+		for _, flags := range [][]any{nil, {"--believe", keys[1]}, {"--accept-loss"}, {"--accept-loss", "--believe", keys[2]}} {
 			_, err := s.n.Try(slices.Concat(command, flags)...)
-			if s.say("%v with %v: %v", command[1], flags, err); err == nil || flags != nil && !strings.Contains(err.Error(), fmt.Sprint(keys[1])) {
+			if s.say("%v with %v: %v", command[1], flags, err); err == nil || slices.Contains(flags, "--accept-loss") && !strings.Contains(err.Error(), fmt.Sprint(keys[1])) {
 				s.note("recovery from a disaster", fmt.Sprintf("%v with %v does not refuse as it should: %v", command[1], flags, err))
 			}
 		}
