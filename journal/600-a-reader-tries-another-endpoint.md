@@ -17,4 +17,7 @@ Later scant pages of the log are not refused, as those of a feed are, since an h
 `test_full_pages_that_come_just_in_time_do_not_slow_a_statement`, `following.rs` and `norDoesTheFirstOfTheLog`.
 
 **Cost.** A reader with several endpoints reads and verifies one page more for every four, and for each second, at most. A liar can still hold it back for some seconds each time that it has caught up, or to half of
-an honest endpoint's rate. One that wins a trial at the head of the log can delay the next page by a second, though it is not the preferred endpoint. A first page of the log that is scant takes up to 15 s if the other endpoint is silent.
+an honest endpoint's rate. One that wins a trial at the head of the log can delay the next page by a second, though it is not the preferred endpoint.
+
+[720](720-a-quicker-endpoint-left-lines-out.md), [721](721-a-silent-endpoint-held-a-first-page-up.md) and [722](722-a-late-page-earned-time-to-stall.md) mend what it broke.
+A trial is one attempt, so a close that retires its proof wastes it. A leader's last page is taken even if it is scant.

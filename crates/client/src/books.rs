@@ -156,7 +156,7 @@ impl Client {
         let account = reading.account.ok_or(StatementError::UnknownAccount(id))?;
         let (mut lines, mut next) = (Vec::new(), Some(since.position.next()));
         while let Some(from) = next.filter(|from| *from <= reading.position) {
-            let page = self.statement(id, None, from, 0, deadline).await?;
+            let page = self.lines(Subject::Statement(id), id, None, from, 0, deadline).await?;
             lines.extend(page.lines.into_iter().filter(|line| line.position <= reading.position));
             next = page.next;
         }

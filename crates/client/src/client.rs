@@ -309,6 +309,18 @@ impl Client {
         limit: u32,
         deadline: Duration,
     ) -> Result<Lines, Error> {
+        self.lines(Subject::Selection, account, reference, from, limit, deadline).await
+    }
+
+    pub(crate) async fn lines(
+        &self,
+        subject: Subject,
+        account: AccountId,
+        reference: Option<Reference>,
+        from: Position,
+        limit: u32,
+        deadline: Duration,
+    ) -> Result<Lines, Error> {
         let seen = self.min_position()?;
         let attempt = |client: Self, connection: Arc<Connection>| async move {
             let call = GetStatementRequest {
@@ -339,7 +351,7 @@ impl Client {
             let content = Lines { lines, epoch: Epoch(answer.epoch), through, next };
             Ok(Page { content, items, next: answer.next, has_more, is_scant })
         };
-        self.ask_for_page(Subject::Statement(account, reference), from.0, deadline, attempt).await
+        self.ask_for_page(subject, from.0, deadline, attempt).await
     }
 
     /// A page of consecutive checkpoints; none if that epoch has not closed. Each is one that trust holds or

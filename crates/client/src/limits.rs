@@ -28,6 +28,8 @@ pub const SCANT_PAGE_BYTES: usize = 32 << 10;
 pub const TRIAL_PAGES: usize = 4;
 pub const TRIAL_GAP: Duration = ms(1_000);
 pub const TRIAL_TIMEOUT: Duration = ms(15_000);
+/// The endpoints that are asked in a trial for which the reader waits, so that a silent one does not hold it up.
+pub const FIRST_TRIAL_WIDTH: usize = 3;
 /// The least time for which the winner of a trial is asked alone.
 pub const HEAD_START: Duration = ms(1_000);
 /// Readers of pages whose rates are remembered.

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_protocol::{AccountId, ListId, Reference};
-use futures_util::FutureExt;
+use epochal_protocol::{AccountId, ListId};
+use futures_util::future::select_ok;
+use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -41,7 +42,10 @@ pub struct Page<T> {
 pub enum Subject {
     Log,
     List(ListId),
-    Statement(AccountId, Option<Reference>),
+    /// A statement whose lines will be proved to be all.
+    Statement(AccountId),
+    /// Lines with no such proof. They get no trials, which an endpoint could win and then leave lines out.
+    Selection,
 }
 
 #[derive(Default)]
@@ -50,6 +54,8 @@ struct Reader {
     source: Option<Arc<Endpoint>>,
     /// With the time for which it is asked alone.
     leader: Option<(Arc<Connection>, Duration)>,
+    /// The items that it has ever had.
+    total: usize,
     /// Items a second, between the last two trials. The rest is counted since the last.
     rate: f64,
     pages: usize,
@@ -87,12 +93,15 @@ impl Readers {
         T: Send + 'static,
         F: Future<Output = Result<Page<T>, AttemptError>> + Send + 'static,
     {
+        if subject == Subject::Selection {
+            return Ok(call(pool, subject, deadline, attempt).await?.0.content);
+        }
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
         let known = self.0.lock().iter().rfind(|(at, _)| *at == place).map(|(_, reader)| reader.clone());
         let reader = known.unwrap_or_default();
         let is_due = reader.lock().claim_trial();
-        if is_due && let Some(trial) = trial(pool, &reader, &attempt) {
+        if is_due && let Some(trial) = trial(pool, &reader, 1, &attempt) {
             tokio::spawn(timeout(limits::TRIAL_TIMEOUT, trial));
         }
         let (leader, mut led) = (reader.lock().leader.clone(), None);
@@ -114,7 +123,7 @@ impl Readers {
         // It may read no second page, so it waits for a trial of its first.
         if is_new
             && page.is_scant
-            && let Some(trial) = trial(pool, &reader, &attempt)
+            && let Some(trial) = trial(pool, &reader, limits::FIRST_TRIAL_WIDTH, &attempt)
             && let Ok(Some(other)) = timeout(limits::TRIAL_TIMEOUT.min(left() / 2), trial).await
             && other.items > page.items
         {
@@ -124,6 +133,7 @@ impl Readers {
             let mut reader = reader.lock();
             reader.pages += 1;
             reader.items += page.items;
+            reader.total += page.items;
             reader.waited += began.elapsed();
         }
         let mut all = self.0.lock();
@@ -136,10 +146,11 @@ impl Readers {
     }
 }
 
-/// One attempt at any other endpoint than the reader's last, if there is one.
+/// One attempt at each of so many other endpoints than the reader's last, if there are any. The first page ends it.
 fn trial<T, F>(
     pool: &Pool,
     reader: &Arc<Mutex<Reader>>,
+    width: usize,
     attempt: &dyn Fn(Arc<Connection>) -> F,
 ) -> Option<impl Future<Output = Option<Page<T>>> + use<T, F>>
 where
@@ -147,14 +158,18 @@ where
 {
     let (mut others, source, reader) = (pool.endpoints(), reader.lock().source.clone()?, reader.clone());
     others.retain(|endpoint| !endpoint.is(&source));
-    let connection = pool.connection(&others[(clock::seed() as usize).checked_rem(others.len())?]);
-    let began = Instant::now();
-    Some(attempt(connection.clone()).map(move |answer| {
-        let (page, took, mut reader) = (answer.ok()?, began.elapsed(), reader.lock());
+    let first = (clock::seed() as usize).checked_rem(others.len())?;
+    others.rotate_left(first);
+    let (began, before) = (Instant::now(), reader.lock().total);
+    let ask = |connection: Arc<Connection>| attempt(connection.clone()).map_ok(|page| (page, connection));
+    let attempts = others.iter().take(width).map(|endpoint| Box::pin(ask(pool.connection(endpoint))));
+    Some(select_ok(attempts).map(move |answer| {
+        let ((page, connection), took, mut reader) = (answer.ok()?.0, began.elapsed(), reader.lock());
         if page.items as f64 > 2.0 * reader.rate * took.as_secs_f64() {
-            // A short page earns no time, or a liar could hold one back to stall the next.
-            let earned = if page.items < limits::PAGE_ENTRIES { Duration::ZERO } else { 2 * took };
-            reader.leader = Some((connection, limits::HEAD_START + earned));
+            // A liar could hold a page back to stall the next. So one that is short, or is old news, earns no time.
+            let earns = page.items >= limits::PAGE_ENTRIES && page.items > 2 * (reader.total - before);
+            reader.leader =
+                Some((connection, limits::HEAD_START + if earns { 2 * took } else { Duration::ZERO }));
         }
         Some(page)
     }))

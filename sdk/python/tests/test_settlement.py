@@ -273,8 +273,10 @@ def test_an_old_proof_does_not_hold_a_feed_up_while_its_keeper_is_slow(
 
 
 def test_pages_of_one_entry_do_not_keep_a_follower_behind(
-    localnet: Localnet, client: Client, serve: Serve
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
 ) -> None:
+    """A close could retire the proof of the slow endpoint's page on its way."""
+    localnet, client = steady_localnet, steady_client
     payer = localnet.signer(client)
     paid = [client.submit(payer.transfer(Transfer(0, 1, 1))).entry.position for _ in range(20)]
 
@@ -312,26 +314,56 @@ def test_a_follower_leaves_an_endpoint_that_begins_to_drip(
 
 
 def test_full_pages_that_come_just_in_time_do_not_slow_a_statement(
-    steady_localnet: Localnet, steady_client: Client, serve: Serve
+    steady_localnet: Localnet, steady_client: Client, serve: Serve, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     net, payer, asked = steady_localnet, steady_localnet.signer(steady_client), []
     for _ in range(60):
         steady_client.submit(payer.transfer(Transfer(0, 1, 1)))
-    steady_client.proved_statement(1)
+    whole = steady_client.proved_statement(1)
+    monkeypatch.setattr("epochal.client.PAGE_ENTRIES", 1)
+
+    def prompt(method: str, fields: Json) -> Json:
+        return net.forward(method, fields | {"limit": 1} if method == "get_statement" else fields)
 
     def dawdle(method: str, fields: Json) -> Json:
         if method == "get_statement":
             asked.append(fields)
             time.sleep(0.5)
+        return prompt(method, fields)
+
+    with Client(dataclasses.replace(net.profile, endpoints=[serve(dawdle), serve(prompt)])) as both:
+        both.seen = steady_client.seen
+        assert both.proved_statement(1).lines == whole.lines
+    assert len(asked) < 40
+
+
+def test_a_quicker_endpoint_does_not_take_an_unproved_statement_from_the_preferred_one(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve
+) -> None:
+    """Nothing proves that these lines are all. The liar answers only before a silence would have it asked."""
+    net, payer = steady_localnet, steady_localnet.signer(steady_client)
+    for _ in range(20):
+        steady_client.submit(payer.transfer(Transfer(0, 2, 1)))
+    whole, lines = steady_client.proved_statement(2), []
+
+    def distant(method: str, fields: Json) -> Json:
+        time.sleep(0.4 if method == "get_statement" else 0)
         return net.forward(method, fields)
 
-    endpoints = [serve(dawdle), net.profile.endpoints[0]]
-    with Client(dataclasses.replace(net.profile, endpoints=endpoints)) as both:
-        both.balance(0)
+    def skip(method: str, fields: Json) -> Json:
+        if method == "get_statement" and time.monotonic() > began + 0.3:
+            return {"problem": {"code": "NOT_YET"}}
+        answer = net.forward(method, fields)
+        return answer | {"next": str(int(answer["next"]) + 1)} if int(answer.get("next", 0)) else answer
+
+    with Client(dataclasses.replace(net.profile, endpoints=[serve(distant), serve(skip)])) as both:
         start: int | None = 1
         while start:
-            start = both.statement(1, start, limit=1).next
-    assert len(asked) < 40
+            began = time.monotonic()
+            page = both.statement(2, start, limit=1)
+            lines += page.lines
+            start = page.next
+    assert lines == list(whole.lines)
 
 
 @pytest.mark.parametrize("kind", ["feed", "statement", "accounts"])

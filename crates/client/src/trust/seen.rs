@@ -144,7 +144,11 @@ impl SeenFile {
         // A command that was given a digest may have followed checkpoints that the old trust never heard of.
         let is_of_old_trust =
             |old: &LightClient| !self.read().is_ok_and(|saved| saved.epoch > old.latest().epoch().next());
-        if old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old)) {
+        // An earlier renewal's fence may be of a history that has since been given up.
+        let is_fenced = self.read_file().is_ok_and(|(_, fence)| check_fence(fence, new).is_err());
+        if !is_fenced
+            && old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old))
+        {
             return Ok(());
         }
         let (epoch, position) = (latest.epoch(), latest.ledger_head.position);

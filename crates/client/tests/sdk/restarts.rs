@@ -112,3 +112,22 @@ async fn a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal() 
     assert!(forged.unwrap_err().to_string().contains("renewed") && noted.is_err());
     assert_eq!(read(&informed).await, paid);
 }
+
+/// The trust file was moved aside and started again from a true digest, so it already has the renewal's checkpoint.
+#[tokio::test]
+async fn a_renewal_lifts_the_fence_of_a_history_that_was_given_up() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (file, mut given_up) = (file(&scene, folder.path()), scene.history());
+    given_up.commit([scene.request()]);
+    given_up.close();
+    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap()).unwrap();
+
+    scene.chain.lock().history.close();
+    let client = start(&scene, 0, folder.path());
+    client.refresh(DEADLINE).await.unwrap();
+    let trust = scene.network.light_client();
+    assert!(file.raise(Seen::default(), &trust).is_err());
+    file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap()).unwrap();
+    file.raise(Seen::default(), &trust).unwrap();
+    client.submit(&scene.request(), DEADLINE).await.unwrap();
+}

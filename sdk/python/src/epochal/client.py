@@ -291,17 +291,11 @@ class AsyncClient:
         A page has the lines of at most `limit` entries, unless that is 0. Some endpoint must keep statements.
         """
         require(reference is None or len(reference) == 16, "a reference is 16 bytes")
-        return await self._statement(account, start, limit, reference, deadline, self._endpoints)
+        # It gets no trials, which an endpoint could win and then leave lines out.
+        attempt = self._lines_from(account, start, limit, reference)
+        return (await self._ask_for_page(attempt, deadline, self._endpoints)).content
 
-    async def _statement(
-        self,
-        account: int,
-        start: int,
-        limit: int,
-        reference: bytes | None,
-        deadline: float,
-        among: Sequence[Endpoint],
-    ) -> Lines:
+    def _lines_from(self, account: int, start: int, limit: int, reference: bytes | None) -> Attempt[Lines]:
         seen = self.seen
 
         async def attempt(endpoint: Endpoint) -> Page[Lines]:
@@ -322,9 +316,7 @@ class AsyncClient:
             content = Lines(lines, through, following or None, number(answer, "epoch"))
             return Page(content, endpoint, len(page), following, following > 0, is_scant)
 
-        if len(among) == 1:
-            return (await self._ask_for_page(attempt, deadline, among)).content
-        return await self._read_on(("statement", account, reference), start, attempt, deadline)
+        return attempt
 
     async def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
@@ -363,7 +355,11 @@ class AsyncClient:
         lines: list[Line] = []
         start: int | None = since.position + 1
         while start is not None and start <= reading.position:
-            page = await self._statement(account, start, 0, None, deadline, among)
+            attempt = self._lines_from(account, start, 0, None)
+            if len(among) == 1:
+                page = (await self._ask_for_page(attempt, deadline, among)).content
+            else:
+                page = await self._read_on(("statement", account), start, attempt, deadline)
             lines += (line for line in page.lines if line.position <= reading.position)
             start = page.next
         return AccountStatement.prove(

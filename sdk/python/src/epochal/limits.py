@@ -34,6 +34,8 @@ SCANT_PAGE_BYTES = 32 << 10
 """A page that an honest validator has cut short for its size has far more."""
 TRIAL_PAGES, TRIAL_GAP = 4, 1.0
 """A reader tries another endpoint once it has had so many pages, and has waited so long for them."""
+FIRST_TRIAL_WIDTH = 3
+"""The endpoints that are asked in a trial for which the reader waits, since one may be silent."""
 MAX_READERS = 1024
 """Readers of pages whose rates are remembered."""
 

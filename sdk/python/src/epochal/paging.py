@@ -43,6 +43,8 @@ class _Reader:
     """Who gave the latest page."""
     leader: Endpoint | None = None
     head_start: float = 0
+    total: int = 0
+    """The items that it has ever had."""
     rate: float = 0
     """Items a second, between the last two trials. The rest is counted since the last."""
     pages: int = 0
@@ -72,7 +74,7 @@ class Readers:
         if reader.pages >= limits.TRIAL_PAGES and reader.waited >= limits.TRIAL_GAP:
             reader.rate = reader.items / reader.waited
             reader.pages, reader.items, reader.waited = 0, 0, 0
-            trial = asyncio.create_task(self._try_another(reader, attempt, limits.ATTEMPT_TIMEOUT))
+            trial = asyncio.create_task(self._try_others(reader, 1, attempt, limits.ATTEMPT_TIMEOUT))
             self._trials.add(trial)
             trial.add_done_callback(self._trials.discard)
         if leader := reader.leader:
@@ -84,9 +86,10 @@ class Readers:
         if is_new and page.is_scant:
             # It may read no second page, so it waits for a trial of its first.
             patience = min(limits.ATTEMPT_TIMEOUT, (began + deadline - time.monotonic()) / 2)
-            other = await self._try_another(reader, attempt, patience)
+            other = await self._try_others(reader, limits.FIRST_TRIAL_WIDTH, attempt, patience)
             page = other if other and other.items > page.items else page
         reader.pages, reader.items = reader.pages + 1, reader.items + page.items
+        reader.total += page.items
         reader.waited += time.monotonic() - began
         self._readers.pop((what, start), None)
         self._readers[what, page.next] = reader
@@ -94,15 +97,18 @@ class Readers:
             del self._readers[next(iter(self._readers))]
         return page.content
 
-    async def _try_another(self, reader: _Reader, attempt: Attempt[T], patience: float) -> Page[T] | None:
+    async def _try_others(
+        self, reader: _Reader, width: int, attempt: Attempt[T], patience: float
+    ) -> Page[T] | None:
+        """One attempt at each of so many other endpoints than the reader's last. The first page ends it."""
         others = [each for each in self._endpoints if each is not reader.source]
-        began = time.monotonic()
-        page = await _ask_alone(random.choice(others), attempt, patience) if others else None
+        began, before = time.monotonic(), reader.total
+        page = await _ask_any(random.sample(others, min(width, len(others))), attempt, patience)
         took = time.monotonic() - began
         if page and page.items > 2 * reader.rate * took:
-            # A short page earns no time, or a liar could hold one back to stall the next.
-            earned = 0 if page.items < limits.PAGE_ENTRIES else 2 * took
-            reader.leader, reader.head_start = page.source, limits.MIN_TIMEOUT + earned
+            # A liar could hold a page back to stall the next. One that is short, or old news, earns no time.
+            earns = page.items >= limits.PAGE_ENTRIES and page.items > 2 * (reader.total - before)
+            reader.leader, reader.head_start = page.source, limits.MIN_TIMEOUT + (2 * took if earns else 0)
         return page
 
     async def close(self) -> None:
@@ -117,3 +123,16 @@ async def _ask_alone(endpoint: Endpoint, attempt: Attempt[T], patience: float) -
         async with asyncio.timeout(patience):
             return await attempt(endpoint)
     return None
+
+
+async def _ask_any(endpoints: Sequence[Endpoint], attempt: Attempt[T], patience: float) -> Page[T] | None:
+    tasks = [asyncio.create_task(_ask_alone(each, attempt, patience)) for each in endpoints]
+    try:
+        for ended in asyncio.as_completed(tasks):
+            if page := await ended:
+                return page
+        return None
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

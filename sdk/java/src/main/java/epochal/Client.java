@@ -460,35 +460,34 @@ public final class Client implements AutoCloseable {
     private Postings postings(Reads among, GetStatementRequest call) {
         long account = call.getAccount();
         long from = call.getFrom();
-        return readers.list(
-                among, List.of("statement", account, call.getReference()), from, verifier.begin(), endpoint -> {
-                    StatementResponse response = endpoint.unary().getStatement(call);
-                    Endpoint.checkProblem(response.getProblem(), response.getPosition());
-                    var postings = Borsh.decode(
-                                    Responses.Postings.class,
-                                    response.getPostings().toByteArray())
-                            .page();
-                    List<Entry> entries = verifyAscending(
-                            postings.stream().map(Responses.Posting::receipt).toList(), from, endpoint);
-                    for (Entry entry : entries) {
-                        verifyThat(
-                                entry.movements().stream()
-                                        .anyMatch(
-                                                movement -> movement.accounts().contains(account)),
-                                "the entry did not move this account's money");
-                    }
-                    var page = new Postings(entries, response.getNext() != 0 && !entries.isEmpty());
-                    long next = entries.isEmpty()
-                            ? from
-                            : entries.get(entries.size() - 1).position() + 1;
-                    return Reads.Page.of(
-                            page,
-                            endpoint,
-                            entries.size(),
-                            next,
-                            page.hasMore,
-                            response.getPostings().size());
-                });
+        Function<Endpoint, Reads.Page<Postings>> attempt = endpoint -> {
+            StatementResponse response = endpoint.unary().getStatement(call);
+            Endpoint.checkProblem(response.getProblem(), response.getPosition());
+            var postings = Borsh.decode(
+                            Responses.Postings.class, response.getPostings().toByteArray())
+                    .page();
+            List<Entry> entries = verifyAscending(
+                    postings.stream().map(Responses.Posting::receipt).toList(), from, endpoint);
+            for (Entry entry : entries) {
+                verifyThat(
+                        entry.movements().stream()
+                                .anyMatch(movement -> movement.accounts().contains(account)),
+                        "the entry did not move this account's money");
+            }
+            var page = new Postings(entries, response.getNext() != 0 && !entries.isEmpty());
+            long next =
+                    entries.isEmpty() ? from : entries.get(entries.size() - 1).position() + 1;
+            return Reads.Page.of(
+                    page,
+                    endpoint,
+                    entries.size(),
+                    next,
+                    page.hasMore,
+                    response.getPostings().size());
+        };
+        return call.getReference().isEmpty()
+                ? readers.list(among, List.of("statement", account), from, verifier.begin(), attempt)
+                : Readers.selection(among, verifier.begin(), attempt);
     }
 
     private List<Entry> verifyAscending(List<Responses.ProvedEntry> page, long from, Endpoint sender) {

@@ -9,13 +9,19 @@ import com.google.protobuf.ByteString;
 import epochal.codec.Borsh;
 import epochal.ledger.Transfer;
 import epochal.trust.Responses;
+import epochal.v1.Epochal.BalanceResponse;
 import epochal.v1.Epochal.FeedResponse;
 import epochal.v1.Epochal.LogResponse;
+import epochal.v1.Epochal.Problem;
 import epochal.v1.Epochal.StatementResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -109,6 +115,41 @@ class SlowKeeperTest {
                 next += both.log(next).size();
             }
             assertTrue(pages < 40, pages + " pages");
+        }
+    }
+
+    /** Nothing proves that a search has found all, so another may be asked for a page only after a second's silence. */
+    @Test
+    void aQuickerEndpointDoesNotTakeASearchFromThePreferredOne() throws Exception {
+        UUID reference = UUID.randomUUID();
+        var receipts = Stream.generate(() -> honest.submitAsync(signer.transfer(Transfer.of(0, 9, 1, reference))));
+        receipts.limit(600).toList().forEach(CompletableFuture::join);
+        honest.search(9, reference);
+        var given = new ConcurrentSkipListMap<Long, Long>();
+        Problem notYet = Problem.newBuilder().setCode(Problem.Code.NOT_YET).build();
+        var early = new AtomicBoolean();
+        try (var distant = new Proxy(net.endpoints[0], response -> {
+                    if (response instanceof StatementResponse page && page.getNext() > 0) {
+                        Proxy.pause(400);
+                        given.putIfAbsent(page.getNext(), System.nanoTime());
+                    }
+                    return response;
+                });
+                var other = new Proxy(net.endpoints[0], response -> {
+                    // It overtakes nobody, or it would be preferred for that.
+                    if (response instanceof BalanceResponse balance) {
+                        return balance.toBuilder().setProblem(notYet).build();
+                    }
+                    if (!(response instanceof StatementResponse page)) {
+                        return response;
+                    }
+                    var before = given.lowerEntry(page.getNext());
+                    early.compareAndSet(false, before != null && System.nanoTime() - before.getValue() < 900_000_000);
+                    return page.toBuilder().setProblem(notYet).build();
+                });
+                Client both = through(distant.url, other.url)) {
+            assertEquals(600, both.search(9, reference).size());
+            assertEquals(false, early.get());
         }
     }
 

@@ -33,6 +33,8 @@ final class Limits {
     static final int SCANT_PAGE_BYTES = 32 << 10;
     /** A reader tries another endpoint once it has had so many pages, and has waited {@link #TRIAL_GAP} for them. */
     static final int TRIAL_PAGES = 4;
+    /** The endpoints that are asked in a trial for which the reader waits, since one may be silent. */
+    static final int FIRST_TRIAL_WIDTH = 3;
     /** Readers of pages whose rates are remembered. */
     static final int MAX_READERS = 1024;
 

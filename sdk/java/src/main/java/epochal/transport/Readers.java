@@ -1,12 +1,13 @@
 package epochal.transport;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /**
@@ -28,6 +29,8 @@ public final class Readers {
         volatile Endpoint source;
 
         volatile Leader leader;
+        /** The items that it has ever had. */
+        volatile long total;
         /** Items a nanosecond, between the last two trials. The rest is counted since the last. */
         volatile double rate;
 
@@ -47,6 +50,7 @@ public final class Readers {
         synchronized void count(int more, long nanos) {
             pages++;
             items += more;
+            total += more;
             waited += nanos;
         }
     }
@@ -64,6 +68,11 @@ public final class Readers {
         return read(among, new Place(subject, start), attempt, left -> left.askForPage(seen, attempt));
     }
 
+    /** Returns lines that are never proved to be all. They get no trials, which a liar could win and then leave some out. */
+    public static <T> T selection(Reads among, long seen, Function<Endpoint, Reads.Page<T>> attempt) {
+        return among.askForPage(seen, attempt).content();
+    }
+
     private <T> T read(
             Reads among, Place place, Function<Endpoint, Reads.Page<T>> attempt, Function<Reads, Reads.Page<T>> usual) {
         if (among.endpoints().size() == 1) {
@@ -72,12 +81,12 @@ public final class Readers {
         long began = System.nanoTime();
         Reader reader = find(place);
         if (reader.claimTrial()) {
-            CompletableFuture.runAsync(() -> tryAnother(among, reader, attempt), Scheduling.WORKERS);
+            CompletableFuture.runAsync(() -> tryOthers(among, reader, 1, attempt), Scheduling.WORKERS);
         }
         Leader leader = reader.leader;
         Optional<Reads.Page<T>> led = Optional.empty();
         if (leader != null) {
-            led = among.tryAlone(leader.endpoint, leader.headStart, attempt);
+            led = among.tryAny(List.of(leader.endpoint), leader.headStart, attempt);
             if (reader.leader == leader
                     && led.filter(each -> each.hasMore() && !each.isScant()).isEmpty()) {
                 reader.leader = null;
@@ -89,7 +98,7 @@ public final class Readers {
         if (isNew && page.isScant()) {
             // It may read no second page, so it waits for a trial of its first.
             int items = page.items();
-            page = tryAnother(among.since(began), reader, attempt)
+            page = tryOthers(among.since(began), reader, Limits.FIRST_TRIAL_WIDTH, attempt)
                     .filter(other -> other.items() > items)
                     .orElse(page);
         }
@@ -98,19 +107,21 @@ public final class Readers {
         return page.content();
     }
 
-    private static <T> Optional<Reads.Page<T>> tryAnother(
-            Reads among, Reader reader, Function<Endpoint, Reads.Page<T>> attempt) {
-        Endpoint source = reader.source;
-        List<Endpoint> others =
-                among.endpoints().stream().filter(each -> each != source).toList();
-        Endpoint other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+    /** Makes one attempt at each of so many other endpoints than the reader's last. The first page ends it. */
+    private static <T> Optional<Reads.Page<T>> tryOthers(
+            Reads among, Reader reader, int width, Function<Endpoint, Reads.Page<T>> attempt) {
+        var others = new ArrayList<>(among.endpoints());
+        others.remove(reader.source);
+        Collections.shuffle(others);
         long began = System.nanoTime();
-        Optional<Reads.Page<T>> answer = among.tryAlone(other, Limits.CALL_TIMEOUT, attempt);
+        long before = reader.total;
+        Optional<Reads.Page<T>> answer =
+                among.tryAny(others.stream().limit(width).toList(), Limits.CALL_TIMEOUT, attempt);
         long took = System.nanoTime() - began;
         answer.filter(page -> page.items() > 2 * reader.rate * took).ifPresent(page -> {
-            // A short page earns no time, or a liar could hold one back to stall the next.
-            long earned = page.items() < Limits.PAGE_ENTRIES ? 0 : 2 * took / 1_000_000;
-            reader.leader = new Leader(other, Limits.MIN_TIMEOUT + earned);
+            // A liar could hold a page back to stall the next. So one that is short, or is old news, earns no time.
+            boolean earns = page.items() >= Limits.PAGE_ENTRIES && page.items() > 2 * (reader.total - before);
+            reader.leader = new Leader(page.source(), Limits.MIN_TIMEOUT + (earns ? 2 * took / 1_000_000 : 0));
         });
         return answer;
     }

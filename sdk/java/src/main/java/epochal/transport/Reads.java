@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -101,15 +100,21 @@ public final class Reads {
     }
 
     /**
-     * Makes one attempt, and waits so many milliseconds for it, or half the timeout. A failure that matters, such as a
-     * conflict, is met again by the next call.
+     * Makes one attempt at each, and waits so many milliseconds for the first result, or half the timeout. A failure
+     * that matters, such as a conflict, is met again by the next call.
      */
-    <T> Optional<T> tryAlone(Endpoint endpoint, long patience, Function<Endpoint, T> attempt) {
-        // Closing the context cancels the attempt.
+    <T> Optional<T> tryAny(List<Endpoint> some, long patience, Function<Endpoint, T> attempt) {
+        // Closing the context cancels the attempts that are still running.
         try (var context = Context.ROOT.withCancellation()) {
-            var answer = new FutureTask<>(context.wrap(() -> attempt.apply(endpoint)));
-            Scheduling.WORKERS.execute(answer);
-            return Optional.of(answer.get(Math.min(patience, timeout.toMillis() / 2), TimeUnit.MILLISECONDS));
+            var first = new CompletableFuture<Optional<T>>();
+            var attempts = some.stream()
+                    .map(endpoint -> context.wrap(() -> {
+                        first.complete(Optional.of(attempt.apply(endpoint)));
+                    }))
+                    .map(each -> CompletableFuture.runAsync(each, Scheduling.WORKERS))
+                    .toArray(CompletableFuture<?>[]::new);
+            CompletableFuture.allOf(attempts).whenComplete((done, error) -> first.complete(Optional.empty()));
+            return first.get(Math.min(patience, timeout.toMillis() / 2), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
             return Optional.empty();
         } catch (InterruptedException e) {
