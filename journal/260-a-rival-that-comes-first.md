@@ -12,7 +12,7 @@ After three seconds it goes on, unless [it has been shown a rival](591-a-rival-t
 And a key is erased only when the checkpoint that retired it is beyond doubt.
 
 **What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. With those they are its committee, for all that
-it can tell. Hearing strangers out even then would add three seconds to every close that a validator learns of from its peers, and was not built. ([591](591-a-rival-that-was-shown-in-time.md) and [592](592-a-sequel-after-a-stall.md) have closed three other ways.)
+it can tell. Hearing strangers out even then [was tried, and failed](703-two-more-attempts-at-t1.md). ([591](591-a-rival-that-was-shown-in-time.md) and [592](592-a-sequel-after-a-stall.md) have closed three other ways.)
 
 - If it only follows their checkpoint, it serves no reads once it meets an honest peer, and a digest brings it back. It has its key then, unless it has voted in the false history.
 - If it signs their close, it erases its key, takes honest peers for rivals, and serves the false history until it is given a digest. Clients that know the true checkpoint reject that.

@@ -11,7 +11,7 @@ completed a commit with a second honest vote, and used the timeout to bypass it.
 A seat that has challenged it is starting too, and counts, or validators that restart together would wait for each other. So does one that was just waited for in vain. After two seconds it signs all the same, for a bare quorum's sake.
 It says that it cannot lead a view that it sits out, which its timeout used to say. The rule only delays a timeout, by a bounded time, so the models are unchanged.
 
-**What remains.** The fork now needs the honest voter to be unheard for those two seconds, or to have restarted since this validator did. That is N1. ([480](480-a-view-that-outlasts-the-wait.md) found that a long view did as well.)
+**What remains.** The fork now needs the honest voter to be unheard for those two seconds, which is N1. (A [long view](480-a-view-that-outlasts-the-wait.md) did as well, and so did [that voter's restart](702-a-voter-that-restarts-just-then.md). Both are fixed.)
 
 **Test.** `a_validator_that_has_forgotten_a_qc_does_not_help_to_bypass_its_block`.
 

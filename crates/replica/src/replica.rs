@@ -1702,8 +1702,7 @@ impl Replica {
 
     /// Whether the ledger may follow this epoch's certificates. Retired keys could have made them if the epoch is over.
     fn may_follow_epoch(&self) -> bool {
-        let has_closed =
-            || self.strangers.shown(&self.cx).is_some() || self.trust.contested() >= Some(self.cx.epoch());
+        let has_closed = || self.strangers.shown(&self.cx).is_some() || self.trust.is_contested();
         self.hearing.is_over() && !(has_closed() && self.must_hear_others())
     }
 
@@ -1717,17 +1716,16 @@ impl Replica {
     fn follow_checkpoints(&mut self) {
         while !self.has_halted {
             let (waits, handover) = (self.must_hear_others(), &self.epoch.handover);
-            self.hearing.poll_opening(&self.cx, waits, &self.peers, &mut self.out);
             let wait = match waits {
                 false => Wait::NotAtAll,
-                true if self.trust.contested() == Some(self.cx.epoch()) => Wait::ForEver,
+                true if self.trust.conflict().is_some() => Wait::ForEver,
                 true => Wait::Briefly(self.strangers.shown(&self.cx)),
             };
+            self.hearing.poll_opening(&self.cx, wait, &self.peers, &mut self.out);
             let (from, certified) =
                 match self.hearing.poll(&self.cx, wait, |seat| handover.digest_of(seat), &mut self.out) {
                     None => return,
                     Some(Heard::Checkpoint(from, certified)) => (from, certified),
-                    Some(Heard::Conflict(_)) if self.trust.conflict().is_some() => return,
                     Some(Heard::Conflict(conflict)) => {
                         self.trust.doubt(conflict);
                         return self.on_conflict();
@@ -2152,7 +2150,7 @@ impl Replica {
         self.participation.set_whole(peer, false);
         self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
         self.ping(vec![peer]);
-        self.startup.challenge(&self.cx, vec![peer], &mut self.out);
+        self.startup.challenge(&self.cx, &self.safety, vec![peer], &mut self.out);
         if let Some(client) = self.mode.state_sync_mut() {
             client.connected(peer);
         }
@@ -2188,10 +2186,10 @@ impl Replica {
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
         }
-        if let Some(reminder) = self.startup.reminder(&self.cx, &self.safety) {
-            self.out.send_all(self.peers.connected_seats(&self.cx), reminder);
-        }
-        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || self.hearing.is_asking();
+        self.startup.remind(&self.cx, &self.safety, &self.peers, &mut self.out);
+        let is_asking =
+            self.hearing.is_asking() || (self.trust.conflict().is_some() && !self.hearing.is_over());
+        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || is_asking;
         self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
         let (present, slowest) = (self.peers.present_seats(&self.cx), self.peers.slowest_seat(&self.cx));

@@ -100,9 +100,10 @@ impl Trust {
         self.conflict.get_or_insert(conflict);
     }
 
-    /// The epoch that is known to have two checkpoints.
-    pub(crate) fn contested(&self) -> Option<Epoch> {
-        self.conflict.as_ref().map(|conflict| conflict.rival.checkpoint.epoch())
+    /// Whether the latest checkpoint is known to have two successors. A conflict further on says nothing of the node's
+    /// epoch, since it may lie on a forged branch that the node has since left.
+    pub(crate) fn is_contested(&self) -> bool {
+        self.conflict.as_ref().is_some_and(|conflict| conflict.parent == self.latest.checkpoint)
     }
 
     fn move_to(&mut self, certified: &CertifiedCheckpoint) {

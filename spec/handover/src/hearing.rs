@@ -25,6 +25,10 @@ pub enum Flaw {
     SequelIgnoresStrangers,
     /// They are followed at once if the validator has been running.
     SequelDoesNotWait,
+    /// A peer's checkpoint is followed after its wait, although the validator is in doubt and hears no strangers.
+    CheckpointOutwaitsDoubt,
+    /// So are the old epoch's commits.
+    SequelOutwaitsDoubt,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -47,6 +51,8 @@ pub struct State {
     strangers: Option<u8>,
     has_truth: bool,
     has_rival: bool,
+    /// The forger has shown two checkpoints of some other epoch.
+    is_in_doubt: bool,
     outcome: Option<Outcome>,
 }
 
@@ -83,20 +89,26 @@ impl Rules for Hearing {
         let tick = |wait: &mut Option<u8>| *wait = wait.map(|left| left.saturating_sub(1));
         let is_peer = self.has_node_key || state.is_let_in;
 
-        add(!is_peer, "the forger", "claims a seat", &|next| {
+        add(!is_peer && !state.is_in_doubt, "the forger", "claims a seat", &|next| {
             begin(&mut next.claim, !is(Flaw::ClaimDoesNotWait))
         });
         add(is_peer, "the forger", "shows its rival as a peer", &|next| begin(&mut next.page, true));
         add(is_peer, "the forger", "carries the old epoch on", &|next| {
             begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait))
         });
-        add(true, "the forger", "shows its rival as a stranger", &|next| {
+        add(true, "the forger", "contradicts itself in another epoch", &|next| {
+            (next.is_in_doubt, next.strangers, next.claim) = (true, None, None);
+        });
+        add(!state.is_in_doubt, "the forger", "shows its rival as a stranger", &|next| {
             begin(&mut next.strangers, true);
             (next.has_rival, next.outcome) = (true, next.has_truth.then_some(Outcome::InDoubt));
         });
         add(true, "an honest stranger", "shows the true checkpoint", &|next| {
-            begin(&mut next.strangers, true);
-            (next.has_truth, next.outcome) = (true, next.has_rival.then_some(Outcome::InDoubt));
+            next.has_truth = true;
+            if !next.is_in_doubt {
+                begin(&mut next.strangers, true);
+                next.outcome = next.has_rival.then_some(Outcome::InDoubt);
+            }
         });
 
         add(state.has_truth || state.alone < Some(HEARING - 1), "the validator", "listens", &|next| {
@@ -109,15 +121,22 @@ impl Rules for Hearing {
         let is_unopposed = |flaw| state.strangers.is_none() || is(flaw);
         let may_let_in = state.claim == Some(0) && is_unopposed(Flaw::ClaimPassesACheckpoint);
         add(may_let_in, "the validator", "lets the claimant in", &|next| next.is_let_in = true);
-        let may_execute =
-            state.sequel == Some(0) && state.page.is_none() && is_unopposed(Flaw::SequelIgnoresStrangers);
+        let is_over = |wait, flaw| wait == Some(0) && (!state.is_in_doubt || is(flaw));
+        let may_execute = is_over(state.sequel, Flaw::SequelOutwaitsDoubt)
+            && state.page.is_none()
+            && is_unopposed(Flaw::SequelIgnoresStrangers);
         add(may_execute, "the validator", "executes the sequel", &|next| {
             next.outcome = Some(Outcome::Forged)
         });
-        add(state.page == Some(0), "the validator", "has heard its peers out", &|next| {
-            let is_contested = next.has_truth && !is(Flaw::PeersOutrankStrangers);
-            next.outcome = Some(if is_contested { Outcome::InDoubt } else { Outcome::Forged });
-        });
+        add(
+            is_over(state.page, Flaw::CheckpointOutwaitsDoubt),
+            "the validator",
+            "has heard its peers out",
+            &|next| {
+                let is_contested = next.has_truth && !next.is_in_doubt && !is(Flaw::PeersOutrankStrangers);
+                next.outcome = Some(if is_contested { Outcome::InDoubt } else { Outcome::Forged });
+            },
+        );
         add(
             state.strangers == Some(0) && state.page.is_none(),
             "the validator",

@@ -314,6 +314,8 @@ fn check_hearing(cases: &mut Cases) {
         (PeersOutrankStrangers, PEER, LED_AWAY),
         (SequelIgnoresStrangers, PEER, LED_AWAY),
         (SequelDoesNotWait, PEER, LED_AWAY),
+        (CheckpointOutwaitsDoubt, PEER, LED_AWAY),
+        (SequelOutwaitsDoubt, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
     }

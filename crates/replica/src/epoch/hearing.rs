@@ -39,14 +39,14 @@ pub(crate) struct Hearing {
     current_at: Option<Time>,
 }
 
-/// How long a checkpoint waits for a blocking stake to name it.
+/// How long the node waits for enough of the seats to name a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Wait<'a> {
     /// The node has no key to lose, or has a checkpoint of its own to hold the others against.
     NotAtAll,
     /// For a hearing, in which strangers have shown this one.
     Briefly(Option<&'a Arc<CertifiedCheckpoint>>),
-    /// The committee is known to have certified two.
+    /// The node is in doubt: there are forgers about, and it hears no strangers who could contradict them.
     ForEver,
 }
 
@@ -105,7 +105,7 @@ impl Hearing {
     }
 
     /// Ends the wait after a start or a stall, if it is time.
-    pub fn poll_opening(&mut self, cx: &Context, waits: bool, peers: &Peers, out: &mut Outbox) {
+    pub fn poll_opening(&mut self, cx: &Context, wait: Wait, peers: &Peers, out: &mut Outbox) {
         let Some(opens_at) = self.opens_at else { return };
         let own = cx.committee.weigh(cx.committee.seat_of(&cx.me));
         let agree = weigh(cx, |_, peer| {
@@ -113,9 +113,11 @@ impl Hearing {
                 && self.asked_at.is_none_or(|asked_at| peers.has_answered_since(peer, asked_at))
         });
         // A blocking stake is not enough, since honest validators that have missed the close would count for the forgers.
-        let is_vouched_for = own + agree >= cx.committee.quorum()
-            && agree >= cx.committee.blocking().min(cx.committee.total_stake() - own);
-        if !waits || is_vouched_for || out.poll(opens_at) {
+        let has_quorum = own + agree >= cx.committee.quorum();
+        let is_vouched_for =
+            has_quorum && agree >= cx.committee.blocking().min(cx.committee.total_stake() - own);
+        let has_waited = (has_quorum || wait != Wait::ForEver) && out.poll(opens_at);
+        if wait == Wait::NotAtAll || is_vouched_for || has_waited {
             (self.opens_at, self.asked_at) = (None, None);
             self.current_at = (is_vouched_for || self.current_at.is_some()).then_some(cx.now);
         }

@@ -198,10 +198,10 @@ impl Startup {
     }
 
     /// Challenges those of `peers` whose report is still wanted.
-    pub fn challenge(&self, cx: &Context, mut peers: Vec<PublicKey>, out: &mut Outbox) {
+    pub fn challenge(&self, cx: &Context, safety: &Safety, mut peers: Vec<PublicKey>, out: &mut Outbox) {
         if let Stage::Asking { nonce, reported, .. } = &self.stage {
             peers.retain(|peer| cx.committee.seat_of(peer).is_some_and(|seat| !reported.contains(&seat)));
-            out.send_all(peers, Message::Challenge { epoch: cx.epoch(), nonce: *nonce });
+            send_challenge(cx, safety, peers, *nonce, out);
         }
     }
 
@@ -226,7 +226,7 @@ impl Startup {
     /// A quorum of the others has an honest member in common with that commit, whose timeout brings the forgotten QC.
     /// That member can vote for as long as its view lasts, so it is waited for while it is heard. Its view may be of any
     /// length, so the wait has no limit until our timeout is all that a TC lacks. By then the honest timeouts and our
-    /// [reminder](Self::reminder) are a blocking stake, which makes it time out too.
+    /// [reminder](Self::remind) are a blocking stake, which makes it time out too.
     pub fn holds_timeout(
         &mut self,
         cx: &Context,
@@ -260,12 +260,13 @@ impl Startup {
         is_running_out && safety.seat().is_some() && safety.is_sitting_out() && !safety.has_timed_out()
     }
 
-    /// What to tell the seats if the timeout is still held when the turn should be over: that this node votes on nothing here.
-    /// It is a challenge whose nonce is the view.
-    pub fn reminder(&self, cx: &Context, safety: &Safety) -> Option<Message> {
+    /// If the timeout is still held when the turn should be over, tells the seats that this node votes on nothing here.
+    /// The reminder is a challenge whose nonce is the view.
+    pub fn remind(&self, cx: &Context, safety: &Safety, peers: &Peers, out: &mut Outbox) {
         let is_held = safety.seat().is_some() && safety.is_sitting_out() && !safety.has_timed_out();
-        (is_held && (self.turn_ends..self.times_out_at).contains(&cx.now))
-            .then(|| Message::Challenge { epoch: cx.epoch(), nonce: safety.view().0 })
+        if is_held && (self.turn_ends..self.times_out_at).contains(&cx.now) {
+            send_challenge(cx, safety, peers.connected_seats(cx), safety.view().0, out);
+        }
     }
 
     pub fn on_message(&mut self, from: &PublicKey) {
@@ -336,7 +337,7 @@ impl Startup {
             if let Some(ends) = own_counts_at.filter(|_| !has_quorum) {
                 self.record_wait(ends, cx.now, safety, out);
             }
-            self.challenge(cx, peers.connected_seats(cx), out);
+            self.challenge(cx, safety, peers.connected_seats(cx), out);
         }
         None
     }
@@ -363,6 +364,14 @@ impl Startup {
     pub fn resolve_doubt(&mut self, committed: Height) -> bool {
         self.in_doubt.take_if(|height| *height <= committed).is_some()
     }
+}
+
+/// A peer that is starting too takes a challenge in place of our timeout. So the high QC, which that would report, goes first.
+fn send_challenge(cx: &Context, safety: &Safety, peers: Vec<PublicKey>, nonce: u64, out: &mut Outbox) {
+    if safety.seat().is_some() && safety.high_qc().vote_data.view > View(0) {
+        out.send_all(peers.clone(), Message::certificate(safety.high_qc()));
+    }
+    out.send_all(peers, Message::Challenge { epoch: cx.epoch(), nonce });
 }
 
 #[cfg(test)]
