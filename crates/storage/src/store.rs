@@ -320,7 +320,6 @@ impl Store {
         let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
         let has_gap = gaps.iter().any(|gap| !public.policy.waives(gap));
-        let reread = public.reread.take().map(TaskResult::Reread);
         drop((catalog, public));
         // The caller may act between the two reports, and must not find its history complete meanwhile. So a gap is
         // reported first, and the absence of one last.
@@ -331,7 +330,7 @@ impl Store {
         if has_gap {
             results.reverse();
         }
-        results.into_iter().flatten().chain(reread).for_each(report);
+        results.into_iter().flatten().for_each(report);
     }
 
     /// Prunes the next segment if the archive still has it. False if none is due.
@@ -469,6 +468,8 @@ impl Store {
         }
         state_file.follow_log(self.dir.disk())?;
         state_file.write_deferred()?;
+        // It is taken before the damage is looked for, and reported after that, so that none which it met is left out.
+        let reread = self.public.lock().reread.take();
         let repaired = maintenance::repair(&self.dir, backfill)?;
         let (archived, checked) = {
             let public = self.public.lock();
@@ -484,6 +485,7 @@ impl Store {
         if self.dir.checkpoints().take_loss() {
             report(TaskResult::CheckpointLost(self.dir.checkpoints().latest_run()?));
         }
+        reread.map(TaskResult::Reread).into_iter().for_each(&mut report);
         maintenance::seal(&self.dir)?;
         if self.dir.options().archive.is_none() {
             sender_ranges::summarise(&self.dir)?;

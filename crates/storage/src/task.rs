@@ -99,7 +99,8 @@ pub enum Task<T: Tags> {
     Backfill(ProvedEntries),
     /// Says which public archives and waived ranges the committed ledger names.
     Policy(HistoryPolicy),
-    /// Has the entries up to this position read again, where the disk has their only copy. [`TaskResult::Reread`] follows.
+    /// Has the checkpoints read again, and the entries up to this position of which the disk has the only copy.
+    /// [`TaskResult::Reread`] follows.
     Reread(Position),
     /// Does one step of a state sync, for this node or for a peer.
     StateSync(StateSyncTask<T>),

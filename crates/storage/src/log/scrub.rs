@@ -2,6 +2,7 @@
 //!
 //! It reads as a client would. So damage puts a segment up for repair in the usual way, on the disk or in the archive.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use epochal_protocol::{Epoch, Position};
@@ -14,6 +15,8 @@ use crate::log::reader::Reader;
 /// The most that one step reads. At a step a second that is 340 GB a day, or 1.4 billion small entries.
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_ENTRIES: u64 = 16_384;
+/// The checkpoints that one step of a [`Reread`] reads. Each is a file.
+const STEP_CHECKPOINTS: usize = 64;
 /// The steps that are left out after a start and after each pass, so that a short log is not read without pause.
 const REST_STEPS: u32 = 30;
 /// The steps that are left out after one in the archive, where reads cost money.
@@ -73,11 +76,13 @@ impl Scrub {
     }
 }
 
-/// One quick pass over the entries of which the disk has this node's only copy, before it claims to hold them.
+/// One quick pass over the checkpoints, and the entries of which the disk has this node's only copy, before it claims to hold them.
 #[derive(Default)]
 pub struct Reread {
     /// The leaves that the present pass has yet to read. It is never begun anew, or frequent departures could keep it from ending.
     pass: Option<Range<u64>>,
+    /// The checkpoints that it has yet to read.
+    epochs: Vec<Epoch>,
     /// Where the next pass is to end.
     pub wanted: Option<Position>,
 }
@@ -90,7 +95,15 @@ impl Reread {
 
     /// Reads a little more. If that ends a pass, it gives how far that went.
     pub fn step(&mut self, dir: &DataDir) -> Result<Option<Position>> {
-        let pass = self.pass.take().or_else(|| self.wanted.take().map(|through| 0..through.0));
+        if self.pass.is_none()
+            && let Some(through) = self.wanted.take()
+        {
+            (self.pass, self.epochs) = (Some(0..through.0), dir.checkpoints().filed_except(&BTreeSet::new()));
+        }
+        for epoch in self.epochs.drain(self.epochs.len().saturating_sub(STEP_CHECKPOINTS)..) {
+            dir.checkpoints().read(epoch)?;
+        }
+        let pass = self.pass.take_if(|_| self.epochs.is_empty());
         let Some(Range { start: mut next, end: until }) = pass else { return Ok(None) };
         let mut reader = Reader::new(dir);
         while next < until && reader.bytes_read() < STEP_BYTES {
