@@ -539,6 +539,9 @@ impl Rebuilt {
                 && let Some(entries) = runs.leading_to(head)
             {
                 self.replay(node, entries, head)?;
+                // To stop at any other head would drop the commits beyond it.
+                let flaw = Invalid::Shape("its checkpoint is not at the close of an epoch");
+                self.closing_checkpoint().ok_or(Error::FalseReport(node, flaw))?;
                 break;
             }
             let Some((held, entries)) = runs.next_commit(&ahead)? else { break };

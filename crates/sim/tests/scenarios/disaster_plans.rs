@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use epochal_disaster::{Error, Loss, Recovery, Report, SignedReport, Survivor};
 use epochal_protocol::{
-    Block, BlockId, CertifiedCheckpoint, Commit, Content, Entry, Epoch, LedgerHead, Position, Qc, Time,
+    Block, BlockId, CertifiedCheckpoint, Checkpoint, Commit, Content, Entry, Epoch, LedgerHead, Position, Qc,
+    QuorumSignature, Time,
 };
 use epochal_replica::{Message, Task};
 use epochal_sim::{Crash, MachineId, Plan, Rng, Verdict, World, ms};
@@ -612,4 +613,67 @@ fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted
 fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted_over_many_seeds() -> Verdict
 {
     abandon_branches(1..13, 150)
+}
+
+/// The honest report has the entries beyond that checkpoint, and their certificate.
+#[test]
+fn a_checkpoint_that_is_not_at_a_close_does_not_cut_the_log_short() -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let templates = templates(&mut world, &truth);
+    let (own, commits) = (&templates[LAGGARD], truth.commits());
+    let mut heads = commits.iter().map(|(_, it)| it.ledger_head).filter(|it| it.position > own.position);
+    let early = heads.next().expect("the log went on");
+    let late = heads.find(|it| it.position > early.position).expect("the log went on");
+    let checkpoint = Checkpoint { ledger_head: early, ..truth.checkpoints[1].checkpoint.clone() };
+    let checkpoint = CertifiedCheckpoint { checkpoint, quorum: QuorumSignature::NONE };
+    let lie = Report { checkpoint, ..truth.piece(&templates[1], 0, early.position.0) };
+    let reports = [truth.piece(&templates[0], 0, late.position.0), lie];
+    let verdict = kept_from(&world, &templates, &reports, Loss::Accepted).map(|it| it.len());
+    assert!(
+        matches!(verdict, Err(Error::FalseReport(node, _)) if node == reports[1].node_key),
+        "{verdict:?}"
+    );
+    Ok(())
+}
+
+/// The liar has no retired keys. Its checkpoint is a true one, changed so as to pass for a later close or an earlier recovery.
+fn invent_checkpoints(draws: u64) -> Verdict {
+    let (mut world, truth) = run(None)?;
+    let templates = templates(&mut world, &truth);
+    let (own, start, commits) = (&templates[LAGGARD], templates[LAGGARD].position, truth.commits());
+    let mut plans = 0;
+    for draw in 0..draws {
+        let rng = &mut Rng::new(draw, "reports");
+        let mut others = Vec::from_iter((0..=below(rng, 4)).map(|id| truth.cut(&templates[id], start, rng)));
+        let honest = others.len();
+        let (proved, _) = truth.proved_by(&[std::slice::from_ref(own), &others].concat(), false);
+        let mut lie = truth.cut(&templates[honest], Position(0), rng);
+        let nth = 1 + below(rng, truth.checkpoints.len() - 1);
+        let CertifiedCheckpoint { mut checkpoint, quorum } = truth.checkpoints[nth].clone();
+        match below(rng, 4) {
+            0 => checkpoint.ledger_head.epoch.0 += 1 + below(rng, 3) as u64,
+            1 => checkpoint.ledger_head = commits[below(rng, commits.len())].1.ledger_head,
+            2 => checkpoint.previous = Checkpoint::recovery_link(checkpoint.previous),
+            _ => {}
+        }
+        let quorum = if below(rng, 3) == 0 { quorum } else { QuorumSignature::NONE };
+        lie.checkpoint = CertifiedCheckpoint { checkpoint, quorum };
+        others.push(lie);
+        for believed in [honest, honest + 1] {
+            let Ok(entries) = kept_believing(&world, own, &others, believed) else { continue };
+            plans += 1;
+            let true_ones = entries.iter().zip(&truth.entries[start.0 as usize..]);
+            let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
+            assert!(end >= proved.0, "draw {draw}, {believed} believed: true up to {end}, and not {proved}");
+        }
+    }
+    println!("{plans} plans");
+    assert!(plans > draws / 4, "only {plans} plans were made");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn an_invented_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verdict {
+    invent_checkpoints(1500)
 }
