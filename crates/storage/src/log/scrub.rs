@@ -11,6 +11,7 @@ use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
+use crate::{Advice, checkpoints};
 
 /// The most that one step reads. At a step a second that is 340 GB a day, or 1.4 billion small entries.
 const STEP_BYTES: u64 = 4 << 20;
@@ -101,6 +102,7 @@ impl Reread {
             (self.pass, self.epochs) = (Some(0..through.0), dir.checkpoints().filed_except(&BTreeSet::new()));
         }
         for epoch in self.epochs.drain(self.epochs.len().saturating_sub(STEP_CHECKPOINTS)..) {
+            uncache(dir, &checkpoints::file_name(epoch))?;
             dir.checkpoints().read(epoch)?;
         }
         let pass = self.pass.take_if(|_| self.epochs.is_empty());
@@ -115,11 +117,23 @@ impl Reread {
             let leaves = next.max(segment.leaves.start)..segment.leaves.end.min(until);
             let reached = match segment.stage {
                 Stage::Archived | Stage::Pruned => None,
-                _ => reader.scrub(leaves, STEP_BYTES)?,
+                _ => {
+                    if leaves.start == segment.leaves.start {
+                        uncache(dir, &segment.name.to_string())?;
+                        uncache(dir, &segment.index_name())?;
+                    }
+                    reader.scrub(leaves, STEP_BYTES)?
+                }
             };
             next = reached.unwrap_or(segment.leaves.end).max(next + 1);
         }
         self.pass = Some(next..until).filter(|left| !left.is_empty());
         Ok(self.pass.is_none().then_some(Position(until)))
     }
+}
+
+/// Has the next reads of a file go to the disk. A good copy in the page cache would hide rot until the next restart.
+fn uncache(dir: &DataDir, name: &str) -> Result<()> {
+    dir.disk().open(name)?.inspect(|file| file.advise(Advice::Done));
+    Ok(())
 }

@@ -1,10 +1,15 @@
 //! Reading the history again for a leaver, when that takes many steps.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use epochal_protocol::*;
-use epochal_storage::{Committed, Disk, FaultyDisk, Lane, Options, Task, TaskResult};
+use epochal_storage::{Advice, Committed, Disk, DiskFile, FaultyDisk, Lane, Options, Task, TaskResult};
 
 use crate::chain::{CHAIN, key};
-use crate::node::{Node, founded, options};
+use crate::node::{Node, finished, founded, options};
 
 const CHECKPOINTS: u64 = 200;
 
@@ -88,5 +93,79 @@ fn a_pass_reads_every_checkpoint_and_reports_a_loss_first() {
         assert!(disk.corrupt(&format!("checkpoint-{epoch:010}"), 40));
         let (_, reports) = finish_pass(&mut node, Some(Position(1)));
         assert!(reports.iter().any(|report| matches!(report, TaskResult::CheckpointLost(_))), "{epoch}");
+    }
+}
+
+/// A disk of which one file is read from a copy in the page cache, until that is evicted.
+struct Cached(FaultyDisk, String, Arc<CachedFile>);
+struct CachedFile {
+    on_disk: Arc<dyn DiskFile>,
+    in_memory: Arc<dyn DiskFile>,
+    is_cached: AtomicBool,
+}
+
+impl Disk for Cached {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        Ok(self.0.open(name)?.map(|file| if name == self.1 { self.2.clone() } else { file }))
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_dir(&self) -> io::Result<()> {
+        self.0.sync_dir()
+    }
+}
+
+impl DiskFile for CachedFile {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        if self.is_cached.load(Relaxed) { &self.in_memory } else { &self.on_disk }.read_at(offset, into)
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.on_disk.write_at(offset, bytes)
+    }
+    fn size(&self) -> io::Result<u64> {
+        self.on_disk.size()
+    }
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.on_disk.set_size(size)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.on_disk.sync()
+    }
+    fn advise(&self, advice: Advice) {
+        self.is_cached.fetch_and(advice != Advice::Done, Relaxed);
+    }
+}
+
+#[test]
+fn a_pass_finds_rot_beneath_the_page_cache() {
+    let sound = finished();
+    let segments =
+        sound.list().unwrap().into_iter().filter(|name| name.starts_with("log-") && !name.contains('.'));
+    for name in [segments.min().unwrap(), "checkpoint-0000000000".into()] {
+        let disk = sound.copy(0);
+        let file = |disk: &FaultyDisk| disk.open(&name).unwrap().unwrap();
+        let cached = CachedFile { on_disk: file(&disk), in_memory: file(&sound), is_cached: true.into() };
+        let cached = Arc::new(Cached(disk.clone(), name.clone(), Arc::new(cached)));
+        let mut node = Node::open_on(cached.clone(), options()).unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
+        cached.2.is_cached.store(true, Relaxed);
+        assert!(node.store.gaps().is_empty());
+        let size = file(&disk).size().unwrap();
+        (1..20).for_each(|part| assert!(disk.corrupt(&name, size * part / 20)));
+        let end = node.ledger.as_ref().unwrap().tip().ledger_head.position;
+        let (_, reports) = finish_pass(&mut node, Some(end));
+        let has_lost_checkpoint =
+            reports.iter().any(|report| matches!(report, TaskResult::CheckpointLost(_)));
+        assert!(has_lost_checkpoint || !node.store.gaps().is_empty(), "{name}");
     }
 }
