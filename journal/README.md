@@ -286,7 +286,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 240 | [R1: the node's user could still read root's files, the operator key among them](240-what-root-names-and-what-the-owner-names.md) | |
 | 241 | [R2: a recovery gave up a close that a survivor held, or kept its rival](241-a-signed-close-decides-its-blocks.md) | |
 | 242 | [R3: the assembler of a genesis could set rules that no bank was shown](242-the-summary-shows-every-rule.md) | |
-| 250 | [S1: a newcomer is kept too far behind to answer a summons](250-a-newcomer-is-kept-far-behind.md) | A known issue |
+| 250 | [S1: a newcomer is kept too far behind to answer a summons](250-a-newcomer-is-kept-far-behind.md) | |
 | 251 | [S2: a Byzantine join was taken while an honest one was kept out](251-a-join-is-taken-while-another-is-missing.md) | |
 | 252 | [S3: a validator that lacked some history could not replace its node key](252-a-node-key-is-replaced-in-place.md) | |
 | 253 | [S4: commits stopped if a third of the stake replaced its node keys in place at once](253-a-third-replaces-node-keys-at-once.md) | |
@@ -416,14 +416,71 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 530 | [S20: a retired voting key made a forger a peer, ahead of honest strangers](530-a-retired-key-that-stands-in.md) | |
 | 531 | [S21: whoever carried a plan could switch off the signers' check for a later close](531-a-report-that-only-the-signers-see.md) | |
 | 532 | [A newcomer in place of another](532-a-newcomer-in-place-of-another.md) | |
-| 533 | [S22: after a disaster, a minority that returns first can pass a third](533-a-minority-that-returns-first.md) | A known issue |
+| 533 | [S22: after a disaster, a minority that returns first could pass a third](533-a-minority-that-returns-first.md) | |
 | 540 | [Every lie once more, and what an overload's ratio measures](540-every-lie-and-an-overload.md) | |
 | 550 | [Z10: a disaster plan dropped saved transfers whose entries were spread over two reports](550-entries-in-two-reports.md) | |
 | 551 | [Z11: commits forged with retired keys displaced the blocks of a signed close](551-forged-commits-before-true-blocks.md) | |
 | 552 | [O4: on a starved machine, the clients' thread rested for seconds without polling its sockets](552-rests-that-kept-sockets-unread.md) | |
-| 553 | [Z12: forged commits are kept if the close that retired their keys is given up](553-forged-commits-and-a-close-given-up.md) | A known issue |
+| 553 | [Z12: forged commits are kept if the close that retired their keys is given up](553-forged-commits-and-a-close-given-up.md) | |
 | 560 | [V50: after a restart, an SDK read from before its own receipt](560-the-sdks-keep-their-position.md) | |
 | 561 | [V51: a payment failed on a deadlock that was none](561-a-deadlock-that-was-none.md) | |
+| 570 | [S23: a capped member lost its return by missing one roll call](570-a-capped-member-is-not-awaited.md) | |
+| 571 | [S24: a member was removed while its successor was kept out](571-a-removal-without-its-successor.md) | |
+| 572 | [S25: a gain did not wait for the successor of a newcomer that withdrew](572-a-newcomer-that-makes-way.md) | |
+| 573 | [A search of the seating rules](573-a-search-of-the-seating-rules.md) | |
+| 580 | [Z13: a disaster plan dropped saved transfers that the reports proved only together](580-entries-that-the-reports-prove-together.md) | |
+| 581 | [Z14: a disaster plan contradicted a commit that an honest survivor had reported](581-a-plan-that-contradicts-a-commit.md) | |
+| 582 | [Z15: a disaster plan dropped an epoch, and broke the chain of checkpoints, after a close that no report had signed](582-an-unsigned-close-in-the-middle.md) | |
+| 583 | [Z16: a survivor that was replaying the log could draft no disaster plan](583-a-survivor-in-mid-replay.md) | |
+| 584 | [Z17: an archive kept a checkpoint that a recovery had given up, in place of the recovery checkpoint](584-a-given-up-checkpoint-in-an-archive.md) | |
+| 590 | [T32: a clock that was rolled back with the disk cut a start's wait to a second](590-a-clock-that-is-rolled-back-too.md) | |
+| 591 | [T33: a validator followed a forged checkpoint although it was offered the true one in time](591-a-rival-that-was-shown-in-time.md) | |
+| 592 | [T34: a false sequel to the old epoch was executed without a hearing](592-a-sequel-after-a-stall.md) | |
+| 593 | [T35: a leap of the clock ended the wait of a claim to stand in](593-a-leap-ended-a-claims-wait.md) | |
+| 594 | [T36: a view that outlasted a start's own ceiling forked the log](594-a-view-of-any-length.md) | |
+| 595 | [T37: a slow validator's own return undid the timeouts that it needed](595-the-slowest-seat-returns.md) | |
+| 600 | [V43: a preferred endpoint kept a reader behind](600-a-reader-tries-another-endpoint.md) | |
+| 601 | [V52: a program on a rival history undid a renewal](601-a-rival-undid-a-renewal.md) | |
+| 602 | [V53: the command and the Rust SDK showed a position that was not yet durable](602-a-position-that-was-not-synced.md) | |
+| 603 | [V54: an outbox told its caller to sign again, while the key could still pay](603-a-key-that-was-told-to-sign-again.md) | |
+| 615 | [BUG: a leader reads and decodes all that is forwarded to it](615-a-leader-reads-all-that-is-forwarded.md) | |
+| 616 | [BUG: a crowd has the full rate again as soon as blocks are empty](616-a-crowd-comes-back-in-a-lull.md) | |
+| 617 | [BUG: K32, a crowd at starved servers keeps a small seat from syncing any state](617-answers-that-all-come-too-late.md) | |
+| 625 | [W24: attackers kept timeouts short with handovers that they then abandoned](625-a-handover-that-is-abandoned.md) | |
+| 626 | [W25: a validator that could not vote did not say that its disk or executor was slow](626-a-slow-validator-that-cannot-vote.md) | |
+| 627 | [W26: a validator with a slow disk did not replay while it kept timing out](627-a-replay-that-waited-for-every-pledge.md) | |
+| 628 | [W27: challenges kept timeouts from growing by failures alone](628-challenges-reset-the-time-of-failures.md) | |
+| 629 | [B3 and W21: whether a fix is left](629-what-is-left-of-b3-and-w21.md) | |
+| 640 | [U17: an index that had lost earlier batches passed for whole](640-a-hole-in-the-index.md) | |
+| 641 | [U18: one bad bit in the index hid rows, or ended the node at every start](641-a-bad-bit-in-a-manifest.md) | |
+| 642 | [U19: the index of a log that was given up was served](642-an-index-of-another-log.md) | |
+| 643 | [U20: four kinds of damage stopped the index at every start](643-damage-that-was-not-recognised.md) | |
+| 644 | [U21: an index that failed for a moment stayed down, and the status hid it](644-an-index-that-stayed-down.md) | |
+| 645 | [U22: what was damaged in a node's archive stayed so, though the node had a good copy](645-rot-in-a-second-copy.md) | |
+| 646 | [U23: `verify` passed a folder without a segment, and an archive without a checkpoint](646-what-verify-passed.md) | |
+| 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | A known issue |
+| 648 | [Damage to a node's folder, and other doubts: no further bug](648-damage-that-did-no-harm.md) | |
+| 655 | [S1: the log is throttled for a newcomer that lags](655-a-throttle-for-a-newcomer.md) | |
+| 665 | [R10: the lab could not change a committee while most of its validators were not running](665-the-labs-governors-named-everyone.md) | |
+| 666 | [R11: rows that disagreed with the log gave a statement with no lines](666-rows-that-disagree-with-the-log.md) | |
+| 667 | [R12: a leaver was released although an entry had already rotted at all its successors](667-rot-from-before-a-departure.md) | |
+| 675 | [Z20: a disaster plan kept forged entries if the close that retired their keys was left out](675-a-close-that-is-left-out-of-the-plan.md) | |
+| 676 | [Z21: a report that was two closes ahead had to be left out of a disaster plan](676-a-report-two-closes-ahead.md) | |
+| 677 | [Z22: no disaster plan could be made from a state that was older than an earlier recovery](677-a-state-from-before-the-first-recovery.md) | |
+| 678 | [Z23: the runbook halted if the only state was on a survivor that the recovery did not seat](678-a-state-that-no-seat-has.md) | |
+| 690 | [S40: a gain did not wait for the successor of an awaited member that was removed](690-a-removed-newcomer-is-not-replaced.md) | |
+| 691 | [S41: the status did not name the member that held up a join or a leave](691-the-status-names-nobody.md) | |
+| 700 | [T40: one stranger with retired keys kept a returning validator from voting](700-a-forger-that-contradicts-itself.md) | |
+| 701 | [T41: a validator in doubt followed a forger that no stranger could contradict](701-doubt-shut-out-honest-strangers.md) | |
+| 702 | [T42: a voter's restart let a rolled-back validator bypass a block](702-a-voter-that-restarts-just-then.md) | |
+| 703 | [T1: two more attempts, which both failed](703-two-more-attempts-at-t1.md) | |
+| 720 | [V60: a quicker endpoint took an unproved statement over, and left lines out](720-a-quicker-endpoint-left-lines-out.md) | |
+| 721 | [V61: one silent endpoint held a first page of the log up for 15 s](721-a-silent-endpoint-held-a-first-page-up.md) | |
+| 722 | [V62: a late page earned an endpoint the time to stall a reader](722-a-late-page-earned-time-to-stall.md) | |
+| 723 | [V63: `trust renew` did not lift the fence of a history that was given up](723-a-fence-outlasted-its-history.md) | |
+| 750 | [R20: a leaver was released although a checkpoint had already rotted at all its successors](750-a-checkpoint-that-rotted-before-a-departure.md) | |
+| 751 | [R21: a false checkpoint made a disaster plan drop commits that honest reports proved](751-a-checkpoint-that-is-not-at-a-close.md) | |
+| 752 | [R22: the reading before a claim did not reach the disk](752-rot-beneath-the-page-cache.md) | |
 
 ## Where the replaced designs are
 
