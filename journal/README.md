@@ -481,6 +481,9 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 750 | [R20: a leaver was released although a checkpoint had already rotted at all its successors](750-a-checkpoint-that-rotted-before-a-departure.md) | |
 | 751 | [R21: a false checkpoint made a disaster plan drop commits that honest reports proved](751-a-checkpoint-that-is-not-at-a-close.md) | |
 | 752 | [R22: the reading before a claim did not reach the disk](752-rot-beneath-the-page-cache.md) | |
+| 753 | [O10: the waits of two validators of a bare quorum add up](753-two-waits-in-a-row.md) | A known issue |
+| 760 | [T50: an old doubt halts a bare quorum (open)](760-an-old-doubt-halts-a-bare-quorum.md) | A known issue |
+| 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A known issue |
 
 ## Where the replaced designs are
 
