@@ -24,7 +24,7 @@ In both real runs with the fix, every wait of over a second began in the first f
 in an outage. A bucket of 4 MiB left waits of 7.5 s in the simulator.
 
 **Tests.** In `load`: `a_leader_reads_little_of_what_it_has_no_use_for`, in which ingress was 3.4% busy and is 0.8%, and `censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five_seconds`, with 6.0 s and now 3.1.
-`a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage` fails without the sender's bucket. The node's own driver has only the real runs above.
+`a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage` fails without the sender's bucket. `held_links` tests the node's own driver.
 
 **Cost.** A node can send a new leader only 1 MiB, about 9,000 transfers, before it sees that leader's first payload. One client with 60,000 a second across 150 ms had the same latencies as before; higher rates at a distance were not measured.
 A node that sees no blocks forwards 64 KiB/s to each leader, and an observer its part of that. A node that restarts several times in an outage, each time with a megabyte to forward, can overdraw, and its link to that leader then waits for 4 s for each MiB too many.
@@ -45,5 +45,5 @@ Seeds differ from one another by more than the 3 s that were seen, and real runs
 
 - `load::nor_do_censors_that_stuff_the_leaders` had 13.3 s, has 9, and is still expected to fail. Censors alone keep that host's cores 99.8% busy, and with no flood at all, censors that also drop their clients' requests hold a transfer for 3.9 to 5.6 s there.
   With a bucket of 512 KiB, and the liars' own sending free of charge, six seeds still had 4.1 to 10.5 s.
-- Only forwarded requests are counted. A flood of other large messages, such as blocks that nobody asked for, is still read and decoded as fast as the threads for peers can. It makes no backlog. That was not run.
+- Only forwarded requests are counted. A flood of other large messages, such as blocks that nobody asked for, is still read and decoded as fast as the threads for peers can. It makes no backlog. [Journal 733](733-useless-blocks-are-read-without-limit.md) has the figures.
 - Liars that keep within their buckets, or that forward valid requests, may still keep terms long.

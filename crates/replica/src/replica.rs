@@ -295,6 +295,8 @@ impl Replica {
             self.startup.postpone(lost);
             self.hearing.postpone(lost);
             self.strangers.postpone(lost);
+            self.may_send.postpone(lost);
+            self.may_read.on_paused(now, lost);
         }
         self.cx.now = now;
     }
@@ -816,7 +818,9 @@ impl Replica {
     fn exchange_overdue(&mut self) {
         let own_requests = &self.epoch.governance.own_requests;
         let list = || [own_requests.listed(self.cx.now), self.mempool.listed()].concat();
-        if let Some(message) = self.overdue_sender.poll(&self.cx, list, &mut self.out) {
+        if let Some(message) =
+            self.overdue_sender.poll(&self.cx, self.may_send.listed_rate(), list, &mut self.out)
+        {
             self.out.send_all(self.peers.connected_seats(&self.cx), message.clone());
             self.deliver(self.cx.me, message);
         }

@@ -18,6 +18,10 @@ use crate::peers::FlowKey;
 const PER_PROPOSED_BYTE: usize = 4;
 /// A recipient halves what is left of that so often.
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// A longer pause grants no more than this one, which is more than a link's queues and sockets hold.
+const LONGEST_PAUSE: Duration = Duration::from_secs(64);
+/// What the overdue lists of all who share a bucket may take of it each second.
+const LISTED_RATE: usize = 96 << 10;
 
 /// The size of a bucket, and what time adds to it each second.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +72,7 @@ pub(crate) enum Payer {
 #[derive(Debug, Default)]
 pub(crate) struct ReadAllowances {
     buckets: BTreeMap<Payer, Bucket>,
-    /// What our recent blocks have granted to each payer. It does not overflow, since what a distant sender forwards on the
+    /// What our recent blocks and pauses have granted to each payer. It does not overflow, since what a distant sender forwards on the
     /// strength of a block comes long after that block. It fades instead.
     credit: usize,
     next_halving: Time,
@@ -102,6 +106,12 @@ impl ReadAllowances {
         }
     }
 
+    /// We have read nothing for so long. What was sent meanwhile comes at once, so what time granted must not overflow.
+    pub fn on_paused(&mut self, now: Time, lost: Duration) {
+        self.fade(now);
+        self.credit += READ.missing(now + lost.min(LONGEST_PAUSE), now);
+    }
+
     /// Until then the payer is overdrawn, unless we propose first.
     pub fn overdrawn_until(&self, payer: Payer) -> Time {
         self.buckets.get(&payer).map_or(Time(0), |bucket| READ.holds_at(bucket.full, 0))
@@ -124,11 +134,12 @@ impl ReadAllowances {
 pub(crate) struct SendAllowances {
     full: BTreeMap<PublicKey, Time>,
     limit: Limit,
+    sharers: usize,
 }
 
 impl Default for SendAllowances {
     fn default() -> Self {
-        Self { full: BTreeMap::new(), limit: SENT }
+        Self { full: BTreeMap::new(), limit: SENT, sharers: 1 }
     }
 }
 
@@ -136,6 +147,17 @@ impl SendAllowances {
     /// So many nodes draw on our bucket at each recipient, this one among them.
     pub fn share_among(&mut self, nodes: usize) {
         self.limit = Limit { burst: SENT.burst / nodes, rate: SENT.rate / nodes };
+        self.sharers = nodes;
+    }
+
+    /// The bytes of overdue lists that each validator may be sent in a second.
+    pub fn listed_rate(&self) -> usize {
+        LISTED_RATE / self.sharers
+    }
+
+    /// So much time refills no bucket. If it was a leap of our clock, the recipients have not had it.
+    pub fn postpone(&mut self, lost: Duration) {
+        self.full.values_mut().for_each(|full| *full = *full + lost);
     }
 
     /// The bytes that may be forwarded to a leader now. The last request may go beyond them.

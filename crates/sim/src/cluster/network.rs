@@ -97,7 +97,7 @@ impl World {
     }
 
     /// Sends one copy of a message, if the two machines are connected.
-    pub(crate) fn carry(&mut self, from: MachineId, to: MachineId, message: &Message) {
+    pub fn carry(&mut self, from: MachineId, to: MachineId, message: &Message) {
         let Some(connection) = self.connection(from, to) else { return };
         if self.plan.hardware.is_some() {
             self.offer_message(from, to, connection, message);

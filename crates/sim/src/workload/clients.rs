@@ -155,7 +155,11 @@ impl World {
 
     /// Signs that client's largest request, whose random amounts and references no encoding can shorten, and submits it nowhere.
     pub fn sign_ballast(&mut self) -> Request {
-        let accounts = self.plan.accounts;
+        self.sign_ballast_among(self.plan.accounts)
+    }
+
+    /// Likewise, as if there were so many accounts. Higher numbers take more room on the wire.
+    pub fn sign_ballast_among(&mut self, accounts: u64) -> Request {
         let mut word = || self.clients.rng.within(1..=u64::MAX - 1);
         let mut transfer = || Transfer {
             from: AccountId(word() % accounts / PAYERS * PAYERS + 1),
@@ -167,6 +171,11 @@ impl World {
         let operation = Operation::Transfers { transfers, all_or_nothing: false };
         let key = self.participants.payers[1].clone();
         self.sign(Sender::Client(ClientId(1)), &key, &operation, None)
+    }
+
+    /// Submits such a request to one node.
+    pub fn submit_ballast(&mut self, request: Request, at: MachineId) {
+        self.begin_op(1, Call::Submit(request), Some(at));
     }
 
     /// Submits one request with as many transfers as it may have.

@@ -1,0 +1,147 @@
+//! What a node reads of its peers. Every run on finite hardware fails if an honest node's link is held up.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use epochal_protocol::{Block, Payload};
+use epochal_replica::Message;
+use epochal_sim::{Crash, Load, MachineId, Resource, Verdict, World, ms, seconds};
+
+/// Four validators that have been voting for a second.
+fn running(flags: &str) -> Verdict<World> {
+    let load = Load::from_flags(&format!(
+        "--clients 20 --accounts 10000 --stakes 10 --warm-up 0 --rate 100 --seconds 1 {flags}"
+    ));
+    let mut world = World::new(load.plan())?;
+    load.run_in(&mut world, |_| ())?;
+    Ok(world)
+}
+
+/// Gives each of these nodes so many of the largest requests.
+fn burden(world: &mut World, nodes: &[MachineId], requests: usize) {
+    for &node in nodes.iter().cycle().take(nodes.len() * requests) {
+        let request = world.sign_ballast();
+        world.submit_ballast(request, node);
+    }
+}
+
+/// Kills the leader and one more, so that nothing is even proposed. Returns the two that are left, and those.
+fn begin_outage(world: &mut World) -> [Vec<MachineId>; 2] {
+    let leader = world.status(0).expect("it runs").leader;
+    let mut dead = Vec::from_iter(0..4);
+    dead.sort_by_key(|&id| world.member(id) != Some(leader));
+    let up = dead.split_off(2);
+    dead.iter().for_each(|&id| world.crash(id, Crash::Kill));
+    [up, dead]
+}
+
+fn saves_all(world: &mut World) -> Verdict {
+    world.run_until("all is saved", seconds(10), world.requests_so_far())
+}
+
+/// As many as a member may have.
+fn add_observers(world: &mut World) -> Verdict<Vec<MachineId>> {
+    let observers = Vec::from_iter((0..8).map(|_| world.add_observer(0)));
+    saves_all(world)?;
+    observers.iter().try_for_each(|&observer| world.start(observer))?;
+    world.run_until("the observers are ready", seconds(30), |world| {
+        observers.iter().all(|&observer| world.status(observer).is_some_and(|status| status.ready))
+    })?;
+    Ok(observers)
+}
+
+/// The others' overdue lists wait in its links, and it reads two minutes of them at once.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_validator_that_was_paused_holds_up_no_link_for_what_came_meanwhile() -> Verdict {
+    let mut world = running("--round-trip-ms 80")?;
+    world.crash(3, Crash::Kill);
+    world.pause(2, seconds(120));
+    burden(&mut world, &[0, 1], 4);
+    world.run_for(seconds(120))?;
+    saves_all(&mut world)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn the_overdue_lists_of_a_members_observers_keep_within_their_allowance_through_an_outage() -> Verdict {
+    let mut world = running("--round-trip-ms 80")?;
+    let observers = add_observers(&mut world)?;
+    begin_outage(&mut world);
+    for observer in observers.repeat(4) {
+        let request = world.sign_ballast_among(1 << 63);
+        world.submit_ballast(request, observer);
+    }
+    world.run_for(seconds(90))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn so_do_their_backlogs() -> Verdict {
+    let mut world = running("--round-trip-ms 200")?;
+    let observers = add_observers(&mut world)?;
+    burden(&mut world, &observers, 40);
+    world.run_until("all is saved", seconds(60), world.requests_so_far())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_clock_that_leaps_does_not_make_its_node_overdraw() -> Verdict {
+    let mut world = running("--round-trip-ms 80")?;
+    [2, 3].into_iter().for_each(|id| world.crash(id, Crash::Kill));
+    burden(&mut world, &[0, 1], 40);
+    for n in 1..=6 {
+        world.run_for(seconds(2))?;
+        world.skew_clock(0, n * 20_000_000);
+    }
+    world.run_for(seconds(2))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_do_restarts_in_an_outage() -> Verdict {
+    for nth in 0..2 {
+        let mut world = running("--round-trip-ms 80")?;
+        let [up, dead] = begin_outage(&mut world);
+        burden(&mut world, &up, 40);
+        for _ in 0..12 {
+            world.run_for(seconds(3))?;
+            world.crash(up[nth], Crash::Kill);
+            world.start(up[nth])?;
+        }
+        world.start(dead[0])?;
+        world.run_until("all is saved", seconds(30), world.requests_so_far())?;
+    }
+    Ok(())
+}
+
+/// The liar sends a block of a past view again and again, with 1.6 MB that do not belong to it, as fast as its link can.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
+    let mut world = running("")?;
+    let seen = Rc::new(RefCell::new(None));
+    world.lose_messages(Box::new({
+        let seen = seen.clone();
+        move |_, _, message| {
+            if let Message::Block(block) = message {
+                seen.borrow_mut().get_or_insert_with(|| block.proposal.clone());
+            }
+            false
+        }
+    }));
+    world.offer(100);
+    world.run_for(seconds(2))?;
+    let proposal = seen.borrow().clone().expect("there was a block");
+    let payload = Payload::new(&Vec::from_iter((0..48).map(|_| world.sign_ballast())));
+    let junk = Message::Block(Block { proposal, payload });
+    let before = world.busy_time(0, Resource::Peers);
+    for _ in 0..1000 {
+        world.carry(3, 0, &junk);
+        world.run_for(ms(5))?;
+    }
+    let busy = world.busy_time(0, Resource::Peers) - before;
+    assert!(busy < ms(500), "the thread that carries its votes was busy for {busy:?} of 5 s");
+    Ok(())
+}
