@@ -82,10 +82,18 @@ impl World {
     /// Has one founder sign two checkpoints for epoch 1 with another's first voting key, and report that. It returns
     /// false, and does nothing, if that key has not retired.
     pub fn accuse_with_retired_key(&mut self, thief: MachineId, victim: MachineId) -> bool {
+        let Some(accusation) = self.retired_key_accusation(victim) else { return false };
+        self.note(victim, "accused with a retired key");
+        self.say_as(thief, &accusation);
+        true
+    }
+
+    /// That report, if the key has retired.
+    pub(crate) fn retired_key_accusation(&self, victim: MachineId) -> Option<Operation> {
         let old = self.founders_keys().swap_remove(victim).1;
         if self.history.latest_checkpoint().checkpoint.next.iter().any(|seat| seat.voting_key == old.public())
         {
-            return false;
+            return None;
         }
         let retired = self.history.checkpoints()[0].checkpoint.next_committee().expect("it sat");
         let signed = [Hash([1; 32]), Hash([2; 32])].map(|log_root| {
@@ -94,10 +102,7 @@ impl World {
             (rival.digest(), old.share(&rival.message(&retired)))
         });
         let equivocation = Equivocation::TwoCheckpoints(Epoch(1), Box::new(signed));
-        let evidence = Box::new(Evidence { key: old.public(), equivocation });
-        self.note(victim, "accused with a retired key");
-        self.say_as(thief, &Operation::Accuse(evidence));
-        true
+        Some(Operation::Accuse(Box::new(Evidence { key: old.public(), equivocation })))
     }
 
     /// Stops checking signatures against the safety rules, for a script that signs blocks itself. The promises are

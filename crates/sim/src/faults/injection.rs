@@ -369,6 +369,18 @@ impl World {
         self.safety_checker.saw_key_replaced(self.machines[id].node_key, self.machines[successor].node_key);
     }
 
+    /// Like [`Self::swap_node_key`], but the machine keeps its number: the two exchange their node keys instead.
+    pub(crate) fn take_node_key(&mut self, id: MachineId, holder: MachineId) {
+        self.crash(id, Crash::Kill);
+        self.note(id, "given its next node key");
+        let [ours, theirs] = self.machines.get_disjoint_mut([id, holder]).expect("two machines");
+        self.safety_checker.saw_key_replaced(ours.node_key, theirs.node_key);
+        std::mem::swap(&mut ours.node_key, &mut theirs.node_key);
+        let [ours, theirs] =
+            self.participants.banks.get_disjoint_mut([ours.bank, theirs.bank]).expect("two banks");
+        std::mem::swap(&mut ours.node, &mut theirs.node);
+    }
+
     fn copy_disks(&mut self, from: MachineId, to: MachineId) {
         let [original, copy] = self.machines.get_disjoint_mut([from, to]).expect("two machines");
         (copy.data, copy.keys) = (original.data.copy(self.rng.seed()), original.keys.copy(self.rng.seed()));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use epochal_protocol::{Epoch, Header, PublicKey, Time, View};
+use epochal_protocol::{Committee, Epoch, Header, PublicKey, SeatIndex, Time, View};
 use epochal_replica::limits::MAX_MESSAGE_BYTES;
 use epochal_replica::{Event, Message, Milestone};
 
@@ -77,7 +77,7 @@ impl<'a> Adversary<'a> {
         Self {
             strategy,
             honest: strategy.setting.honest(),
-            forge: Forge::new(world, byzantine),
+            forge: Forge::new(world, &strategy.setting),
             begins,
             length,
             rules: vec![RuleState { occurrences: 0, next_tick: begins }; strategy.rules.len()],
@@ -183,7 +183,7 @@ impl<'a> Adversary<'a> {
         let known = &mut self.forge.known;
         if let Message::Vote(vote) = message
             && vote.vote_data.epoch == known.committee.epoch()
-            && let Some(seat) = known.committee.seat_of(&world.machines[from].node_key)
+            && let Some(seat) = seat_of(world, &known.committee, from)
             && known.count(world, seat, vote)
         {
             self.trigger(world, Trigger::Certified, Some(from));
@@ -266,7 +266,7 @@ impl<'a> Adversary<'a> {
 
     fn audience(&self, world: &World, audience: Audience, sender: Option<MachineId>) -> Vec<MachineId> {
         let (committee, view) = (&self.forge.known.committee, self.forge.known.view);
-        let seat = |id: MachineId| committee.seat_of(&world.machines[id].node_key);
+        let seat = |id: MachineId| seat_of(world, committee, id);
         // Whether the adversary and the honest validators after this one fall short of a quorum.
         let is_needed = |place: usize| {
             let left_out = committee.weigh(self.honest[..=place].iter().filter_map(|&id| seat(id)));
@@ -335,6 +335,12 @@ impl<'a> Adversary<'a> {
         }
         world.post(to, incarnation, Event::Message { from, message: monitor.on_delivery(to, message) });
     }
+}
+
+/// A machine's seat, even if it stands in under a new node key.
+fn seat_of(world: &World, committee: &Committee, id: MachineId) -> Option<SeatIndex> {
+    let seats = &world.history.checkpoints()[committee.epoch().0 as usize - 1].checkpoint.next;
+    committee.seat_of(&world.safety_checker.name_of(world.machines[id].node_key, seats))
 }
 
 /// The header of the block that a message spreads, if it does.

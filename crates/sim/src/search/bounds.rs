@@ -108,7 +108,8 @@ impl Scores {
         let windows = (3 + byzantine) * WINDOW * MAX_PAYLOAD_BYTES as u64;
         // Three jobs of checks have left the queue, and can hold on to a batch of each member at either end.
         let checking = (3 + 2 * byzantine) * MAX_PAYLOAD_BYTES as u64;
-        let stakes = || setting.committee.iter().map(|member| member.stake);
+        let risen = setting.riser().map(|id| setting.committee[id].stake + 1);
+        let stakes = || setting.committee.iter().map(|member| member.stake).chain(risen);
         let heaviest_to_lightest = stakes().max().unwrap_or(1).div_ceil(stakes().min().unwrap_or(1));
         let bounds = [
             (Measure::Stall, commit),

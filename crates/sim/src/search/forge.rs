@@ -15,7 +15,7 @@ use epochal_storage::Store;
 
 use super::blocks::{self, Requests, spoil};
 use super::knowledge::{Knowledge, OwnSeat};
-use super::strategy::{Kind, Move, QcChoice};
+use super::strategy::{Kind, Move, QcChoice, Setting};
 use crate::{MachineId, Rng, World};
 
 /// How many messages of each kind are kept to be repeated, and the largest that is.
@@ -29,6 +29,7 @@ pub(super) struct Forge {
     pub known: Knowledge,
     /// The views of this epoch in which its own blocks have taken the place of a puppet's.
     pub usurped: BTreeSet<View>,
+    setting: Setting,
     machines: Vec<MachineId>,
     stolen_keys: RetiredKeys,
     /// The keys that it has offered in roll calls, one for each epoch and machine.
@@ -39,13 +40,14 @@ pub(super) struct Forge {
 }
 
 impl Forge {
-    /// Takes the keys of these machines.
-    pub fn new(world: &World, machines: Vec<MachineId>) -> Self {
+    /// Takes the keys of the Byzantine machines.
+    pub fn new(world: &World, setting: &Setting) -> Self {
         let committee = world.history.latest_checkpoint().checkpoint.next_committee().expect("it sits");
         let mut forge = Self {
             known: Knowledge::new(committee, Vec::new()),
             usurped: BTreeSet::new(),
-            machines,
+            setting: setting.clone(),
+            machines: setting.byzantine(),
             stolen_keys: RetiredKeys::default(),
             offered_keys: BTreeMap::new(),
             requests: Requests::default(),
@@ -177,6 +179,15 @@ impl Forge {
                 Message::FetchBlocks { epoch, newest, count: 1 + u64::from(ancestors) }
             }
             Move::Challenge => Message::Challenge { epoch, nonce: self.rng.seed() },
+            Move::Reminder { views_ahead } => {
+                Message::Challenge { epoch, nonce: known.view.0 + u64::from(views_ahead) }
+            }
+            Move::Lagging => Message::Lagging,
+            Move::Throttle => Message::Throttle,
+            Move::Frame { victim } => {
+                let accusation = world.retired_key_accusation(self.setting.victim(victim))?;
+                forward(Payload::new([&node_request(world, id, &accusation)?]))
+            }
             Move::Repeat { kind, age, garbled } => {
                 let message = self.recent.get(&kind)?.get(usize::from(age))?.clone();
                 if garbled { self.garble(&message)? } else { message }

@@ -3,8 +3,8 @@
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
 
 use super::strategy::{
-    Audience, Blocks, Coding, Contents, Filter, Kind, Member, Move, Outage, ParentChoice, Puppets, QcChoice,
-    Rule, Setting, Strategy, Trigger, ViewChoice, Window,
+    Audience, Blocks, Coding, Contents, Filter, Kind, Member, Move, NewNodeKey, Outage, ParentChoice,
+    Puppets, QcChoice, RollBack, Rule, Setting, Strategy, Trigger, ViewChoice, Window,
 };
 use crate::Rng;
 
@@ -57,6 +57,10 @@ impl Draw for Setting {
             epoch_seconds: rng.one_of([0, 0, 1, 2, 3]),
             observers: rng.percent(40),
             outages: (0..rng.one_of([0, 0, 0, 1, 2])).map(|_| Outage::draw(rng)).collect(),
+            no_seeds: rng.percent(50),
+            rise: rng.percent(15),
+            new_node_keys: if rng.percent(10) { several(rng, 1, 2) } else { Vec::new() },
+            roll_backs: if rng.percent(8) { several(rng, 1, 1) } else { Vec::new() },
         };
         // The adversary takes as much stake as the fault bound allows.
         for id in rng.shuffled(0..seats) {
@@ -70,7 +74,20 @@ impl Draw for Setting {
 impl Draw for Outage {
     fn draw(rng: &mut Rng) -> Self {
         let during = Window { from: rng.within(0..=60) as u8, length: rng.within(1..=35) as u8 };
-        Self { victim: rng.within(0..=9) as u8, during, power_loss: rng.percent(60) }
+        let slow_ms = if rng.percent(20) { rng.within(1..=300) as u32 } else { 0 };
+        Self { victim: rng.within(0..=9) as u8, during, power_loss: rng.percent(60), slow_ms }
+    }
+}
+
+impl Draw for NewNodeKey {
+    fn draw(rng: &mut Rng) -> Self {
+        Self { victim: rng.within(0..=9) as u8, at: rng.within(0..=70) as u8 }
+    }
+}
+
+impl Draw for RollBack {
+    fn draw(rng: &mut Rng) -> Self {
+        Self { victim: rng.within(0..=9) as u8, backup_at: rng.within(0..=40) as u8, age: small(rng, 0, 50) }
     }
 }
 
@@ -204,8 +221,8 @@ impl Draw for Blocks {
 impl Draw for Move {
     fn draw(rng: &mut Rng) -> Self {
         let (age, spoiled, flag) = (small(rng, 50, 32), rng.percent(25), rng.percent(40));
-        match rng.within(0..=23) {
-            0..=6 => Self::Blocks(Blocks::draw(rng)),
+        match rng.within(0..=27) {
+            0..=6 | 27 => Self::Blocks(Blocks::draw(rng)),
             7 if flag => Self::Collect,
             7..=9 => Self::Qc { qc: QcChoice::draw(rng) },
             10 => Self::Tc { age },
@@ -219,6 +236,10 @@ impl Draw for Move {
             18 | 19 => Self::FetchBlocks { age, largest: flag, ancestors: small(rng, 40, u8::MAX) },
             20 => Self::FetchHistory,
             21 => Self::Challenge,
+            22 => Self::Reminder { views_ahead: small(rng, 80, 2) },
+            23 if flag => Self::Throttle,
+            23 => Self::Lagging,
+            24 => Self::Frame { victim: rng.within(0..=9) as u8 },
             _ => Self::Repeat { kind: Kind::draw(rng), age, garbled: spoiled },
         }
     }

@@ -9,6 +9,7 @@
 //! | `strategy`, `generate`, `mutate` | strategies, and how they are drawn, bred and shrunk |
 //! | `tap`, `knowledge` | what the adversary sees, and what it remembers |
 //! | `adversary`, `forge`, `blocks` | when it acts, and the messages that it builds |
+//! | `disruptions` | what befalls honest validators meanwhile |
 //! | `monitor`, `bounds`, `memory` | what it achieves, and what it must not |
 //! | `trial`, `explore`, `command` | one run, many runs, and the command line |
 
@@ -16,6 +17,7 @@ mod adversary;
 mod blocks;
 mod bounds;
 mod command;
+mod disruptions;
 mod explore;
 mod forge;
 mod generate;

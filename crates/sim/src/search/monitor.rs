@@ -8,7 +8,7 @@ use epochal_replica::{Message, Milestone};
 
 use super::bounds::{Measure, Scores};
 use super::memory::Retained;
-use super::strategy::Setting;
+use super::strategy::{Move, Strategy};
 use super::tap::{Sighting, size};
 use crate::{MachineId, Verdict, World, ms, seconds};
 
@@ -44,11 +44,19 @@ pub(super) struct Monitor {
     nodes: BTreeMap<MachineId, Node>,
     /// Since when every honest validator has been up and connected. Nothing is owed for the time before.
     timely_since: Time,
+    /// The honest validators whose retired keys the adversary may use as evidence.
+    framed: BTreeSet<MachineId>,
 }
 
 impl Monitor {
-    pub fn new(world: &World, setting: &Setting) -> Self {
+    pub fn new(world: &World, strategy: &Strategy) -> Self {
+        let setting = &strategy.setting;
+        let framed = strategy.rules.iter().filter_map(|rule| match rule.send {
+            Move::Frame { victim } => Some(setting.victim(victim)),
+            _ => None,
+        });
         Self {
+            framed: framed.collect(),
             scores: Scores::new(setting, &world.plan.tuning),
             nodes: setting.honest().into_iter().map(|id| (id, Node::default())).collect(),
             timely_since: world.now,
@@ -105,8 +113,15 @@ impl Monitor {
     pub fn tick(&mut self, world: &mut World) -> Verdict {
         let (now, timely_since) = (world.now, self.timely_since);
         let waited = |since: Time| (now - since.max(timely_since)).as_millis() as u64;
-        let accused: BTreeSet<_> =
-            world.machines().filter(|&id| world.history.was_accused(world.member(id))).collect();
+        // Evidence that is made with a retired key reaches the log, but must cost no seat.
+        let is_accused = |&id: &MachineId| {
+            if self.framed.contains(&id) {
+                world.history.was_evicted(world.member(id))
+            } else {
+                world.history.was_accused(world.member(id))
+            }
+        };
+        let accused: BTreeSet<_> = world.machines().filter(is_accused).collect();
         for (&id, node) in &mut self.nodes {
             ensure!(!accused.contains(&id), Accountability, "m{id} is honest, and was accused");
             node.probe.take_if(|(request, _)| world.saved(*request).is_some());
@@ -244,5 +259,7 @@ impl Node {
 fn leader_of(world: &World, header: &Header) -> Option<MachineId> {
     let seating = world.history.checkpoints().get(header.epoch.0 as usize - 1)?;
     let key = seating.checkpoint.next_leader(header.view)?.node_key;
-    world.machines().find(|&id| world.machines[id].node_key == key)
+    world.machines().find(|&id| {
+        world.safety_checker.name_of(world.machines[id].node_key, &seating.checkpoint.next) == key
+    })
 }

@@ -39,6 +39,39 @@ pub(super) struct Setting {
     /// Whether each Byzantine member registers as many observers as it may.
     pub observers: bool,
     pub outages: Vec<Outage>,
+    /// Whether nodes have no seed peers, and so know only the committee.
+    #[serde(default)]
+    pub no_seeds: bool,
+    /// Whether the first Byzantine member asks for one more unit of stake, if the fault bound has room. It may then say
+    /// that it lags.
+    #[serde(default)]
+    pub rise: bool,
+    #[serde(default)]
+    pub new_node_keys: Vec<NewNodeKey>,
+    /// Only the first is made, and then there are neither outages nor new node keys.
+    #[serde(default)]
+    pub roll_backs: Vec<RollBack>,
+}
+
+/// An honest member asks for a new node key. Once every honest validator has committed that, its own restarts with the key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewNodeKey {
+    /// Its place among the honest validators.
+    pub victim: u8,
+    /// In percent of the attack.
+    pub at: u8,
+}
+
+/// An honest validator restarts from a backup of its whole machine, with its keys and its signing record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RollBack {
+    /// Its place among the honest validators.
+    pub victim: u8,
+    /// When the backup is taken, and how much later it is put back, in percent of the attack.
+    pub backup_at: u8,
+    pub age: u8,
 }
 
 /// One founder.
@@ -58,6 +91,9 @@ pub(super) struct Outage {
     pub during: Window,
     /// Whether it loses power, or is only partitioned from the others.
     pub power_loss: bool,
+    /// If not zero, neither happens, and this is added to its links instead.
+    #[serde(default)]
+    pub slow_ms: u32,
 }
 
 /// A part of the attack, in percent of its length.
@@ -206,6 +242,18 @@ pub(super) enum Move {
     /// Asks for entries, checkpoints and state.
     FetchHistory,
     Challenge,
+    /// A challenge which says that the sender sits a view out.
+    Reminder {
+        views_ahead: u8,
+    },
+    /// Says that the sender is far behind.
+    Lagging,
+    /// Asks that the log be throttled.
+    Throttle,
+    /// Evidence against the honest validator in this place, made with its first voting key once that has retired.
+    Frame {
+        victim: u8,
+    },
     /// Sends again a recent message from anyone, perhaps with one bit flipped.
     Repeat {
         kind: Kind,
@@ -364,6 +412,19 @@ impl Setting {
 
     pub fn honest(&self) -> Vec<MachineId> {
         (0..self.committee.len()).filter(|&id| !self.committee[id].byzantine).collect()
+    }
+
+    /// The honest validator in this place, counting round and round.
+    pub fn victim(&self, place: u8) -> MachineId {
+        let honest = self.honest();
+        honest[usize::from(place) % honest.len()]
+    }
+
+    /// The Byzantine member that asks for one more unit of stake.
+    pub fn riser(&self) -> Option<MachineId> {
+        let (id, mut risen) = (*self.byzantine().first()?, self.clone());
+        risen.committee[id].stake += 1;
+        (self.rise && risen.is_within_fault_bound()).then_some(id)
     }
 
     /// Whether some stake is Byzantine, and less than a third.

@@ -1,6 +1,5 @@
 //! One run of one strategy.
 
-use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
@@ -8,16 +7,19 @@ use epochal_replica::Tuning;
 
 use super::adversary::Adversary;
 use super::bounds::Scores;
+use super::disruptions::Disruptions;
 use super::monitor::Monitor;
-use super::strategy::{Outage, Puppets, Setting, Strategy};
+use super::strategy::{Puppets, Setting, Strategy};
 use super::tap::Tap;
 use crate::runs::campaign::guarded;
-use crate::{Crash, Hardware, LinkFaults, MachineId, Plan, Trace, Verdict, World, ms, seconds};
+use crate::{Coverage, Hardware, LinkFaults, Plan, Trace, Verdict, World, ms, seconds};
 
 /// The time for the network to start, and for observers to be registered.
 const WARM_UP: Duration = ms(400);
 /// How long an attack lasts, in terms and timeouts. It goes on for as long as anything begun in that time is unfinished.
 const TURNS: u32 = 10;
+/// How long after the attack a validator that was rolled back is waited for. It may itself wait six seconds.
+const ROLL_BACK_WAIT: Duration = seconds(10);
 /// How often the monitor looks at the clock.
 const TICK: Duration = ms(10);
 /// A timer that outlasts any trial.
@@ -36,15 +38,23 @@ pub struct Trial {
     pub steps: u64,
     /// The most bytes of messages in flight and of stored blocks that the simulator held at once.
     pub footprint: usize,
+    /// How often each notable thing happened.
+    pub coverage: Coverage,
 }
 
 impl Trial {
     /// Runs a strategy. The same build always gives the same result.
     pub fn run(strategy: &Strategy, trace: Trace) -> Self {
-        let mut trial = Self { verdict: Ok(()), scores: Scores::default(), steps: 0, footprint: 0 };
+        let mut trial = Self {
+            verdict: Ok(()),
+            scores: Scores::default(),
+            steps: 0,
+            footprint: 0,
+            coverage: Coverage::default(),
+        };
         trial.verdict = guarded(AssertUnwindSafe(|| {
             let mut world = World::traced(plan(&strategy.setting), trace)?;
-            let mut monitor = Monitor::new(&world, &strategy.setting);
+            let mut monitor = Monitor::new(&world, strategy);
             let verdict = attack(&mut world, strategy, &mut monitor, &mut trial);
             if verdict.is_err() {
                 for id in world.machines() {
@@ -52,7 +62,10 @@ impl Trial {
                     world.trace.step(world.now, format_args!("{state}"));
                 }
             }
-            trial.scores = monitor.scores;
+            if strategy.setting.honest().into_iter().any(|id| world.history.was_accused(world.member(id))) {
+                world.coverage.note("honest validator accused");
+            }
+            (trial.scores, trial.coverage) = (monitor.scores, world.coverage);
             verdict
         }));
         trial
@@ -76,6 +89,8 @@ fn plan(setting: &Setting) -> Plan {
         } else {
             setting.epoch_seconds.into()
         },
+        has_seeds: !setting.no_seeds,
+        rekey_seconds: if setting.new_node_keys.is_empty() { calm.rekey_seconds } else { 1 },
         tuning: if setting.production { Tuning::default() } else { tiny },
         link_faults: LinkFaults::delay_only(ms(1 + u64::from(setting.extra_hop_ms))),
         load: (setting.calls_per_second > 0).then(|| seconds(1) / setting.calls_per_second),
@@ -107,13 +122,16 @@ fn attack(world: &mut World, strategy: &Strategy, monitor: &mut Monitor, trial: 
         );
     }
     world.delay_link(setting.honest()[0], ms(setting.slow_link_ms.into()));
+    if let Some(id) = setting.riser() {
+        world.restake(id, setting.committee[id].stake + 1);
+    }
     let never_answer = if strategy.puppets.never_answer { byzantine } else { Vec::new() };
     world.tap = Some(Tap { sightings: Vec::new(), never_answer });
 
     let begins = world.now + WARM_UP;
     let length = ms(world.plan.tuning.term_ms + world.plan.tuning.timeout_ms) * TURNS;
     let mut adversary = Adversary::new(world, strategy, begins, length);
-    let (mut next_tick, mut away, mut sighted) = (world.now, BTreeSet::new(), 0);
+    let (mut next_tick, mut disruptions, mut sighted) = (world.now, Disruptions::new(setting), 0);
     loop {
         let is_quiet = |world: &World| world.tap.as_ref().is_some_and(|tap| tap.sightings.is_empty());
         world.run_while(adversary.deadline().min(next_tick) - world.now, is_quiet)?;
@@ -123,50 +141,22 @@ fn attack(world: &mut World, strategy: &Strategy, monitor: &mut Monitor, trial: 
         trial.footprint = trial.footprint.max(adversary.footprint());
         for (id, sighting) in sightings {
             monitor.observe(world, id, &sighting)?;
+            disruptions.observe(world, id, &sighting);
             adversary.observe(world, id, &sighting);
         }
         if world.now >= next_tick {
             next_tick = world.now + TICK;
-            let outages = setting.outages.iter().enumerate();
-            for (index, outage) in outages {
-                let is_due = outage.during.length > 0
-                    && adversary.percent(world.now).is_some_and(|percent| outage.during.contains(percent));
-                if is_due && away.insert(index) {
-                    begin_outage(world, monitor, victim(setting, outage), outage);
-                } else if !is_due && away.remove(&index) {
-                    end_outage(world, &mut adversary, victim(setting, outage))?;
-                }
-            }
-            if !away.is_empty() {
-                monitor.on_outage(world.now);
-            }
+            disruptions.tick(world, &mut adversary, monitor)?;
             monitor.tick(world)?;
-            if world.now >= begins + length && away.is_empty() && monitor.is_settled(begins + length) {
+            let is_over = if disruptions.is_beyond_bound() {
+                world.now >= begins + length + ROLL_BACK_WAIT
+            } else {
+                world.now >= begins + length && disruptions.is_calm() && monitor.is_settled(begins + length)
+            };
+            if is_over {
                 return Ok(());
             }
         }
         adversary.act(world, monitor);
     }
-}
-
-fn victim(setting: &Setting, outage: &Outage) -> MachineId {
-    let honest = setting.honest();
-    honest[usize::from(outage.victim) % honest.len()]
-}
-
-fn begin_outage(world: &mut World, monitor: &mut Monitor, victim: MachineId, outage: &Outage) {
-    if outage.power_loss {
-        world.crash(victim, Crash::PowerLoss);
-        monitor.on_power_loss(victim);
-    } else {
-        world.partition(&[victim], false);
-    }
-}
-
-fn end_outage(world: &mut World, adversary: &mut Adversary, victim: MachineId) -> Verdict {
-    world.network.silent.retain(|&(from, to)| from != victim && to != victim);
-    if !world.is_up(victim) {
-        adversary.on_restart(victim);
-    }
-    world.start(victim)
 }

@@ -39,6 +39,25 @@ fn no_strategy_that_was_kept_breaks_anything() {
     assert!(broken.is_empty(), "{broken:?}");
 }
 
+/// A fault that was never injected would break nothing either.
+#[test]
+#[ignore = "for toy signatures, like the other strategies"]
+fn a_strategy_can_change_keys_frame_a_validator_and_roll_one_back() -> Verdict {
+    let run = |strategy: &str| {
+        let trial = Trial::run(&strategy.parse().expect("it is a strategy"), Trace::from_environment());
+        trial.verdict.map(|()| trial.coverage)
+    };
+    let coverage = run(include_str!("../strategies/new-and-retired-keys.toml"))?;
+    for what in ["given its next node key", "honest validator accused", "asked to change its stake"] {
+        assert_eq!(coverage.count(what), 1, "{what}");
+    }
+    // Every trial sets the first validator's link once.
+    assert_eq!(coverage.count("link delayed"), 3);
+    let coverage = run(include_str!("../strategies/roll-back.toml"))?;
+    assert_eq!(coverage.count("old data and keys restored"), 1);
+    Ok(())
+}
+
 /// Byzantine leaders can make rounds slow and views fail, and both lengthen the view timeout. With no ceiling, their
 /// later views were waited out for 5 to 14 s each. A strategy belongs to one build, so this tries several seeds.
 #[test]
