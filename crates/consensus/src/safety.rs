@@ -376,7 +376,8 @@ impl Safety {
     }
 
     /// Answers this epoch's roll call. The first call generates a voting key for the next epoch, and also
-    /// returns it. Later calls repeat that answer, since only a member's first answer on the log counts.
+    /// returns it. Later calls repeat that answer, since only a member's first answer on the log counts. They sign it
+    /// anew, since the node key may have been replaced.
     pub fn answer(
         &mut self,
         member: MemberId,
@@ -385,15 +386,16 @@ impl Safety {
         entropy: Entropy,
     ) -> (Pledge, Option<VotingKey>) {
         let (network, epoch) = (self.committee.network(), self.committee.epoch());
+        let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
+        let sign = |operation| Request::sign(network, node_key, id, &operation).expect("a node may answer");
         if let Some(answer) = self.keyring.answer_for(epoch.next()) {
-            return (self.pledge(Signed::Answer(answer.clone())), None);
+            return (self.pledge(Signed::Answer(sign(answer.operation()))), None);
         }
         let secret = VotingSecret::generate_with(rng, entropy);
         let (key, possession) = (secret.public(), secret.prove_possession(network, member, epoch));
         let operation =
             Operation::Answer { epoch, key, possession, newest_version: epochal_protocol::VERSION };
-        let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
-        let answer = Request::sign(network, node_key, id, &operation).expect("a node may answer");
+        let answer = sign(operation);
         self.keyring.offer(secret, epoch.next(), answer.clone());
         self.keyring_changed = true;
         (self.pledge(Signed::Answer(answer)), Some(key))
