@@ -59,7 +59,7 @@ impl Draw for Setting {
             outages: (0..rng.one_of([0, 0, 0, 1, 2])).map(|_| Outage::draw(rng)).collect(),
             no_seeds: rng.percent(50),
             rise: rng.percent(15),
-            new_node_keys: if rng.percent(10) { several(rng, 1, 2) } else { Vec::new() },
+            new_node_keys: if rng.percent(10) { several(rng, 1, 1) } else { Vec::new() },
             roll_backs: if rng.percent(8) { several(rng, 1, 1) } else { Vec::new() },
         };
         // The adversary takes as much stake as the fault bound allows.

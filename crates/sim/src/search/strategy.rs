@@ -46,6 +46,7 @@ pub(super) struct Setting {
     /// that it lags.
     #[serde(default)]
     pub rise: bool,
+    /// Only the first is made, and none if a validator loses power.
     #[serde(default)]
     pub new_node_keys: Vec<NewNodeKey>,
     /// Only the first is made, and then there are neither outages nor new node keys.

@@ -145,6 +145,15 @@ fn members_that_flood_the_next_leader_do_not_fill_a_term_of_small_blocks() -> Ve
     Ok(())
 }
 
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+#[epochal_known_bug::known_bug("Y12")]
+fn two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_last() -> Verdict {
+    let stalls = stalls(include_str!("../open-strategies/two-restarts-in-a-row.toml"), 3)?;
+    assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
+    Ok(())
+}
+
 /// With no limit on what the adversary holds back, this took gigabytes of the simulator's own memory.
 #[test]
 #[ignore = "for toy signatures, with which it takes several seconds"]
