@@ -16,6 +16,8 @@ use crate::{Crash, MachineId, Verdict, World, ms};
 const FIRST_VIEWS: (Epoch, View) = (Epoch(1), View(3));
 /// The time for a commit to reach a disk.
 const TIME_TO_SYNC: Duration = ms(100);
+/// How long a validator of a bare quorum waits after a start.
+const START_WAIT: Duration = ms(6000);
 
 /// A request for a node key, and the machine that holds the key meanwhile.
 struct Moving {
@@ -40,6 +42,8 @@ pub(super) struct Disruptions<'a> {
     away: BTreeSet<usize>,
     /// The validators that have asked for a node key. The value is taken when they restart with it.
     moving: BTreeMap<MachineId, Option<Moving>>,
+    /// A restart with a new node key counts as an outage until then.
+    starting_until: Time,
     roll_back: RollBack,
     /// The last epoch in which the victim answered a roll call before it was rolled back. It may have lost the key that it
     /// offered, so only a vote in a later epoch shows that it has returned.
@@ -52,6 +56,7 @@ impl<'a> Disruptions<'a> {
             setting,
             away: BTreeSet::new(),
             moving: BTreeMap::new(),
+            starting_until: Time(0),
             roll_back: RollBack::NoBackup,
             lost_answer: Epoch(0),
         }
@@ -95,7 +100,7 @@ impl<'a> Disruptions<'a> {
         } else {
             self.roll_back(world, adversary, monitor, percent)?;
         }
-        if !self.is_calm() || self.is_beyond_bound() {
+        if !self.is_calm() || self.is_beyond_bound() || world.now < self.starting_until {
             monitor.on_outage(world.now);
         }
         Ok(())
@@ -155,6 +160,7 @@ impl<'a> Disruptions<'a> {
                 waiting.take_if(|it| world.now - it.unknown_at >= TIME_TO_SYNC)
             {
                 world.take_node_key(id, holder);
+                self.starting_until = world.now + START_WAIT;
                 restart(world, adversary, monitor, id)?;
             }
         }
