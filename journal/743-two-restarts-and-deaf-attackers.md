@@ -12,3 +12,6 @@ and signs no timeout until a quorum of the others has, which needs the attackers
 **No fix was tried.** That wait keeps a machine that was rolled back from hiding a QC, so shortening it changes a rule of voting, and needs the models first.
 
 **Test.** `search::two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_last`, which is expected to fail. The search can still draw two power losses, so it may find this again.
+
+**One restart can also break the search's bound.** With five validators, one attacker sent nothing but a QC when it led, and a ping that claimed a slow link after each timeout. One power loss during
+a roll call then stalled the log for over 15.4 s. Six of those are the wait at a start and three are the attacker's turn. The rest came after the close, and was not traced.
