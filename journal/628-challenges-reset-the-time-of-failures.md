@@ -11,4 +11,4 @@ With the attackers' own challenges that was a blocking set, again and again.
 
 **Test.** `slow_network::nor_do_challenges_keep_timeouts_from_growing_by_failures_alone`, in which the transfer is now placed after an hour and a half.
 
-**Cost.** A link that keeps breaking now resets that time as a loop of crashes does, if attackers make up the blocking set. No format changed.
+**Cost.** A link that keeps breaking now resets that time as a loop of crashes does, if attackers make up the blocking set. That was [W31](711-links-that-keep-breaking.md). No format changed.

@@ -27,8 +27,8 @@ use crate::mempool::{
 };
 use crate::mode::{Mode, ReplayEnd};
 use crate::ordering::{
-    self, Collector, Content, Election, Expiry, HandoverBlock, Lagging, Source, Standing, Supply, Throttle,
-    Timing, Voter,
+    self, Collector, Content, Distance, Election, Expiry, HandoverBlock, Lagging, Source, Standing, Supply,
+    Throttle, Timing, Voter,
 };
 use crate::outbox::{Outbox, stage};
 use crate::peers::{
@@ -408,7 +408,7 @@ impl Replica {
         }
         match (&message, self.stand_ins.name_of(peer)) {
             // These speak of the sender's own key.
-            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging, Some(_)) => {
+            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging { .. }, Some(_)) => {
                 self.receive(peer, message)
             }
             (_, Some(name)) => self.receive(name, message),
@@ -518,7 +518,7 @@ impl Replica {
             Message::RollCall { position, .. } => {
                 self.epoch.governance.roll_call.on_summons(&self.cx, &from, position)
             }
-            Message::Lagging => self.throttle.on_lagging(&self.cx, &from),
+            Message::Lagging { is_slipping } => self.throttle.on_lagging(&self.cx, &from, is_slipping),
             Message::Throttle => self.throttle.on_request(&self.cx, from),
             Message::CheckpointShare { digest, share, commit_proof } => {
                 if !self.epoch.handover.is_closing() {
@@ -1519,13 +1519,18 @@ impl Replica {
     fn throttle(&mut self) {
         let (position, roll_call) = (self.mode.position(), &self.epoch.governance.roll_call);
         let mean_bytes = self.mode.replay_mut().map_or(0, |replay| replay.mean_bytes());
-        let is_far = |head: Position| Lagging::is_far(head.0.saturating_sub(position.0), mean_bytes);
+        let head = ordering::committed_position(&self.cx, &self.safety);
+        let is_beyond = |distance| {
+            let is_beyond =
+                |head: Position| Distance::of(head.0.saturating_sub(position.0), mean_bytes) > distance;
+            is_beyond(head) || roll_call.is_summoned(&self.cx, is_beyond)
+        };
         let standing = Standing {
             is_awake: self.startup.is_awake(),
             is_live: self.mode.is_live(),
             is_summoned: roll_call.is_summoned(&self.cx, |_| true),
-            is_far: is_far(ordering::committed_position(&self.cx, &self.safety))
-                || roll_call.is_summoned(&self.cx, is_far),
+            is_far: is_beyond(Distance::Near),
+            is_lost: is_beyond(Distance::Far),
         };
         self.lagging.poll(&self.cx, standing, &self.peers, &mut self.out);
         self.throttle.poll(&self.cx, &self.peers, &mut self.out);

@@ -118,7 +118,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("stand_in", Message::StandIn(StandIn { seat, signature })),
         ("backlog", Message::Backlog { epoch, view }),
         ("roll_call", Message::RollCall { epoch, position: Position(9) }),
-        ("lagging", Message::Lagging),
+        ("lagging", Message::Lagging { is_slipping: true }),
         ("throttle", Message::Throttle),
         ("evidence", Message::Evidence(Box::new(Evidence { key: voting_key().public(), equivocation }))),
         ("answer", Message::Answer(request)),

@@ -5,12 +5,13 @@
 //! with the first good view.
 //!
 //! Byzantine leaders can have good views while all honest ones fail. So each leader stops the clock only once, until a
-//! blocking set has done so. A validator that connects may be what the quorum lacked, and stops it on the same terms.
+//! blocking set has done so. A validator that connects may be what the quorum lacked, and stops it too. But an honest link
+//! can break again and again, so it does that again only once the failures have lasted twice as long.
 //!
 //! They can hide a slow clock, by showing true ones and not voting. So after a long run of failures leaders heed the slowest clock of all, further
 //! back the longer the run. That clock may be a Byzantine one, so this lasts only for a few views after the run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochal_protocol::{Committee, MemberId};
@@ -30,7 +31,9 @@ const CLOCK_VIEWS: u32 = 16;
 pub(crate) struct FailureClock {
     elapsed: Duration,
     have_reset: BTreeSet<MemberId>,
-    have_started: BTreeSet<MemberId>,
+    /// The time of the views since a blocking set last handed over, and what it must be before a member's connection counts again.
+    failing: Duration,
+    next_start: BTreeMap<MemberId, Duration>,
     /// The allowance for a slow clock, and the views for which it still holds.
     for_clocks: (Duration, u32),
 }
@@ -38,6 +41,7 @@ pub(crate) struct FailureClock {
 impl FailureClock {
     pub fn on_view_ended(&mut self, lasted: Duration) {
         self.elapsed = self.elapsed.saturating_add(lasted);
+        self.failing = self.failing.saturating_add(lasted);
         self.for_clocks = match self.elapsed.checked_sub(CLOCK_SUSPECTED) {
             Some(beyond) => {
                 let doublings = beyond.div_duration_f64(CLOCK_DOUBLING) as u32;
@@ -49,7 +53,12 @@ impl FailureClock {
 
     /// The `last` block of this leader has been committed. Returns whether that counts.
     pub fn on_handed_over(&mut self, committee: &Committee, leader: MemberId) -> bool {
-        let counts = take_turn(&mut self.have_reset, committee, leader);
+        let counts = self.have_reset.insert(leader);
+        if committee.weigh_members(self.have_reset.iter().copied()) >= committee.blocking() {
+            self.have_reset.clear();
+            self.next_start.clear();
+            self.failing = Duration::ZERO;
+        }
         if counts {
             self.elapsed = Duration::ZERO;
         }
@@ -57,9 +66,12 @@ impl FailureClock {
     }
 
     /// This validator has just connected. The views that it sits out must fail if it is needed, so they should be short.
-    pub fn on_started(&mut self, committee: &Committee, member: MemberId) {
+    pub fn on_started(&mut self, member: MemberId) {
         // While all is well there is nothing to reset, and a turn would be wasted.
-        if self.allowance() >= WORTH_A_TURN && take_turn(&mut self.have_started, committee, member) {
+        if self.allowance() >= WORTH_A_TURN
+            && self.next_start.get(&member).is_none_or(|&next| self.failing >= next)
+        {
+            self.next_start.insert(member, self.failing.saturating_mul(2));
             self.elapsed = Duration::ZERO;
         }
     }
@@ -76,15 +88,6 @@ impl FailureClock {
     }
 }
 
-/// True once for each member, and again only after a blocking set has had its turn.
-fn take_turn(taken: &mut BTreeSet<MemberId>, committee: &Committee, member: MemberId) -> bool {
-    let is_first = taken.insert(member);
-    if committee.weigh_members(taken.iter().copied()) >= committee.blocking() {
-        taken.clear();
-    }
-    is_first
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -99,6 +102,23 @@ mod tests {
             clock.allowance().as_secs()
         });
         assert_eq!(after_each, [0, 1, 2, 0, 0]);
+    }
+
+    #[test]
+    fn links_that_keep_breaking_reset_it_once_each_time_that_the_failures_have_doubled() {
+        let (committee, mut clock) = (Fixture::new().cx.committee, FailureClock::default());
+        let resets = |clock: &mut FailureClock| {
+            Vec::from_iter((1..40).filter(|_| {
+                clock.on_view_ended(SLOWNESS * Duration::from_secs(1));
+                (0..4).for_each(|member| clock.on_started(MemberId(member)));
+                clock.allowance().is_zero()
+            }))
+        };
+        assert!(resets(&mut clock).iter().filter(|&&at| at > 20).count() <= 4);
+        clock.on_handed_over(&committee, MemberId(3));
+        assert!(resets(&mut clock).len() <= 4, "a Byzantine leader does not renew their turns");
+        clock.on_handed_over(&committee, MemberId(0));
+        assert_eq!(resets(&mut clock)[..4], [1, 2, 3, 4]);
     }
 
     #[test]

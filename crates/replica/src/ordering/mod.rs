@@ -19,7 +19,7 @@ pub(crate) use collector::Collector;
 pub(crate) use election::{Election, Source};
 pub(crate) use leader_updates::{send_in_place_of_vote, send_new_view};
 pub(crate) use proposer::{Content, HandoverBlock, Proposer, Supply};
-pub(crate) use throttle::{Lagging, Standing, Throttle};
+pub(crate) use throttle::{Distance, Lagging, Standing, Throttle};
 pub(crate) use timing::Timing;
 pub(crate) use unverified::UnverifiedQcs;
 pub(crate) use view_budget::ViewBudget;

@@ -9,7 +9,8 @@
 //! leader has heard a blocking set. The model is `spec/handover/src/throttle.rs`.
 //!
 //! Nobody can tell whether it really lags. So validators ask for a tenth of the time at most, and besides that only in the
-//! last tenth of the epoch and during its roll call, which nobody can use up beforehand.
+//! last tenth of the epoch and during its roll call, which nobody can use up beforehand. The first tenth is only to keep
+//! a node from *slipping* away from the head. One that is new, or has had an outage, would hold up every client for its whole catch-up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,6 +45,8 @@ pub(crate) struct Throttle {
     gaining: BTreeSet<PublicKey>,
     lags_until: Time,
     laggard: Option<PublicKey>,
+    /// Until when one of them is taken to be slipping.
+    slips_until: Time,
     /// When the time that is kept for the next roll call begins, and how long that roll call may wait.
     reserved_from: Time,
     patience: Duration,
@@ -69,9 +72,12 @@ impl Throttle {
     }
 
     /// A peer says that it lags.
-    pub fn on_lagging(&mut self, cx: &Context, from: &PublicKey) {
+    pub fn on_lagging(&mut self, cx: &Context, from: &PublicKey, is_slipping: bool) {
         if self.gaining.contains(from) {
             (self.lags_until, self.laggard) = (cx.now + VALID, Some(*from));
+            if is_slipping {
+                self.slips_until = self.lags_until;
+            }
         }
     }
 
@@ -89,7 +95,8 @@ impl Throttle {
 
     /// Asks for the throttle while a member lags and there is time left, and notes whether a quorum does.
     pub fn poll(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
-        let has_time = cx.now >= self.reserved_from || self.earned_at <= cx.now + SHARE * BURST;
+        let has_time = cx.now >= self.reserved_from
+            || (cx.now < self.slips_until && self.earned_at <= cx.now + SHARE * BURST);
         if cx.now < self.lags_until
             && has_time
             && cx.committee.seat_of(&cx.me).is_some()
@@ -136,6 +143,8 @@ pub(crate) struct Lagging {
     is_entitled: bool,
     summoned_in: Option<Epoch>,
     is_lagging: bool,
+    /// It has been near the head, and has not been lost since.
+    has_kept_up: bool,
     next: Time,
 }
 
@@ -146,14 +155,32 @@ pub(crate) struct Standing {
     pub is_live: bool,
     pub is_summoned: bool,
     pub is_far: bool,
+    pub is_lost: bool,
+}
+
+/// How far a node is behind.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(crate) enum Distance {
+    Near,
+    Far,
+    /// Too far to answer a summons.
+    Lost,
+}
+
+impl Distance {
+    /// That of so many entries, of this mean size.
+    pub fn of(entries: u64, mean_bytes: u64) -> Self {
+        let exceeds =
+            |times| entries > times * FAR_ENTRIES || entries.saturating_mul(mean_bytes) > times * FAR_BYTES;
+        match (exceeds(1), exceeds(limits::SHORT_REPLAY / FAR_ENTRIES)) {
+            (false, _) => Self::Near,
+            (true, false) => Self::Far,
+            (true, true) => Self::Lost,
+        }
+    }
 }
 
 impl Lagging {
-    /// Whether so many entries, of this mean size, are a long way to be behind.
-    pub fn is_far(entries: u64, mean_bytes: u64) -> bool {
-        entries > FAR_ENTRIES || entries.saturating_mul(mean_bytes) > FAR_BYTES
-    }
-
     /// Tells the validators, from when the node is far behind until it is near and executes blocks again.
     pub fn poll(&mut self, cx: &Context, standing: Standing, peers: &Peers, out: &mut Outbox) {
         self.is_entitled |= standing.is_awake || self.summoned_in.is_some_and(|epoch| epoch < cx.epoch());
@@ -161,8 +188,10 @@ impl Lagging {
             self.summoned_in = Some(cx.epoch());
         }
         self.is_lagging = self.is_entitled && (standing.is_far || (self.is_lagging && !standing.is_live));
+        let is_near = standing.is_awake && standing.is_live && !standing.is_far;
+        self.has_kept_up = is_near || (self.has_kept_up && !standing.is_lost);
         if self.is_lagging && out.poll_every(PERIOD, &mut self.next) {
-            out.send_all(peers.connected_seats(cx), Message::Lagging);
+            out.send_all(peers.connected_seats(cx), Message::Lagging { is_slipping: self.has_kept_up });
         }
     }
 }
@@ -189,7 +218,7 @@ mod tests {
         for step in 0..10 * seconds {
             fixture.advance(STEP);
             if step % steps == 0 {
-                throttle.on_lagging(&fixture.cx, &node(NEWCOMER));
+                throttle.on_lagging(&fixture.cx, &node(NEWCOMER), true);
             }
             throttle.poll(&fixture.cx, &fixture.peers, &mut fixture.out);
             if !fixture.sent().is_empty() {
@@ -257,7 +286,8 @@ mod tests {
             lagging.poll(&fixture.cx, standing, &fixture.peers, &mut fixture.out);
             !fixture.sent().is_empty()
         };
-        let near = Standing { is_awake: false, is_live: false, is_summoned: false, is_far: false };
+        let near =
+            Standing { is_awake: false, is_live: false, is_summoned: false, is_far: false, is_lost: false };
         let far = Standing { is_far: true, ..near };
         assert!(!tells(&mut fixture, Standing { is_summoned: true, ..far }) && !tells(&mut fixture, far));
         fixture.enter_next_epoch();
@@ -267,8 +297,37 @@ mod tests {
 
     #[test]
     fn a_few_large_batches_are_as_far_as_many_transfers() {
-        assert!(
-            !Lagging::is_far(1000, 250) && Lagging::is_far(1000, 48 << 10) && Lagging::is_far(200_000, 0)
-        );
+        let of =
+            |behind: [(u64, u64); 2]| behind.map(|(entries, mean_bytes)| Distance::of(entries, mean_bytes));
+        assert_eq!(of([(1000, 250), (100_000, 0)]), [Distance::Near; 2]);
+        assert_eq!(of([(1000, 48 << 10), (200_000, 0)]), [Distance::Far; 2]);
+        assert_eq!(of([(4000, 48 << 10), (500_001, 0)]), [Distance::Lost; 2]);
+    }
+
+    #[test]
+    fn a_node_is_slipping_only_from_when_it_was_near_until_it_is_lost() {
+        let (mut fixture, mut lagging) = (validator().0, Lagging::default());
+        let near =
+            Standing { is_awake: true, is_live: true, is_summoned: false, is_far: false, is_lost: false };
+        let far = Standing { is_far: true, ..near };
+        let slips = [far, near, far, Standing { is_lost: true, ..far }, far].map(|standing| {
+            fixture.advance(PERIOD);
+            lagging.poll(&fixture.cx, standing, &fixture.peers, &mut fixture.out);
+            fixture.sent().iter().any(|(_, sent)| matches!(sent, Message::Lagging { is_slipping: true }))
+        });
+        assert_eq!(slips, [false, false, true, false, false]);
+    }
+
+    #[test]
+    fn one_that_is_not_slipping_has_only_the_reserved_time() {
+        let (mut fixture, mut throttle) = validator();
+        throttle.reserved_from = fixture.cx.now + 2 * PERIOD;
+        let asks = [(); 2].map(|()| {
+            fixture.advance(PERIOD);
+            throttle.on_lagging(&fixture.cx, &node(NEWCOMER), false);
+            throttle.poll(&fixture.cx, &fixture.peers, &mut fixture.out);
+            !fixture.sent().is_empty()
+        });
+        assert_eq!(asks, [false, true]);
     }
 }

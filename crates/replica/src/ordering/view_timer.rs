@@ -234,7 +234,7 @@ impl ViewTimer {
     /// sends another in every epoch.
     pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey) {
         if let Some(seat) = cx.committee.seat_of(peer) {
-            self.failures.on_started(&cx.committee, cx.committee[seat].member);
+            self.failures.on_started(cx.committee[seat].member);
         }
     }
 

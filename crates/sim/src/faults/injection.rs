@@ -212,6 +212,14 @@ impl World {
         self.relink_soon();
     }
 
+    /// Breaks a machine's connections, which are soon made again.
+    pub fn break_links(&mut self, id: MachineId) {
+        let severed = self.network.severed.clone();
+        self.partition(&[id], true);
+        self.relink();
+        self.network.severed = severed;
+    }
+
     /// Loses every message for which the filter returns true. It replaces any earlier filter.
     pub fn lose_messages(&mut self, filter: Filter) {
         self.network.filter = Some(filter);

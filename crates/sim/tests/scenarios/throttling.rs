@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochal_protocol::{Motion, Payload};
 use epochal_replica::{Message, Tuning};
-use epochal_sim::{MachineId, Plan, Verdict, World, ms, seconds};
+use epochal_sim::{Load, MachineId, Plan, Verdict, World, ms, seconds};
 
 use crate::script::*;
 
@@ -12,6 +12,7 @@ use crate::script::*;
 const NEWCOMER: MachineId = 4;
 /// Between what [`time_for_batches`] is with the throttle and without it.
 const SLOW: Duration = seconds(2);
+const LAGGING: Message = Message::Lagging { is_slipping: true };
 
 fn with_a_newcomer() -> Verdict<World> {
     let mut world =
@@ -23,7 +24,7 @@ fn with_a_newcomer() -> Verdict<World> {
 }
 
 fn tell_everyone(world: &mut World) {
-    (0..4).for_each(|to| world.slip(NEWCOMER, to, Message::Lagging));
+    (0..4).for_each(|to| world.slip(NEWCOMER, to, LAGGING));
 }
 
 /// How long it takes until the goal holds, while a lie is repeated.
@@ -67,7 +68,7 @@ fn time_for_batches(world: &mut World, lie: fn(&mut World)) -> Verdict<Duration>
 #[test]
 fn a_minority_and_a_dead_newcomer_throttle_nothing() -> Verdict {
     let lie = |world: &mut World| {
-        (1..4).for_each(|to| world.slip(0, to, Message::Lagging));
+        (1..4).for_each(|to| world.slip(0, to, LAGGING));
         (0..4).for_each(|to| world.slip(0, to, Message::Throttle));
         (1..4).for_each(|to| world.slip(NEWCOMER, to, Message::Throttle));
     };
@@ -79,7 +80,7 @@ fn a_minority_and_a_dead_newcomer_throttle_nothing() -> Verdict {
 #[test]
 fn a_newcomer_that_tells_only_some_fails_no_view() -> Verdict {
     let lie = |world: &mut World| {
-        world.slip(NEWCOMER, 1, Message::Lagging);
+        world.slip(NEWCOMER, 1, LAGGING);
         (1..3).for_each(|to| world.slip(0, to, Message::Throttle));
     };
     let mut world = with_a_newcomer()?;
@@ -127,5 +128,18 @@ fn a_lying_newcomer_holds_a_roll_call_for_a_minute_and_nothing_once_it_is_cancel
     assert!(
         time_until(&mut world, tell_everyone, |world| world.history.epoch() > epoch.next())? < seconds(5)
     );
+    Ok(())
+}
+
+/// Its state sync takes long, and an epoch closes meanwhile. The clients send more than a throttled log takes.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn an_honest_newcomer_that_misses_a_roll_call_slows_no_client() -> Verdict {
+    let load =
+        "--clients 200 --warm-up 1 --stakes 10 --rate 30000 --cache-mib 256 --accounts 300000 --seconds 9";
+    let join = "--tune copy.fetch_mib_per_second=1 --event 1000,join,4,10 --event 2000,close-epoch";
+    let report = Load::from_flags(&format!("{load} {join}")).run()?;
+    assert_eq!((report.handovers, report.seats, report.unresolved()), (1, 4, 0), "{report}");
+    assert!(report.whole.max_ms < 1000.0, "{report}");
     Ok(())
 }
