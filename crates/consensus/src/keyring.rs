@@ -18,6 +18,10 @@ use zeroize::Zeroizing;
 
 use crate::SigningRecord;
 
+/// The most retired keys that are kept, so that the keyring always fits its file. A node that answers every roll call and
+/// signs no checkpoint gains one in each epoch. The oldest stay, since a forged history of any length begins by retiring the true key.
+const MAX_RETIRED_KEYS: usize = 256;
+
 /// A validator's voting keys and its latest checkpoint. They are saved as one piece, so that a crash cannot
 /// leave a key erased without the checkpoint that retired it.
 #[derive(Clone, Debug)]
@@ -157,6 +161,11 @@ impl Keyring {
             self.standby.take_if(|_| self.keys.iter().any(is_named));
         }
         self.retire_by(&certified.checkpoint);
+        let mut retired = 0;
+        self.keys.retain(|key| {
+            retired += usize::from(key.retired_by.is_some());
+            key.retired_by.is_none() || retired <= MAX_RETIRED_KEYS
+        });
         self.checkpoint = certified;
     }
 

@@ -136,3 +136,20 @@ fn whoever_knows_the_generators_state_does_not_know_the_voting_key() {
     });
     assert!(one.bls != other.bls && one.ed25519 != other.ed25519);
 }
+
+/// The node signs none of the checkpoints, so none is beyond doubt.
+#[test]
+fn retired_keys_do_not_pile_up_without_limit_and_the_oldest_stays() {
+    let (mut stage, mut sizes) = (Stage::new(), Vec::new());
+    for epoch in 1..=300 {
+        let certified = checkpoint(epoch, answer(&mut stage, epoch));
+        let committee = Arc::new(certified.checkpoint.next_committee().unwrap());
+        stage.safety.begin_epoch(certified, committee);
+        let pledge = stage.safety.save();
+        stage.persist(pledge);
+        sizes.push(stage.disk.0.encode().len());
+    }
+    assert!(sizes[299] == sizes[280] && sizes[299] < 256 << 10, "{} bytes", sizes[299]);
+    assert_eq!(stage.disk.0.retired_keys().next(), Some(secret(0).public()));
+    assert_eq!(stage.disk.0.public_keys().count(), stage.disk.0.retired_keys().count() + 1);
+}
