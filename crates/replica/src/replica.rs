@@ -1656,7 +1656,7 @@ impl Replica {
     fn take_checkpoint(&mut self, certified: CertifiedCheckpoint) -> Result<(), TrustError> {
         let (epoch, digest) = (certified.checkpoint.epoch(), certified.checkpoint.digest());
         let signed = self.safety.signed_checkpoint();
-        let own = self.own_checkpoint();
+        let (own, was_wary) = (self.own_checkpoint(), self.trust.is_wary());
         if epoch == self.cx.epoch() && own.is_some_and(|own| own != digest) {
             return Err(TrustError::Overruled { pinned: epoch });
         }
@@ -1664,12 +1664,14 @@ impl Replica {
             let certified = certified.verify(&self.cx.committee)?.into_inner();
             let pinned = self.epoch.handover.take_successor(&certified.checkpoint)?;
             self.trust.pin_signed(&certified, pinned);
+            if was_wary {
+                self.hearing.begin_anew(self.cx.now);
+            }
             self.enter_epoch(certified);
             return Ok(());
         }
-        let was_in_doubt = self.trust.conflict().is_some();
         let heard = self.trust.hear(&certified, self.cx.now);
-        if !was_in_doubt && self.trust.conflict().is_some() {
+        if !was_wary && matches!(heard, Err(TrustError::Conflict(_))) {
             self.on_conflict();
         }
         if heard? {
@@ -1727,7 +1729,7 @@ impl Replica {
             let (waits, handover) = (self.must_hear_others(), &self.epoch.handover);
             let wait = match waits {
                 false => Wait::NotAtAll,
-                true if self.trust.conflict().is_some() => Wait::ForEver,
+                true if self.trust.is_wary() => Wait::ForEver,
                 true => Wait::Briefly(self.strangers.shown(&self.cx)),
             };
             self.hearing.poll_opening(&self.cx, wait, &self.peers, &mut self.out);
@@ -2196,8 +2198,7 @@ impl Replica {
             self.claim_seat(self.peers.connected());
         }
         self.startup.remind(&self.cx, &self.safety, &self.peers, &mut self.out);
-        let is_asking =
-            self.hearing.is_asking() || (self.trust.conflict().is_some() && !self.hearing.is_over());
+        let is_asking = self.hearing.is_asking() || (self.trust.is_wary() && !self.hearing.is_over());
         let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || is_asking;
         self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
@@ -2210,15 +2211,15 @@ impl Replica {
         self.hear_strangers();
     }
 
-    /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One in doubt
-    /// waits for a digest.
+    /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One that is
+    /// wary waits for its seats, or for a digest.
     fn hear_strangers(&mut self) {
         let committee = &self.cx.committee;
         let linked = self.peers.connected_seats(&self.cx).into_iter().chain([self.cx.me]);
         let has_quorum =
             committee.weigh(linked.filter_map(|key| committee.seat_of(&key))) >= committee.quorum();
         let [is_alone, is_in_a_hearing] = [!has_quorum || self.is_stalled(), !self.may_follow_epoch()]
-            .map(|holds| holds && self.trust.conflict().is_none());
+            .map(|holds| holds && !self.trust.is_wary());
         self.strangers.listen(self.cx.now, is_alone, is_in_a_hearing, &mut self.out);
         // What a peer has shown is heard out first.
         if self.hearing.is_pending() {
@@ -2239,7 +2240,7 @@ impl Replica {
             self.strangers.on_stand_in(&self.cx, from, proof);
         }
         let own = self.own_checkpoint();
-        if self.trust.conflict().is_none()
+        if !self.trust.is_wary()
             && let Err(conflict) =
                 self.strangers.on_message(&self.cx, (&self.trust, own), (from, message), &mut self.out)
         {

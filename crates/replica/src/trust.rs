@@ -9,6 +9,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
     CertifiedCheckpoint, Checkpoint, Conflict, Epoch, Hash, Invalid, LedgerHead, LightClient, Seat, Time,
@@ -28,8 +29,17 @@ pub struct Trust {
     retired: Vec<Seat>,
     /// The checkpoint that our own ledger made to end the present epoch, if it did so before trust expired.
     executed: Option<Hash>,
-    /// Only a digest settles it.
-    conflict: Option<Arc<Conflict>>,
+    doubt: Doubt,
+}
+
+/// A conflict that the node has met. Only a digest settles it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+enum Doubt {
+    None,
+    /// The node [is wary](Trust::is_wary).
+    Fresh(Arc<Conflict>),
+    /// The node has since taken a close that it signed.
+    Lapsed(Arc<Conflict>),
 }
 
 impl Trust {
@@ -42,7 +52,7 @@ impl Trust {
     pub fn renewed(given: CertifiedCheckpoint, now: Time) -> Result<Self, Invalid> {
         let light_client = LightClient::renewed(given.checkpoint.clone(), now)?;
         let (latest, retired) = (Arc::new(given), Vec::new());
-        Ok(Self { given: latest.clone(), light_client, latest, retired, executed: None, conflict: None })
+        Ok(Self { given: latest.clone(), light_client, latest, retired, executed: None, doubt: Doubt::None })
     }
 
     /// Takes a new digest, which `older` is known to agree with, and keeps what that knew beyond it. Any conflict is over.
@@ -50,7 +60,7 @@ impl Trust {
         let epoch = self.latest.checkpoint.epoch();
         if older.latest.checkpoint.epoch() > epoch {
             older.light_client.pin(epoch);
-            return Self { given: self.given, conflict: None, ..older };
+            return Self { given: self.given, doubt: Doubt::None, ..older };
         }
         if older.latest.checkpoint.epoch() == epoch {
             (self.retired, self.executed) = (older.retired, older.executed);
@@ -81,7 +91,9 @@ impl Trust {
             }
             heard => heard,
         };
-        self.conflict = self.conflict.take().or(self.light_client.take_conflict());
+        if let Some(conflict) = self.light_client.take_conflict() {
+            self.doubt(conflict);
+        }
         if heard == Ok(true) {
             self.move_to(certified);
         }
@@ -92,23 +104,36 @@ impl Trust {
     pub(crate) fn pin_signed(&mut self, certified: &CertifiedCheckpoint, pinned: LightClient) {
         assert_eq!(*pinned.pinned(), certified.checkpoint);
         self.light_client = pinned;
+        self.doubt = self.conflict().cloned().map_or(Doubt::None, Doubt::Lapsed);
         self.move_to(certified);
     }
 
-    /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither.
+    /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither. It replaces one that has lapsed.
     pub(crate) fn doubt(&mut self, conflict: Arc<Conflict>) {
-        self.conflict.get_or_insert(conflict);
+        if !self.is_wary() {
+            self.doubt = Doubt::Fresh(conflict);
+        }
+    }
+
+    /// Whether the node hears no strangers, so that time ends none of its hearings. That lasts from a conflict until it takes
+    /// a close that it has signed. If it lasted longer, the seats that it would wait for might all be gone.
+    pub(crate) fn is_wary(&self) -> bool {
+        matches!(self.doubt, Doubt::Fresh(_))
     }
 
     /// Whether the latest checkpoint is known to have two successors. A conflict further on says nothing of the node's
     /// epoch, since it may lie on a forged branch that the node has since left.
     pub(crate) fn is_contested(&self) -> bool {
-        self.conflict.as_ref().is_some_and(|conflict| conflict.parent == self.latest.checkpoint)
+        self.conflict().is_some_and(|conflict| conflict.parent == self.latest.checkpoint)
     }
 
     fn move_to(&mut self, certified: &CertifiedCheckpoint) {
         let parent = std::mem::replace(&mut self.latest, Arc::new(certified.clone()));
         (self.retired, self.executed) = (parent.checkpoint.next.clone(), None);
+        // A conflict that lay ahead has been reached.
+        if let Some(conflict) = self.conflict().filter(|_| self.is_contested()) {
+            self.doubt(conflict.clone());
+        }
     }
 
     /// Our ledger has committed the close. Returns whether there is something new to save.
@@ -137,14 +162,14 @@ impl Trust {
     /// A node in doubt may be signing a false history, so its signature vouches for no earlier checkpoint.
     pub(crate) fn may_erase(&self) -> RangeInclusive<Epoch> {
         let pinned = self.light_client.pinned().epoch();
-        if self.conflict.is_some() { pinned..=pinned } else { Epoch(0)..=pinned }
+        if self.conflict().is_some() { pinned..=pinned } else { Epoch(0)..=pinned }
     }
 
     /// The checkpoints that a keyring from a backup may have missed, oldest first. Each key is retired by the first that left
     /// it out, and so is erased no later than if the keyring had followed them. A node in doubt vouches for none.
     pub(crate) fn vouched_for(&self) -> impl Iterator<Item = &Checkpoint> {
         let heard = self.light_client.heard().iter().map(|certified| &certified.checkpoint);
-        std::iter::once(self.light_client.pinned()).chain(heard).filter(|_| self.conflict.is_none())
+        std::iter::once(self.light_client.pinned()).chain(heard).filter(|_| self.conflict().is_none())
     }
 
     /// The committee of the epoch before, or nobody if the node does not know it.
@@ -154,7 +179,10 @@ impl Trust {
 
     /// Two certified checkpoints between which the node cannot choose, until its operator gives it a digest.
     pub fn conflict(&self) -> Option<&Arc<Conflict>> {
-        self.conflict.as_ref()
+        match &self.doubt {
+            Doubt::None => None,
+            Doubt::Fresh(conflict) | Doubt::Lapsed(conflict) => Some(conflict),
+        }
     }
 
     /// Whether the disks hold a checkpoint or a ledger that this trust rules out, or a signature that rules out what it
@@ -180,15 +208,15 @@ impl Trust {
 
     /// Encodes it for the disk. The shell adds a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        let Self { given, light_client, latest, retired, executed, conflict } = self;
-        codec::encode(&(given, light_client.save(), latest, retired, executed, conflict))
+        let Self { given, light_client, latest, retired, executed, doubt } = self;
+        codec::encode(&(given, light_client.save(), latest, retired, executed, doubt))
     }
 
     /// Decodes the output of [`Self::encode`]. No signature is verified again.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (given, saved, latest, retired, executed, conflict) = codec::decode(bytes)?;
+        let (given, saved, latest, retired, executed, doubt) = codec::decode(bytes)?;
         let light_client = LightClient::resume(saved).map_err(|flaw| Malformed(flaw.to_string()))?;
-        Ok(Self { given, light_client, latest, retired, executed, conflict })
+        Ok(Self { given, light_client, latest, retired, executed, doubt })
     }
 }
 

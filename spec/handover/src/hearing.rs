@@ -3,11 +3,15 @@
 //!
 //! The forger has the retired voting keys, and perhaps one node key. It may come at any time, but it is not alone with the
 //! validator for a whole hearing. Times are kept as the ticks that are left.
+//!
+//! A doubt lapses when the validator takes a close that it has signed. It may have missed the next close too, so the forger
+//! and the honest strangers then begin again.
 
 use crate::explore::{Move, Rules};
 
 pub const LED_AWAY: &str = "a validator that an honest stranger reaches in time follows the forgery";
 pub const LET_IN: &str = "a retired voting key makes the forger a peer";
+pub const SHUT_OUT: &str = "a validator refuses the truth for a conflict from before the last close that it signed";
 
 const HEARING: u8 = 3;
 
@@ -29,6 +33,12 @@ pub enum Flaw {
     CheckpointOutwaitsDoubt,
     /// So are the old epoch's commits.
     SequelOutwaitsDoubt,
+    /// A doubt never lapses.
+    DoubtOutlastsAClose,
+    /// Time in which it heard no strangers counts towards the waits that go on after a lapse.
+    LapseKeepsTheWaits,
+    /// A conflict after a lapse ends the strangers' hearing, but begins no doubt.
+    SecondConflictIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -53,6 +63,8 @@ pub struct State {
     has_rival: bool,
     /// The forger has shown two checkpoints of some other epoch.
     is_in_doubt: bool,
+    /// It has signed a close since it last took note of a conflict.
+    has_signed: bool,
     outcome: Option<Outcome>,
 }
 
@@ -97,7 +109,17 @@ impl Rules for Hearing {
             begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait))
         });
         add(true, "the forger", "contradicts itself in another epoch", &|next| {
-            (next.is_in_doubt, next.strangers, next.claim) = (true, None, None);
+            (next.strangers, next.claim) = (None, None);
+            if !(next.has_signed && is(Flaw::SecondConflictIsIgnored)) {
+                (next.is_in_doubt, next.has_signed) = (true, false);
+            }
+        });
+        add(state.is_in_doubt, "the validator", "takes a close that it has signed", &|next| {
+            (next.is_in_doubt, next.has_signed) = (is(Flaw::DoubtOutlastsAClose), true);
+            (next.has_truth, next.has_rival, next.alone) = (false, false, Some(0));
+            if !is(Flaw::LapseKeepsTheWaits) {
+                (next.page, next.sequel) = (next.page.and(Some(HEARING)), next.sequel.and(Some(HEARING)));
+            }
         });
         add(!state.is_in_doubt, "the forger", "shows its rival as a stranger", &|next| {
             begin(&mut next.strangers, true);
@@ -149,7 +171,11 @@ impl Rules for Hearing {
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        (state.outcome == Some(Outcome::Forged)).then_some(LED_AWAY).or(state.is_let_in.then_some(LET_IN))
+        let is_shut_out = state.has_signed && state.is_in_doubt && state.has_truth;
+        (state.outcome == Some(Outcome::Forged))
+            .then_some(LED_AWAY)
+            .or(state.is_let_in.then_some(LET_IN))
+            .or(is_shut_out.then_some(SHUT_OUT))
     }
 
     fn settled(&self, _: &State) -> bool {

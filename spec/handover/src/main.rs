@@ -302,7 +302,7 @@ fn check_trust(cases: &mut Cases) {
 }
 
 fn check_hearing(cases: &mut Cases) {
-    use hearing::{Flaw::*, Hearing, LED_AWAY, LET_IN};
+    use hearing::{Flaw::*, Hearing, LED_AWAY, LET_IN, SHUT_OUT};
     const STRANGER: Hearing = Hearing { has_node_key: false, flaw: None };
     const PEER: Hearing = Hearing { has_node_key: true, flaw: None };
     cases.check("hearing, a forger that is a stranger", STRANGER, None);
@@ -316,6 +316,9 @@ fn check_hearing(cases: &mut Cases) {
         (SequelDoesNotWait, PEER, LED_AWAY),
         (CheckpointOutwaitsDoubt, PEER, LED_AWAY),
         (SequelOutwaitsDoubt, PEER, LED_AWAY),
+        (DoubtOutlastsAClose, STRANGER, SHUT_OUT),
+        (LapseKeepsTheWaits, PEER, LED_AWAY),
+        (SecondConflictIsIgnored, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
     }

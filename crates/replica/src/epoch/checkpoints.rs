@@ -291,6 +291,32 @@ mod tests {
     }
 
     #[test]
+    fn a_signed_close_ends_wariness_until_the_conflict_is_reached_or_another_is_met() {
+        let (fixture, chain) = history();
+        let conflict_after = |nth: usize| {
+            let parent = chain[nth].checkpoint.clone();
+            let [ours, rival] = [0, 1].map(|branch| next_checkpoint(&parent, branch));
+            Arc::new(epochal_protocol::Conflict { parent, ours, rival })
+        };
+        let after_signing = |parent| {
+            let mut trust = following(&chain[..1], &fixture);
+            trust.doubt(conflict_after(parent));
+            trust.pin_signed(&chain[1], LightClient::new(chain[1].checkpoint.clone()).unwrap());
+            let trust = Trust::decode(&trust.encode()).unwrap();
+            assert_eq!(trust.conflict(), Some(&conflict_after(parent)));
+            trust
+        };
+        assert_eq!([0, 1, 2].map(|parent| after_signing(parent).is_wary()), [false, true, false]);
+        let [mut past, mut ahead] = [0, 2].map(after_signing);
+        for trust in [&mut past, &mut ahead] {
+            assert_eq!(trust.hear(&chain[2], fixture.cx.now), Ok(true));
+        }
+        assert_eq!([past.is_wary(), ahead.is_wary()], [false, true]);
+        assert!(past.hear(&next_checkpoint(&chain[1].checkpoint, 1), fixture.cx.now).is_err());
+        assert!(Trust::decode(&past.encode()).unwrap().is_wary());
+    }
+
+    #[test]
     fn disks_that_contradict_the_given_checkpoint_stop_the_node() {
         let (_, chain) = history();
         let given = Trust::new(next_checkpoint(&chain[0].checkpoint, 1)).unwrap();

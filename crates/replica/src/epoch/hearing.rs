@@ -46,7 +46,7 @@ pub(crate) enum Wait<'a> {
     NotAtAll,
     /// For a hearing, in which strangers have shown this one.
     Briefly(Option<&'a Arc<CertifiedCheckpoint>>),
-    /// The node is in doubt: there are forgers about, and it hears no strangers who could contradict them.
+    /// The node is wary: there are forgers about, and it hears no strangers who could contradict them.
     ForEver,
 }
 
@@ -127,6 +127,12 @@ impl Hearing {
     pub fn postpone(&mut self, lost: Duration) {
         let times = self.pages.values_mut().map(|page| &mut page.came_at);
         times.chain(&mut self.opens_at).for_each(|time| *time = *time + lost);
+    }
+
+    /// The node has heard no strangers until now, so the time that it has waited counts for nothing.
+    pub fn begin_anew(&mut self, now: Time) {
+        self.pages.values_mut().for_each(|page| page.came_at = now);
+        self.opens_at = self.opens_at.and(Some(now + HEARING));
     }
 
     pub fn on_status(&mut self, peer: PublicKey, checkpoint: Hash) {
@@ -302,6 +308,18 @@ mod tests {
                 false => assert!(matches!(scene.heard(), Some(Heard::Conflict(_)))),
             }
         }
+    }
+
+    #[test]
+    fn a_hearing_that_begins_anew_takes_its_whole_time() {
+        let mut scene = Scene::new();
+        scene.show(1, 0);
+        scene.fixture.advance(HEARING);
+        scene.hearing.begin_anew(scene.fixture.cx.now);
+        scene.fixture.advance(HEARING - millis(1));
+        assert_eq!(scene.poll(), None);
+        scene.fixture.advance(millis(1));
+        assert_eq!(scene.poll().as_ref(), Some(&scene.branches[0]));
     }
 
     #[test]
