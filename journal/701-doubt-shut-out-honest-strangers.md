@@ -14,4 +14,4 @@ After a start or a stall it executes nothing until a quorum, with itself, has na
 and `a_validator_in_doubt_goes_on_in_a_bare_quorum_across_stalls_restarts_and_closes`. The models are `hearing/CheckpointOutwaitsDoubt` and `hearing/SequelOutwaitsDoubt`.
 
 **Cost.** A validator in doubt can no longer catch up from a single peer. It needs links to a quorum after each start or stall, or the digest that it needs anyway to serve reads.
-That can halt a bare quorum, which is [T50](760-an-old-doubt-halts-a-bare-quorum.md).
+That can halt a bare quorum, which is [T50](760-an-old-doubt-halts-a-bare-quorum.md). This cost now ends when it signs a close.

@@ -1,4 +1,4 @@
-# 760. T50: an old doubt halts a bare quorum (open)
+# 760. T50: an old doubt halts a bare quorum (fixed in part)
 
 It was found by attacking the fix of [T41](701-doubt-shut-out-honest-strangers.md), which caused it.
 
@@ -6,13 +6,24 @@ It was found by attacking the fix of [T41](701-doubt-shut-out-honest-strangers.m
 Later it was down while one of four members was replaced, or replaced its node key. Another validator then died, with under a third of the stake. The one in doubt returned, and nothing committed again. No forger was there by then.
 
 **Cause.** In doubt it waits without limit for the seats to name a checkpoint, and it knows the seats only as they were when it went down. Too few of those are left, and it can learn of the others only by following what it waits for.
-A doubt lasts until a digest, however many closes the validator has signed since.
+That lasted until a digest, however many closes the validator had signed since.
 
-**What was tried.** With time ending those waits again, as before T41, both tests pass. That was not kept, because T41 was worse: the validator followed a forged history, which can cost it its ledger and its key, and stops the same bare quorum.
-Here it loses nothing, has shown `TROUBLE` since the forgery, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
+**Fix.** The doubt *lapses* when the validator takes a close that it has signed. It then hears strangers, and waits as any other validator does. It still shows `TROUBLE`, refuses reads and keeps its retired keys, until it is given a digest.
+Time still ends a wait only if strangers could be heard in it, which is what T41 needs:
 
-**Left to try.** Once it has signed a close since its doubt began, it could hear strangers and wait as any other validator does, and still refuse reads. Its trust would have to record that, and a second conflict.
-The conflict's own epoch cannot stand in for the record, since a forger [chooses it](700-a-forger-that-contradicts-itself.md). This was not built, and would leave [T51](761-a-rival-halts-a-bare-quorum.md).
+- The waits that are running begin anew at the lapse.
+- Another conflict renews the doubt, and is saved as the first was.
+- So does reaching the epoch that the conflict is about.
 
-**Tests.** In `own_close.rs`, `an_old_doubt_does_not_halt_a_bare_quorum_after_a_member_is_replaced` and `nor_after_a_node_key_is_replaced` are expected to fail. Both pass without the forgery.
-`a_digest_ends_each_halt_that_a_doubt_has_caused` passes.
+**What was rejected.** Letting time end those waits in doubt brings T41 back, which was worse. The conflict's own epoch cannot say when the doubt began, since a forger [chooses it](700-a-forger-that-contradicts-itself.md).
+Hearing strangers in doubt is not enough, since a forger ends their hearing each time that it contradicts itself: that is the model's `SecondConflictIsIgnored`.
+
+**What remains.** A validator that goes down before it has signed a close can still halt a bare quorum in the same way. It loses nothing, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
+The doubt could lapse sooner, once a quorum has named the validator's checkpoint afresh. That was not built. It would still leave one that meets the forger as it returns, like [T51](761-a-rival-halts-a-bare-quorum.md).
+
+**Tests.** In `own_close.rs`, `an_old_doubt_does_not_halt_a_bare_quorum_after_a_member_is_replaced`, `nor_after_a_node_key_is_replaced` and `a_doubt_that_has_lapsed_still_shuts_reads_and_is_shown_to_the_operator` fail without the fix.
+`after_a_lapse_an_honest_stranger_still_keeps_it_from_a_forged_checkpoint` and the two that follow it attack the fix. `nor_does_a_doubt_after_which_it_has_signed_no_close` is expected to fail.
+The models are `hearing/DoubtOutlastsAClose`, `hearing/LapseKeepsTheWaits` and `hearing/SecondConflictIsIgnored`.
+
+**Cost.** After a lapse the validator is as open to [T1](260-a-rival-that-comes-first.md) as one that never met a forger. A second conflict replaces the evidence of one that has lapsed.
+The saved trust has a new tag for a lapsed doubt. Older files are read as before, but an older build cannot read one with that tag.

@@ -1802,6 +1802,7 @@ impl Replica {
         self.timing.on_views_ended(1, true, self.cx.now);
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
+        let is_own = self.own_checkpoint().is_some();
         self.save_trust();
         self.cx.committee = self.trust.light_client().committee().clone();
         self.cx.checkpoint = Arc::new(certified.clone());
@@ -1824,6 +1825,9 @@ impl Replica {
         self.election.begin_epoch(&self.cx, &self.peers);
         self.startup.begin_epoch(&self.cx, &self.safety, &mut self.out.rng);
         self.on_governance();
+        if is_own && self.must_hear_others() && self.hearing.on_own_close(&self.cx) {
+            self.ping(self.peers.connected_seats(&self.cx));
+        }
         self.out.reached(Milestone::EnteredEpoch(self.cx.epoch()));
         self.out.wake();
         early.into_iter().for_each(|(peer, message)| self.on_message(peer, message));

@@ -39,6 +39,8 @@ pub enum Flaw {
     LapseKeepsTheWaits,
     /// A conflict after a lapse ends the strangers' hearing, but begins no doubt.
     SecondConflictIsIgnored,
+    /// The next epoch's commits are followed at once after a close that it has signed, however long ago.
+    OwnCloseVouchesForTheSequel,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -106,7 +108,8 @@ impl Rules for Hearing {
         });
         add(is_peer, "the forger", "shows its rival as a peer", &|next| begin(&mut next.page, true));
         add(is_peer, "the forger", "carries the old epoch on", &|next| {
-            begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait))
+            let is_vouched_for = next.has_signed && is(Flaw::OwnCloseVouchesForTheSequel);
+            begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait) && !is_vouched_for)
         });
         add(true, "the forger", "contradicts itself in another epoch", &|next| {
             (next.strangers, next.claim) = (None, None);

@@ -319,6 +319,7 @@ fn check_hearing(cases: &mut Cases) {
         (DoubtOutlastsAClose, STRANGER, SHUT_OUT),
         (LapseKeepsTheWaits, PEER, LED_AWAY),
         (SecondConflictIsIgnored, PEER, LED_AWAY),
+        (OwnCloseVouchesForTheSequel, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
     }

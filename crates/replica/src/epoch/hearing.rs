@@ -6,6 +6,7 @@
 //! those may have left, so after [`HEARING`] it follows what it has been shown, unless a peer or a stranger has shown a rival.
 //!
 //! A sequel to the old epoch is heard out likewise: after a start, and when a commit ends a stall in which a close could hide.
+//! So is the epoch after a close of its own, if it takes that after a start or a stall.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -92,9 +93,20 @@ impl Hearing {
     pub fn on_commit(&mut self, cx: &Context, waits: bool, height: Height) -> bool {
         let before = self.commit.replace((cx.epoch(), height));
         let Some((epoch, _)) = before.filter(|&before| before < (cx.epoch(), height)) else { return false };
+        // Commits that it takes without a hearing say nothing of how current it is.
+        waits && self.on_news(cx, epoch == cx.epoch())
+    }
+
+    /// The node has entered an epoch by a checkpoint of its own, which needed no hearing. That epoch may be over too.
+    /// Returns whether the seats must be asked.
+    pub fn on_own_close(&mut self, cx: &Context) -> bool {
+        self.on_news(cx, true)
+    }
+
+    fn on_news(&mut self, cx: &Context, is_unheard: bool) -> bool {
         let has_stalled = self.current_at.replace(cx.now).is_none_or(|then| cx.now - then >= HEARING);
         let can_miss_a_close = cx.committee.weigh(cx.committee.seat_of(&cx.me)) < cx.committee.blocking();
-        if !(waits && has_stalled && can_miss_a_close && epoch == cx.epoch()) {
+        if !(has_stalled && can_miss_a_close && is_unheard) {
             return false;
         }
         let was_open = self.opens_at.replace(cx.now + HEARING).is_none();
