@@ -11,7 +11,8 @@ use crate::explore::{Move, Rules};
 
 pub const LED_AWAY: &str = "a validator that an honest stranger reaches in time follows the forgery";
 pub const LET_IN: &str = "a retired voting key makes the forger a peer";
-pub const SHUT_OUT: &str = "a validator refuses the truth for a conflict from before the last close that it signed";
+pub const SHUT_OUT: &str =
+    "a validator refuses the truth for a conflict from before the last close that it signed";
 
 const HEARING: u8 = 3;
 
