@@ -3,7 +3,7 @@
 Found by attacking the fix for [W27](628-challenges-reset-the-time-of-failures.md).
 
 **How it showed.** In the simulator, every view failed for a reason that no ping shows. One honest validator's links broke every two minutes, and an attacker broke its own. After two hours, timeouts had not grown.
-Wherever only longer timeouts end the failures, as in W27's attack, that would hold transfers for good. In that attack, with links that broke every ten minutes, no transfer was placed in eight hours even after this fix, when [W32](712-retired-keys-filled-the-keyring.md) ended the run. So only the growth itself is shown.
+Wherever only longer timeouts end the failures, as in W27's attack, that would hold transfers for good. In that attack, with links that broke every ten minutes, no transfer was placed in eight hours even after this fix, when [W32](712-retired-keys-filled-the-keyring.md) ended the run. So only the growth itself is shown, and the rest is [W34](781-broken-links-hold-a-transfer.md).
 
 **Cause.** A connection reset the time of failures once for each member, and again whenever a blocking set had connected. The attackers and one honest validator with a poor link are such a set, again and again.
 

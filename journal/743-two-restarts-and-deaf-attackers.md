@@ -15,3 +15,4 @@ and signs no timeout until a quorum of the others has, which needs the attackers
 
 **One restart can also break the search's bound.** With five validators, one attacker sent nothing but a QC when it led, and a ping that claimed a slow link after each timeout. One power loss during
 a roll call then stalled the log for over 15.4 s. Six of those are the wait at a start and three are the attacker's turn. The rest came after the close, and was not traced.
+`search::one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds` shows it, and is expected to fail. The same attack without the restart keeps within 10 s.

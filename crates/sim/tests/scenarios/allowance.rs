@@ -62,6 +62,39 @@ fn a_validator_that_was_paused_holds_up_no_link_for_what_came_meanwhile() -> Ver
     saves_all(&mut world)
 }
 
+/// One validator is down and two have backlogs, while the last reads nothing for 50 s. It matters who leads, so each has its turn as the last.
+fn reads_backlogs_late(hold_up: fn(&mut World, MachineId) -> Verdict) -> Verdict {
+    (0..4).try_for_each(|last| {
+        let mut world = running("--round-trip-ms 80")?;
+        world.crash((last + 1) % 4, Crash::Kill);
+        burden(&mut world, &[(last + 2) % 4, (last + 3) % 4], 200);
+        hold_up(&mut world, last)?;
+        saves_all(&mut world)
+    })
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_for_backlogs_that_came_meanwhile() -> Verdict {
+    reads_backlogs_late(|world, id| {
+        world.pause(id, seconds(50));
+        world.run_for(seconds(50))
+    })
+}
+
+/// Both ends run, but all that is sent arrives at once, as it can behind a proxy.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn nor_does_a_validator_whose_links_stood_still() -> Verdict {
+    reads_backlogs_late(|world, id| {
+        (0..500).rev().try_for_each(|tenths| {
+            world.delay_link(id, ms(100 * tenths));
+            world.run_for(ms(100))
+        })
+    })
+}
+
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn the_overdue_lists_of_a_members_observers_keep_within_their_allowance_through_an_outage() -> Verdict {

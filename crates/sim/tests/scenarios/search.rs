@@ -154,6 +154,32 @@ fn two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_las
     Ok(())
 }
 
+/// The longest stall, with the strategy's own seed.
+fn stall_with_one_restart(edit: fn(&str) -> String) -> Verdict<u64> {
+    let strategy = edit(include_str!("../open-strategies/one-restart-in-a-roll-call.toml"));
+    let trial = Trial::run(&strategy.parse().expect("it is a strategy"), Trace::from_environment());
+    trial.verdict.map(|()| trial.scores.worst(Measure::Stall))
+}
+
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+#[epochal_known_bug::known_bug("Y12")]
+fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict {
+    let stall = stall_with_one_restart(str::to_owned)?;
+    assert!(stall < 10_000, "{stall}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+fn without_that_restart_its_attacker_does_not_stall_the_log_so_long() -> Verdict {
+    let stall = stall_with_one_restart(|strategy| {
+        strategy.replace("{ during = { from = 53, length = 1 }, power_loss = true, victim = 0 }", "")
+    })?;
+    assert!(stall < 10_000, "{stall}");
+    Ok(())
+}
+
 /// With no limit on what the adversary holds back, this took gigabytes of the simulator's own memory.
 #[test]
 #[ignore = "for toy signatures, with which it takes several seconds"]
