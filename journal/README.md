@@ -474,16 +474,31 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 701 | [T41: a validator in doubt followed a forger that no stranger could contradict](701-doubt-shut-out-honest-strangers.md) | |
 | 702 | [T42: a voter's restart let a rolled-back validator bypass a block](702-a-voter-that-restarts-just-then.md) | |
 | 703 | [T1: two more attempts, which both failed](703-two-more-attempts-at-t1.md) | |
+| 710 | [W30: an honest join throttled the log for its whole state sync](710-an-honest-join-throttled-the-log.md) | |
+| 711 | [W31: links that kept breaking kept timeouts from growing](711-links-that-keep-breaking.md) | |
+| 712 | [W32: retired keys filled the keyring, and stopped the validator](712-retired-keys-filled-the-keyring.md) | |
 | 720 | [V60: a quicker endpoint took an unproved statement over, and left lines out](720-a-quicker-endpoint-left-lines-out.md) | |
 | 721 | [V61: one silent endpoint held a first page of the log up for 15 s](721-a-silent-endpoint-held-a-first-page-up.md) | |
 | 722 | [V62: a late page earned an endpoint the time to stall a reader](722-a-late-page-earned-time-to-stall.md) | |
 | 723 | [V63: `trust renew` did not lift the fence of a history that was given up](723-a-fence-outlasted-its-history.md) | |
+| 730 | [BUG: K40, a validator that was paused holds up its honest peers' links](730-a-paused-validator-holds-up-honest-links.md) | |
+| 731 | [BUG: K41, the overdue lists of a member's observers overdraw their bucket](731-observers-lists-overdraw.md) | |
+| 732 | [BUG: K42, a node whose clock leaps overdraws its allowance](732-a-leaping-clock-overdraws.md) | |
+| 733 | [BUG: K20, useless blocks are read as fast as they come](733-useless-blocks-are-read-without-limit.md) | |
+| 740 | [What the adversary had not drawn](740-what-the-adversary-had-not-drawn.md) | |
+| 741 | [Y10: a node key that nobody knows yet stalls a bare quorum](741-a-node-key-that-nobody-knows-yet.md) | A known issue |
+| 742 | [Y11: an answer with the old node key kept a roll call open for ever](742-an-answer-with-the-old-node-key.md) | |
+| 743 | [Y12: two restarts in a row, beside attackers that are heard but sign nothing](743-two-restarts-and-deaf-attackers.md) | A known issue |
 | 750 | [R20: a leaver was released although a checkpoint had already rotted at all its successors](750-a-checkpoint-that-rotted-before-a-departure.md) | |
 | 751 | [R21: a false checkpoint made a disaster plan drop commits that honest reports proved](751-a-checkpoint-that-is-not-at-a-close.md) | |
 | 752 | [R22: the reading before a claim did not reach the disk](752-rot-beneath-the-page-cache.md) | |
 | 753 | [O10: the waits of two validators of a bare quorum add up](753-two-waits-in-a-row.md) | A known issue |
-| 760 | [T50: an old doubt halts a bare quorum (open)](760-an-old-doubt-halts-a-bare-quorum.md) | A known issue |
+| 760 | [T50: an old doubt halts a bare quorum (fixed in part)](760-an-old-doubt-halts-a-bare-quorum.md) | A known issue |
 | 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A known issue |
+| 770 | [T52: a close that a validator had signed let a false next epoch in without a hearing](770-an-own-close-vouched-for-the-next-epoch.md) | |
+| 780 | [BUG: W33, an honest newcomer that is still syncing throttles the log](780-a-newcomer-that-is-still-syncing.md) | A known issue |
+| 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | A known issue |
+| 782 | [BUG: W35, short epochs keep a very slow executor behind](782-a-slow-executor-stays-behind.md) | A known issue |
 
 ## Where the replaced designs are
 
