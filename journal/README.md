@@ -500,6 +500,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | A known issue |
 | 782 | [BUG: W35, short epochs keep a very slow executor behind](782-a-slow-executor-stays-behind.md) | A known issue |
 | 790 | [O8, O9 and O11: long waits on a machine that was starved](790-waits-on-a-starved-machine.md) | A known issue |
+| 920 | [Y13: an answer that went stale while it was written kept a roll call open for ever](920-an-answer-that-went-stale.md) | |
 
 ## Where the replaced designs are
 

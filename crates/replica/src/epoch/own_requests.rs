@@ -111,8 +111,13 @@ impl OwnRequests {
             _ => true,
         });
         claims.iter().for_each(|claim| self.sign(cx, claim, out));
-        self.uncommitted.retain(|request| directory.why_skipped(request).is_none());
+        self.drop_useless(directory);
         true
+    }
+
+    /// Drops the requests that the committed ledger would skip.
+    pub fn drop_useless(&mut self, directory: &mut Directory) {
+        self.uncommitted.retain(|request| directory.why_skipped(request).is_none());
     }
 
     /// The `HoldHistory` that ought to be on its way to the log, if any.
