@@ -23,10 +23,10 @@ No rule closes that. Let t be the first moment at which A would sign. In one wor
 give a receipt, and A is rolled back at once. Its disk, its clock and the reports are the same in both, and in the second it must wait in full or C4 is back.
 
 The argument allows for one roll-back in a silence. It needs a clock that runs on through a roll-back, and since [590](590-a-clock-that-is-rolled-back-too.md) that is the machine's uptime. So a reboot begins the wait anew too.
-It also takes all that a validator remembers to be on its disk. A note in the kernel's memory, removed before the first signature, would carry the wait across any restart of the process, though not across a reboot. That was not built.
+It also takes all that a validator remembers to be on its disk. A note in the kernel's memory, removed before the first signature, would carry the wait across any restart of the process, though not across a reboot. [800](800-a-note-carries-the-wait.md) has since built that.
 
 **Tests.** In `old_keys_disk.rs`: `a_needed_validator_that_restarts_again_and_again_does_not_begin_its_wait_anew` and `a_snapshot_that_was_taken_during_the_wait_does_not_shorten_the_next`.
-`nor_does_one_that_is_down_just_as_its_wait_ends` is expected to fail. The model is `spec/handover/src/wait.rs`. The script that found it, `bare-restarts` with seed 2027, now passes with a longest stall of 6.8 s.
+`nor_does_one_that_is_down_just_as_its_wait_ends` was expected to fail until 800. The model is `spec/handover/src/wait.rs`. The script that found it, `bare-restarts` with seed 2027, now passes with a longest stall of 6.8 s.
 
 **Cost.** If the missing seat reports after the first second, the validator signs up to three seconds later than it did, though never later than the six. It writes its record three times a second while it waits.
 The record is then 24 bytes longer, and otherwise as it was.

@@ -28,8 +28,8 @@ pub struct Silence {
     pub until: Time,
     /// How many milliseconds the validator had yet to wait for the others' reports.
     pub wait_left_ms: u32,
-    /// Which boot that was.
-    pub boot: u32,
+    /// Identifies that boot, or a note in the machine's memory that is removed before the next signature.
+    pub witness: u32,
 }
 
 /// The record's last field takes no room if it is absent.

@@ -132,6 +132,9 @@ pub enum Error {
     /// A thread or a signal handler could not be created.
     #[error("the operating system refused a thread or a signal handler: {0}")]
     System(io::Error),
+    /// The file that says that the node has not signed since it started could not be removed.
+    #[error("cannot remove {path}, which must be gone before this node signs: {1}", path = .0.display())]
+    Note(PathBuf, io::Error),
 }
 
 impl Error {

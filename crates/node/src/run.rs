@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use epochal_protocol::{Invalid, Time};
-use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust};
+use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust, Uptime};
 use epochal_storage::Store;
 use signal_hook::flag;
 use tokio::runtime::{Builder, Runtime};
@@ -24,6 +24,7 @@ use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
 use crate::runtime::moderation;
+use crate::runtime::note::Note;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
 use crate::telemetry::disks::DiskMetrics;
@@ -130,6 +131,8 @@ fn run_once<M: Machine>(
         (Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }, seed.until_epoch)
     });
     let seeds = seeds.collect();
+    let uptime = clock::uptime();
+    let note = Note::open(home.path(), uptime.boot);
     let setup = Setup {
         node_key,
         trust,
@@ -137,7 +140,7 @@ fn run_once<M: Machine>(
         tuning: config.tuning.clone(),
         rng: crate::rng(),
         entropy: crate::entropy,
-        uptime: clock::uptime(),
+        uptime: Uptime { note: note.as_ref().map(Note::id), ..uptime },
     };
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 
@@ -188,7 +191,7 @@ fn run_once<M: Machine>(
         move |trust: &Trust| home.save_trust(trust)
     });
     let outcome =
-        Driver { trust_file, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
+        Driver { trust_file, note, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,

@@ -86,6 +86,8 @@ pub enum Action {
     Trust(Box<Trust>),
     /// Whether to accept connections from a few nodes that are not among the [peers](Action::Peers).
     HearStrangers(bool),
+    /// Remove the [note](crate::Uptime::note), before any [`Action::Store`] that follows is run. If that fails, stop.
+    RemoveNote,
 }
 
 /// A node that may be connected.

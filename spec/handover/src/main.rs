@@ -216,7 +216,17 @@ fn check_restart(cases: &mut Cases) {
 fn check_wait(cases: &mut Cases) {
     use wait::{CUT_SHORT, Flaw::*, Wait};
     cases.check("wait", Wait(None), None);
-    for flaw in [OldWaitIsBelieved, ReportEndsSilence, PauseCounts, TimeOfDay] {
+    for flaw in [
+        OldWaitIsBelieved,
+        ReportEndsSilence,
+        PauseCounts,
+        TimeOfDay,
+        NoteOutlivesASignature,
+        AnyNoteWillDo,
+        NoteNeverLapses,
+        ForeignSilenceIsIgnored,
+        ForeignSilenceIsNotPassedOn,
+    ] {
         cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
     }
 }

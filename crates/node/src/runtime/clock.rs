@@ -53,9 +53,9 @@ pub fn uptime() -> Uptime {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         let seconds = std::fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
         let boot = u32::from_str_radix(boot.get(..8)?, 16).ok()?;
-        Some(Uptime { boot, elapsed: Duration::try_from_secs_f64(seconds).ok()? })
+        Some(Uptime { boot, elapsed: Duration::try_from_secs_f64(seconds).ok()?, note: None })
     };
-    read().unwrap_or_else(|| Uptime { boot: rand::Rng::next_u32(&mut crate::rng()), elapsed: Duration::ZERO })
+    read().unwrap_or_else(|| Uptime { boot: rand::Rng::next_u32(&mut crate::rng()), ..Uptime::default() })
 }
 
 fn wall() -> Duration {

@@ -16,6 +16,7 @@ use crate::runtime::clock::Clock;
 use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::inbox::{Inbox, Input};
+use crate::runtime::note::Note;
 use crate::runtime::shares::Shares;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
@@ -73,6 +74,8 @@ impl Machine for Replica {
 pub struct Driver {
     /// Where the node's trust is saved.
     pub trust_file: TrustSaver,
+    /// Says that the node has not signed since it started.
+    pub note: Option<Note>,
     /// The replica's time.
     pub clock: Clock,
     /// Events for the replica.
@@ -166,6 +169,7 @@ impl Driver {
                 }
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::HearStrangers(hears) => self.peers.hear_strangers(hears),
+                Action::RemoveNote => self.note.take().map_or(Ok(()), Note::remove)?,
                 Action::Work(job) => self.threads.work(job),
                 Action::Execute(command) => commands.push(command),
                 Action::Store(task) => {

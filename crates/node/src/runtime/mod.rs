@@ -19,6 +19,7 @@ pub mod http;
 pub mod inbox;
 pub mod listen;
 pub mod moderation;
+pub mod note;
 pub mod pending;
 pub mod probation;
 pub mod queue;

@@ -9,6 +9,7 @@
 //! In a bare quorum it must wait for the others in vain. An old disk could claim to have waited too, so the disk is believed only
 //! during a [`Silence`]: no life that ran from it can have signed anything by then, and the restart is then no more than a pause.
 //! A silence is timed by the machine's [`Uptime`], since a restored machine often has the time of day of its snapshot.
+//! It may be bound to a [note](Uptime::note) in the machine's memory, which shows that nothing was signed after its end either.
 //!
 //! ```text
 //!              a quorum has reported;              all that they proved              their high QC
@@ -29,7 +30,7 @@ use rand::Rng;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Message, Milestone};
+use crate::{Action, Message, Milestone};
 
 const CHALLENGE_PERIOD: Duration = Duration::from_millis(300);
 /// How long a node whose own report would complete a quorum waits for others instead. It cannot wait for ever, since
@@ -39,6 +40,8 @@ const WAIT_FOR_OTHERS: Duration = Duration::from_secs(6);
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// How long each such record binds it to sign nothing, and so how long a restart may take. None outlasts the wait.
 const SILENCE: Duration = Duration::from_secs(3);
+/// For how long after its end a silence is believed, if its note is still there. A start that cannot see the note outwaits that.
+const GRACE: Duration = Duration::from_secs(3);
 /// In the views that it sits out, how long a seat whose timeout it waits for may go unheard, or outstay the longest turn.
 const WAIT_FOR_TIMEOUTS: Duration = Duration::from_secs(2);
 
@@ -49,6 +52,9 @@ pub struct Uptime {
     pub boot: u32,
     /// The time since that boot.
     pub elapsed: Duration,
+    /// Identifies a note in the machine's memory, if one can be kept there. It is the same from one start to the next until
+    /// [`Action::RemoveNote`] or a new boot, and then never again, whatever is rolled back.
+    pub note: Option<u32>,
 }
 
 /// What a node may do, in rising order.
@@ -82,6 +88,8 @@ pub(crate) struct Startup {
     silent_until: Time,
     /// The machine's uptime was at least this, at this time.
     uptime: (Uptime, Time),
+    /// The note or the boot to which it binds its silences.
+    witness: u32,
     /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
     starting: BTreeSet<SeatIndex>,
     /// When [`WAIT_FOR_TIMEOUTS`] ends, unless more is heard.
@@ -124,9 +132,18 @@ impl Stage {
 impl Startup {
     pub fn new(recorded: Option<Silence>, uptime: Uptime, now: Time, rng: &mut SeededRng) -> Self {
         let up = Time(0) + uptime.elapsed;
+        let is_noted = |silence: &Silence| Some(silence.witness) == uptime.note;
+        let can_time = |silence: &Silence| is_noted(silence) || silence.witness == uptime.boot;
+        let lapses =
+            |silence: &Silence| if is_noted(silence) { silence.until + GRACE } else { silence.until };
         let silence = recorded
-            .filter(|silence| silence.boot == uptime.boot)
-            .filter(|silence| up < silence.until && silence.until <= up + SILENCE);
+            .filter(can_time)
+            .filter(|silence| up < lapses(silence) && silence.until <= up + SILENCE + GRACE);
+        // This disk may have been moved here, and the place that it came from may still believe the silence.
+        let is_foreign = recorded.is_some_and(|silence| !can_time(&silence));
+        let silent_for = silence.map(|silence| silence.until - up).or(is_foreign.then_some(SILENCE + GRACE));
+        // A machine that loses its notes would otherwise find every silence foreign.
+        let keeps_notes = silent_for.is_none() || silence.as_ref().is_some_and(is_noted);
         let left = |silence: Silence| Duration::from_millis(silence.wait_left_ms.into()).max(LEAST_WAIT);
         let mut stage = Stage::asking(rng);
         // The record has the certificates of earlier reports, and no more.
@@ -140,8 +157,9 @@ impl Startup {
             earlier_life: View(0),
             absent: BTreeSet::new(),
             wait_left: silence.map_or(WAIT_FOR_OTHERS, left),
-            silent_until: silence.map_or(Time(0), |silence| now + (silence.until - up)),
+            silent_until: silent_for.map_or(Time(0), |span| now + span),
             uptime: (uptime, now),
+            witness: uptime.note.filter(|_| keeps_notes).unwrap_or(uptime.boot),
             starting: BTreeSet::new(),
             times_out_at: Time(0),
             times_out_by: Time(0),
@@ -314,6 +332,10 @@ impl Startup {
                 && (missing().all(|peer| self.absent.contains(&peer))
                     || out.poll(*own_counts_at.get_or_insert(cx.now + self.wait_left))));
         if has_quorum && out.poll(self.silent_until) {
+            if self.uptime.0.note.take().is_some() {
+                out.push(Action::RemoveNote);
+            }
+            self.witness = self.uptime.0.boot;
             safety.end_silence();
             // Every founder sits out the first view, so only timeouts can open the second.
             let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1)) && !*has_any_timed_out;
@@ -347,9 +369,9 @@ impl Startup {
         let left = ends - now;
         if left + LEAST_WAIT <= WAIT_FOR_OTHERS && safety.seat().is_some() && !safety.is_rolled_back() {
             self.silent_until = self.silent_until.max(ends.min(now + SILENCE));
-            let (Uptime { boot, elapsed }, read_at) = self.uptime;
+            let ((Uptime { elapsed, .. }, read_at), witness) = (self.uptime, self.witness);
             let until = Time(0) + elapsed + (self.silent_until - read_at);
-            out.pledge(safety.keep_silent(Silence { until, wait_left_ms: left.as_millis() as u32, boot }));
+            out.pledge(safety.keep_silent(Silence { until, wait_left_ms: left.as_millis() as u32, witness }));
         }
     }
 

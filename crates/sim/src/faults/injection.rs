@@ -193,6 +193,17 @@ impl World {
         self.crash(id, Crash::PowerLoss);
         self.machines[id].boot += 1;
         self.machines[id].booted_at = Time(self.now.0 - uptime.as_micros() as u64);
+        self.lose_note(id);
+    }
+
+    /// Removes the note in a machine's memory, so that its next start makes another.
+    pub fn lose_note(&mut self, id: MachineId) {
+        self.machines[id].note.iter_mut().for_each(|note| *note += 1);
+    }
+
+    /// Gives a machine's next start this note or none, as if its disks were moved to another container. Returns the one that it had.
+    pub fn swap_note(&mut self, id: MachineId, note: Option<u32>) -> Option<u32> {
+        std::mem::replace(&mut self.machines[id].note, note)
     }
 
     /// Makes messages from one machine to the other vanish, while their connection stays open.

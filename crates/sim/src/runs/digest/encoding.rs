@@ -58,6 +58,7 @@ impl Encoder {
             Action::Conflict(conflict) => self.put((7u8, conflict)),
             Action::Trust(trust) => self.put((9u8, trust.encode())),
             Action::HearStrangers(hears) => self.put((10u8, hears)),
+            Action::RemoveNote => self.put(11u8),
             // What a command brings about shows in the actions that follow.
             Action::Execute(_) => self.put(8u8),
         }
