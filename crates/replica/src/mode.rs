@@ -77,13 +77,20 @@ impl Mode {
     }
 
     /// Gives the executor the entries that a replay has fetched, and asks for more. Returns how the replay ends, if it does.
+    /// The log is known to be committed up to the `head`.
     pub fn advance_replay(
         &mut self,
         cx: &Context,
+        head: Position,
         peers: &mut Peers,
         out: &mut Outbox,
     ) -> Result<Option<ReplayEnd>, Fatal> {
-        let Self::Replaying(executor, Some(replay)) = self else { return Ok(None) };
+        let Self::Replaying(executor, replay) = self else { return Ok(None) };
+        // A close ends the replay, and leaves the executor with all that it had been given.
+        if executor.replay_outlasts(cx.tuning.copy.longest_replay(executor.state_bytes()), head) {
+            return Ok(Some(ReplayEnd::Abandoned));
+        }
+        let Some(replay) = replay else { return Ok(None) };
         if replay.prefers_state_sync(cx, executor.position(), executor.state_bytes()) {
             return Ok(Some(ReplayEnd::Abandoned));
         }

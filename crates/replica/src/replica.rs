@@ -325,6 +325,7 @@ impl Replica {
             ordering::committed_position(&self.cx, &self.safety),
             self.mode.position(),
         );
+        self.timing.on_mode(&self.cx, self.mode.is_live());
         self.close_epoch();
         self.execute();
         self.start_up();
@@ -1895,7 +1896,8 @@ impl Replica {
         if self.mode.needs_replay(&self.cx, &self.safety, &self.epoch, self.peer_timeout(), &mut self.out) {
             self.begin_replay();
         }
-        match self.mode.advance_replay(&self.cx, &mut self.peers, &mut self.out)? {
+        let head = ordering::committed_position(&self.cx, &self.safety);
+        match self.mode.advance_replay(&self.cx, head, &mut self.peers, &mut self.out)? {
             None => {}
             Some(ReplayEnd::Abandoned) => self.begin_state_sync(),
             Some(ReplayEnd::Reached(commit_proof)) => {

@@ -14,6 +14,7 @@ use epochal_protocol::{
 };
 
 use super::command::{Command, Fatal, Query};
+use super::replay_pace::ReplayPace;
 use crate::context::Context;
 use crate::outbox::{Outbox, stage};
 use crate::{Milestone, Task, limits};
@@ -38,6 +39,7 @@ pub(crate) struct ExecutorHandle {
     /// The bytes of replayed entries that are with the executor, and the results that have come.
     replaying: usize,
     replayed: Vec<(Execution, DirectoryUpdate)>,
+    replay_pace: ReplayPace,
     flush: Option<Flush>,
     is_cache_congested: bool,
     block_pages: usize,
@@ -68,6 +70,7 @@ impl ExecutorHandle {
             busy_since: None,
             replaying: 0,
             replayed: Vec::new(),
+            replay_pace: ReplayPace::default(),
             flush: None,
             is_cache_congested: ledger.state().is_congested(),
             block_pages: ledger.state().room_for_block(),
@@ -251,8 +254,16 @@ impl ExecutorHandle {
     /// Takes a result, and returns when the executor began on it.
     pub fn on_replayed(&mut self, execution: Execution, update: DirectoryUpdate, now: Time) -> Time {
         self.replaying -= limits::bytes_of(&execution.entries);
+        let began =
+            std::mem::replace(&mut self.busy_since, (self.replaying > 0).then_some(now)).unwrap_or(now);
+        self.replay_pace.on_block(execution.entries.len(), now - began);
         self.replayed.push((execution, update));
-        std::mem::replace(&mut self.busy_since, (self.replaying > 0).then_some(now)).unwrap_or(now)
+        began
+    }
+
+    /// Whether the executor has spent this long on a replay, and would need as long again to reach the `head`.
+    pub fn replay_outlasts(&self, span: Duration, head: Position) -> bool {
+        self.replay_pace.outlasts(span, head.0.saturating_sub(self.position().0))
     }
 
     /// Moves the committed ledger past the replayed blocks whose results have come, and returns them.
@@ -274,6 +285,7 @@ impl ExecutorHandle {
         if !self.directory.adopt(head) {
             return Err(Fatal::Diverged(head.position));
         }
+        self.replay_pace = ReplayPace::default();
         (self.commit_proof, self.committed_at) = (Some(commit_proof.clone()), now);
         out.command(Command::Commit { blocks: 0, commit_proof: commit_proof.clone() });
         Ok(())

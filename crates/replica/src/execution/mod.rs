@@ -15,6 +15,7 @@ mod executor;
 mod handle;
 mod lag;
 mod receipts;
+mod replay_pace;
 #[cfg(test)]
 mod tests;
 

@@ -86,6 +86,11 @@ impl Timing {
         self.own_delay.note(began, now);
     }
 
+    /// A vote also waits for a replay or a state sync, which is under way unless the ledger `is_live`.
+    pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
+        self.own_delay.note_behind((!is_live).then(|| cx.epoch()), cx.now);
+    }
+
     /// A leader that may be honest has handed over.
     pub fn on_handed_over(&mut self) {
         self.own_delay.on_handed_over();

@@ -1,11 +1,13 @@
 //! The longest that this node's disk, workers or executor have lately taken for one step of a vote. It has no limit, and is
 //! told to the other validators, whose timeouts follow it if a quorum needs this node.
 //!
+//! Catching up is such a step too. It shows what no ping does: how slowly peers serve, and how much there is to execute.
+//!
 //! One long step is an outage, and says nothing of the next. So the figure at most doubles with each step in a row.
 
 use std::time::Duration;
 
-use epochal_protocol::Time;
+use epochal_protocol::{Epoch, Time};
 
 use super::pacer::LONGEST_ROUND;
 
@@ -16,6 +18,8 @@ pub(super) struct OwnDelay {
     earlier: Duration,
     /// When it last rose. Steps that were under way then met the same outage.
     rose_at: Time,
+    /// The epoch that the node is catching up with, and since when.
+    behind: Option<(Epoch, Time)>,
 }
 
 impl OwnDelay {
@@ -27,6 +31,14 @@ impl OwnDelay {
         if self.present > before && self.present >= LONGEST_ROUND {
             self.rose_at = now;
         }
+    }
+
+    /// The node is catching up with this epoch, or with none. A close ends the step, or one that closes keep behind would never end any.
+    pub fn note_behind(&mut self, epoch: Option<Epoch>, now: Time) {
+        if let Some((_, since)) = self.behind.take_if(|(behind, _)| Some(*behind) != epoch) {
+            self.note(since, now);
+        }
+        self.behind = self.behind.or(epoch.map(|epoch| (epoch, now)));
     }
 
     /// A leader that may be honest has handed over. While those fail, nothing is forgotten.
@@ -50,6 +62,17 @@ mod tests {
         let mut delay = OwnDelay::default();
         (0..20).for_each(|_| delay.note(Time(1), Time(1) + HOUR));
         assert_eq!(delay.get(), LONGEST_ROUND);
+    }
+
+    #[test]
+    fn catching_up_counts_once_in_each_epoch() {
+        let mut delay = OwnDelay::default();
+        let after_each =
+            [(0, Some(1)), (1, Some(1)), (2, Some(2)), (3, None), (4, None)].map(|(at, epoch)| {
+                delay.note_behind(epoch.map(Epoch), Time(0) + at * HOUR);
+                delay.get()
+            });
+        assert_eq!(after_each, [0, 0, 1, 2, 2].map(|rounds| rounds * LONGEST_ROUND));
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub const FULL_RATE_SEATS: usize = 32;
 const FEW_ENTRIES: u64 = 500_000;
 /// So few bytes of entries are always replayed. It takes a few seconds.
 const FEW_BYTES: u64 = 128 << 20;
+/// The executor is always given this long for a replay, and a second for each MiB of state if that is longer.
+const LEAST_REPLAY_TIME: Duration = Duration::from_secs(60);
 /// About how many bytes of effects an entry has.
 const EFFECTS_BYTES_PER_ENTRY: u64 = 16;
 /// The least memory for changed words that wait, and the fraction of the fetched state that they may take beyond
@@ -50,6 +52,8 @@ pub const LAST_POLL: Duration = Duration::from_millis(10);
 pub const STRANDED: Duration = Duration::from_secs(30);
 /// The least and the most time that an answer is waited for.
 pub const TIMEOUT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+/// In a long sync the most is this fraction of its time so far, which is then all that a slow peer can add with one answer.
+pub const WAITS_IN_A_SYNC: u32 = 32;
 /// How long a peer is left alone after it refused, timed out, or sent something false.
 pub const BACKOFF_BUSY: Duration = Duration::from_millis(50);
 pub const BACKOFF_SILENT: Duration = Duration::from_secs(3);
@@ -73,7 +77,7 @@ pub struct StateSyncTuning {
     /// The memory for changed words that a syncing node has yet to write. By default it grows with the state.
     pub gathered_effects_bytes: Option<usize>,
     /// A node that is more entries behind than this syncs the state rather than replays. By default it grows with
-    /// the state, and a node also syncs if the entries are more bytes than the state.
+    /// the state, and a node also syncs if the entries are more bytes than the state, or if its executor is very slow at them.
     pub far_entries: Option<u64>,
 }
 
@@ -98,6 +102,12 @@ impl StateSyncTuning {
     /// Whether a replay of so many bytes would take longer than the state. A batch is hundreds of times an ordinary entry.
     pub(crate) fn is_too_heavy_to_replay(&self, bytes_behind: u64, state_bytes: u64) -> bool {
         self.far_entries.is_none() && bytes_behind > FEW_BYTES.max(state_bytes)
+    }
+
+    /// The time that a sync is taken to need. The two rules above assume an executor of ordinary speed, and this covers any other.
+    pub(crate) fn longest_replay(&self, state_bytes: u64) -> Duration {
+        let by_size = LEAST_REPLAY_TIME.max(Duration::from_secs(state_bytes >> 20));
+        if self.far_entries.is_none() { by_size } else { Duration::MAX }
     }
 
     /// The memory for changed words, once so much of the state has been fetched.

@@ -17,7 +17,9 @@ use std::time::Duration;
 use epochal_ledger::ChunkIndex;
 use epochal_protocol::{PublicKey, Time};
 
-use super::limits::{BACKOFF_SILENT, FAR_CHUNK_ROUND_TRIPS, POLL, REQUESTS_PER_PEER, TIMEOUT};
+use super::limits::{
+    BACKOFF_SILENT, FAR_CHUNK_ROUND_TRIPS, POLL, REQUESTS_PER_PEER, TIMEOUT, WAITS_IN_A_SYNC,
+};
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,7 @@ pub enum Subject {
 
 /// Chooses whom to ask, matches answers to requests, and times requests out.
 pub struct Sources {
+    began: Time,
     /// A peer that is backed off or slow stays here when it disconnects, so that reconnecting does not clear it.
     peers: BTreeMap<PublicKey, Source>,
     /// The last peer asked. It starts at our own key, so that newcomers do not all start at one server.
@@ -91,6 +94,7 @@ impl Sources {
     pub fn new(own: PublicKey, now: Time) -> Self {
         // Numbering from the clock keeps an answer to an earlier run from passing as one to this.
         Self {
+            began: now,
             peers: BTreeMap::new(),
             cursor: own,
             near: BTreeSet::new(),
@@ -144,6 +148,11 @@ impl Sources {
         Some((peer, self.next_id))
     }
 
+    /// The cap on every timeout. It rises as the sync goes on, since a late answer is of no use and honest ones may all be slow.
+    fn longest_wait(&self, now: Time) -> Duration {
+        TIMEOUT.1.max((now - self.began) / WAITS_IN_A_SYNC)
+    }
+
     fn fastest(&self, now: Time) -> Option<PublicKey> {
         let suppliers =
             self.peers.iter().filter(|(_, source)| source.effects_rate > 0 && source.is_free(now));
@@ -186,10 +195,11 @@ impl Sources {
 
     /// What an answer is about, if it is the first to a request that this peer was asked.
     pub fn answered(&mut self, now: Time, peer: PublicKey, id: u64, with_chunk: bool) -> Option<Subject> {
+        let longest = self.longest_wait(now);
         let request = self.requests.get_mut(&id).filter(|request| request.peer == peer)?;
         request.expires.take()?;
         if with_chunk {
-            self.timeout = ((self.timeout * 7 + (now - request.asked) * 4) / 8).clamp(TIMEOUT.0, TIMEOUT.1);
+            self.timeout = ((self.timeout * 7 + (now - request.asked) * 4) / 8).clamp(TIMEOUT.0, longest);
         }
         Some(request.subject)
     }
@@ -218,15 +228,16 @@ impl Sources {
     /// Ends a request, and leaves its peer alone for `backoff`, which is zero if the answer was good.
     pub fn close(&mut self, now: Time, id: u64, backoff: Duration) -> Option<Subject> {
         let Request { peer, subject, asked, is_out_of_turn, .. } = self.requests.remove(&id)?;
+        let longest = self.longest_wait(now);
         let source = self.peers.entry(peer).or_default();
         if subject == Subject::Effects {
             let took = now - asked;
             self.owed_to_fastest =
                 if is_out_of_turn { self.owed_to_fastest.saturating_sub(took) } else { 2 * took };
-            source.effects_timeout = (took * 5 / 4).max(source.effects_timeout).min(TIMEOUT.1);
+            source.effects_timeout = (took * 5 / 4).max(source.effects_timeout).min(longest);
             source.effects_rate = 0;
         } else {
-            self.mean_latency = (7 * self.mean_latency + (now - asked).min(TIMEOUT.1)) / 8;
+            self.mean_latency = (7 * self.mean_latency + (now - asked).min(longest)) / 8;
             source.chunk_latency = (now - asked).max(source.chunk_latency * 7 / 8);
             source.is_demoted =
                 !backoff.is_zero() || (self.near.contains(&peer) && now - asked > self.from_afar);
@@ -246,19 +257,19 @@ impl Sources {
         self.after_timeout |= !late.is_empty();
         // The link may be slower than any answer so far has shown. A peer that has never helped is more likely
         // gone, unless nobody has helped and we have come round to it again.
-        let mut may_be_slow = false;
+        let (mut may_be_slow, longest) = (false, self.longest_wait(now));
         for peer in peers {
             let source = self.peers.entry(peer).or_default();
             may_be_slow |= source.has_helped || (source.was_late && self.helpful.is_none());
             source.was_late = true;
         }
         if may_be_slow {
-            self.timeout = (self.timeout * 5 / 4).min(TIMEOUT.1);
+            self.timeout = (self.timeout * 5 / 4).min(longest);
         }
         let subjects: Vec<_> =
             late.into_iter().filter_map(|id| self.close(now, id, BACKOFF_SILENT)).collect();
         if may_be_slow && subjects.contains(&Subject::Effects) {
-            self.effects_timeout = (self.effects_timeout * 5 / 4).min(TIMEOUT.1);
+            self.effects_timeout = (self.effects_timeout * 5 / 4).min(longest);
         }
         subjects
     }
