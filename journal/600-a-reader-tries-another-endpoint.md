@@ -20,4 +20,4 @@ Later scant pages of the log are not refused, as those of a feed are, since an h
 an honest endpoint's rate. One that wins a trial at the head of the log can delay the next page by a second, though it is not the preferred endpoint.
 
 [720](720-a-quicker-endpoint-left-lines-out.md), [721](721-a-silent-endpoint-held-a-first-page-up.md) and [722](722-a-late-page-earned-time-to-stall.md) mend what it broke.
-A trial is one attempt, so a close that retires its proof wastes it. A leader's last page is taken even if it is scant.
+A close that retired its proof [wasted a trial](878-a-close-wasted-a-trial.md). A leader's last page is taken even if it is scant.

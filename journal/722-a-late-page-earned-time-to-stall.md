@@ -13,3 +13,4 @@ The next page waited for twice that time, which can be half the deadline.
 
 **Cost.** A preferred liar that gives half a page during each trial keeps an honest endpoint from leading, if that needs over a second for a page.
 A liar can still earn time with a burst that comes while the program is not reading. It keeps the lead only while it gives full pages, and until another wins a trial.
+[877](877-time-is-earned-against-a-backlog.md) mends both.

@@ -26,6 +26,12 @@ pub enum Unsettled {
         "a request is stored under this idempotency key, and may have settled or may yet; run the same command again"
     )]
     Stored,
+    /// A file's request has lost its sequence. That is final for its bytes, and not for its idempotency key.
+    #[error(
+        "this request will never settle, but its idempotency key may have paid under another sequence, or may yet; do not \
+         pay anew, but run the command that made it again, with that key and without --sign-to"
+    )]
+    KeyIsLive,
     /// The command has an idempotency key, and no profile with one outbox in which to look for it.
     #[error(
         "there is no profile with an outbox, so what an earlier run sent under this idempotency key is not known"
@@ -50,7 +56,9 @@ pub fn status(error: &anyhow::Error) -> (u8, &'static str) {
         None if error.is::<clap::Error>() => (BAD_USAGE, "usage"),
         None => (1, "failed"),
         Some(Unsettled::Refused(_)) => (3, "refused"),
-        Some(Unsettled::Unknown(_) | Unsettled::Stored | Unsettled::NoOutbox) => (4, "unknown"),
+        Some(Unsettled::Unknown(_) | Unsettled::Stored | Unsettled::KeyIsLive | Unsettled::NoOutbox) => {
+            (4, "unknown")
+        }
         Some(Unsettled::PartlyPaid { .. }) => (5, "partly_paid"),
     }
 }

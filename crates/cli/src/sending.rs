@@ -1,5 +1,6 @@
 //! From an operation to a receipt: sign, keep, send, and say what came of it.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -21,6 +22,8 @@ use crate::{files, keygen, receipt, signed_file};
 
 /// How often a sequence may be lost to other commands of the same sender before this one gives up.
 const MAX_RACES: usize = 16;
+/// The field that marks the file of a request which was signed under an idempotency key.
+const KEYED: &str = "has_idempotency_key";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing")]
@@ -92,7 +95,8 @@ impl SigningArgs {
         let Some(path) = &self.sign_to else {
             let settle = async |session: &Session| match self.sequence {
                 Some(sequence) => {
-                    keep_and_submit(session, &draft.sign(session.client.network().id(), sequence)?).await
+                    keep_and_submit(session, &draft.sign(session.client.network().id(), sequence)?, false)
+                        .await
                 }
                 None => draft.settle(session).await,
             };
@@ -107,7 +111,7 @@ impl SigningArgs {
             }
             (_, None) => self.network.session(async |session| draft.sign_for_later(session).await).await?,
         };
-        files::Json::REQUEST.write(path, &request_file(&request))?;
+        files::Json::REQUEST.write(path, &request_file(&request, self.idempotency_key.is_some()))?;
         let text = format!(
             "Signed: {}\nSend it with `epochal submit {}`",
             output::summary(&request),
@@ -179,7 +183,7 @@ impl Draft {
         let (mut lost, mut races) = (None, 0);
         loop {
             let request = self.sign_next(session, lost.as_ref()).await?;
-            match keep_and_submit(session, &request).await {
+            match keep_and_submit(session, &request, self.idempotency_key.is_some()).await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::SequenceTaken(_))) => {
                     (lost, races) = (Some(request), races + 1);
                     if races == MAX_RACES {
@@ -302,12 +306,12 @@ impl Settled {
 }
 
 /// The request is on disk until its outcome has been shown, even if this process is killed or the power fails.
-async fn keep_and_submit(session: &Session, request: &Request) -> Result<Settled> {
+async fn keep_and_submit(session: &Session, request: &Request, is_keyed: bool) -> Result<Settled> {
     // Neither a sequence nor a process id tells two commands apart.
     let RequestId { sender, sequence } = request.id();
     let name = format!("unsettled-{sender}-{sequence}-{:016x}.json", keygen::rng().next_u64());
     let kept_at = session.folder().join(name.replace(':', ""));
-    files::create_json(&kept_at, &request_file(request)).context("nothing was sent")?;
+    files::create_json(&kept_at, &request_file(request, is_keyed)).context("nothing was sent")?;
     let result = submit(session, request, &kept_at).await;
     if result.as_ref().is_err_and(|error| exit::kept_request(error).is_none()) {
         let _ = std::fs::remove_file(&kept_at);
@@ -324,14 +328,26 @@ async fn submit(session: &Session, request: &Request, kept_at: &Path) -> Result<
     }
 }
 
-fn request_file(request: &Request) -> Value {
-    json!({ "says": request, "request": files::to_field(request.bytes()) })
+fn request_file(request: &Request, is_keyed: bool) -> Value {
+    let mut file = json!({ "says": request, "request": files::to_field(request.bytes()) });
+    if is_keyed {
+        file[KEYED] = true.into();
+    }
+    file
 }
 
-fn read_request(path: &Path) -> Result<Request> {
-    let is_true = |request: &Request, field: &str, value: &Value| field == "says" && *value == json!(request);
-    signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true)
-        .context("nothing was sent")
+/// Also returns whether it was signed under an idempotency key.
+fn read_request(path: &Path) -> Result<(Request, bool)> {
+    let is_keyed = Cell::new(false);
+    let is_true = |request: &Request, field: &str, value: &Value| match field {
+        KEYED => {
+            is_keyed.set(true);
+            *value == true
+        }
+        _ => field == "says" && *value == json!(request),
+    };
+    let request = signed_file::read(path, "request", |bytes| Ok(Request::parse(bytes.into())?), is_true);
+    Ok((request.context("nothing was sent")?, is_keyed.get()))
 }
 
 fn verdict(saved: &VerifiedReceipt, output: Output) -> Result<()> {
@@ -361,16 +377,20 @@ pub struct SubmitArgs {
 
 impl SubmitArgs {
     pub async fn run(self, output: Output) -> Result<()> {
-        let request = read_request(&self.file)?;
+        let (request, is_keyed) = read_request(&self.file)?;
         let resend = async |session: &Session| {
             let saved = submit(session, &request, &self.file).await?;
             Ok(Settled { saved, kept_at: self.file.clone(), is_temporary: false })
         };
         // It may have been sent before, so a failure even to connect leaves it in doubt.
         self.network.settle(output, resend).await.map_err(|error| {
-            let is_decided = error.is::<Unsettled>()
-                || matches!(error.downcast_ref(), Some(Error::SequenceTaken(_) | Error::CalledOff(_)));
-            if is_decided { error } else { error.context(Unsettled::Unknown(self.file.clone())) }
+            match error.downcast_ref() {
+                _ if error.is::<Unsettled>() => error,
+                // The SDK's own words say to sign again.
+                Some(Error::SequenceTaken(_)) if is_keyed => Unsettled::KeyIsLive.into(),
+                Some(Error::SequenceTaken(_) | Error::CalledOff(_)) => error,
+                _ => error.context(Unsettled::Unknown(self.file.clone())),
+            }
         })
     }
 }
@@ -391,7 +411,7 @@ impl VoidArgs {
     pub async fn run(self, output: Output) -> Result<()> {
         let draft = Draft::new(self.sender, keygen::open(&self.key)?, Operation::Void);
         let void = async |session: &Session| {
-            keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?).await
+            keep_and_submit(session, &draft.sign(session.client.network().id(), self.sequence)?, false).await
         };
         self.network.settle(output, void).await
     }

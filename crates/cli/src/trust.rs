@@ -4,16 +4,20 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochal_client::{Network, Options, SeenFile, now, trust_file};
+use epochal_client::{Client, Network, Options, SeenFile, now, trust_file};
 use epochal_node::{Home, Renewal};
-use epochal_protocol::{Epoch, Hash, LightClient, Time};
+use epochal_protocol::{Epoch, Hash, LightClient, Position, Time};
 use epochal_replica::Trust;
 use serde_json::json;
+use tokio::runtime::Handle;
 
 use crate::files;
 use crate::output::{Output, date};
 use crate::profile::NetworkArgs;
 use crate::session::Session;
+
+/// How long a renewal looks for the position that was seen. Other programs cannot save theirs meanwhile.
+const FIND_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -80,7 +84,11 @@ impl Command {
                     old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
                 // This comes first, since a rerun after a crash needs the old trust to judge by.
-                SeenFile::beside(&path, light_client.latest().network).renew(old.as_ref(), &light_client)?;
+                let (endpoints, options) = (profile.endpoints()?, profile.options()?);
+                let client = Client::new(Network::new(light_client.clone()), endpoints, options);
+                let (file, new) = (SeenFile::beside(&path, client.network().id()), light_client.clone());
+                let find = move |position| epoch_at(&client, position, network.timeout, output);
+                tokio::task::spawn_blocking(move || file.renew(old.as_ref(), &new, find)).await??;
                 trust_file::save_replacing(profile.digest, &light_client, &path)
                     .with_context(|| format!("cannot write {}", path.display()))?;
                 light_client
@@ -88,6 +96,17 @@ impl Command {
         };
         show(&light_client, output)
     }
+}
+
+/// The epoch of the entry at a position that was seen, if an endpoint proves that there is one. It blocks.
+fn epoch_at(client: &Client, position: Position, timeout: Duration, output: Output) -> Option<Epoch> {
+    let found = Handle::current().block_on(client.log(position, 1, timeout.min(FIND_TIMEOUT)));
+    if found.is_err() {
+        output.remark(format_args!(
+            "No endpoint has position {position}, which was seen here. It is taken to be of another history, and forgotten."
+        ));
+    }
+    Some(found.ok()?.first()?.epoch)
 }
 
 /// The checkpoint with this digest, its ancestors `since` that epoch, and the trust that follows from it, up to date.

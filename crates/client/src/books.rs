@@ -106,7 +106,7 @@ impl Client {
             let (items, next) = (numbers.len(), numbers.last().map_or(from.0, |last| last.0 + 1));
             let has_more = items > 0 && !proof.path.is_empty();
             let is_scant = has_more && items < crate::limits::MAX_LISTED_ACCOUNTS;
-            Ok(Page { content: (numbers, head), items, next, has_more, is_scant })
+            Ok(Page { content: (numbers, head), items, next, has_more, is_scant, head: 0 })
         });
         let (numbers, head) = listed.await?;
         let read =

@@ -294,7 +294,14 @@ impl Client {
             client.has_verified(last);
             let has_more = last < head.position;
             let is_scant = has_more && is_scant(items, limit, answer.page.len());
-            Ok(Page { content: proved.entries, items, next: last.next().0, has_more, is_scant })
+            Ok(Page {
+                content: proved.entries,
+                items,
+                next: last.next().0,
+                has_more,
+                is_scant,
+                head: head.position.0,
+            })
         };
         self.ask_for_page(Subject::Log, from.0, deadline, attempt).await
     }
@@ -349,7 +356,7 @@ impl Client {
             let (items, has_more) = (postings.len(), next.is_some());
             let is_scant = has_more && is_scant(items, limit, answer.postings.len());
             let content = Lines { lines, epoch: Epoch(answer.epoch), through, next };
-            Ok(Page { content, items, next: answer.next, has_more, is_scant })
+            Ok(Page { content, items, next: answer.next, has_more, is_scant, head: 0 })
         };
         self.ask_for_page(subject, from.0, deadline, attempt).await
     }

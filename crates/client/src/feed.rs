@@ -150,7 +150,7 @@ impl Feed {
                 (notices.len(), notices.last().map_or(from, |last| last.receipt.entry.position.next()));
             let is_scant = !is_last && is_scant(items, 0, answer.notices.len());
             let content = Page { notices, head, is_last, source: connection.endpoint.clone() };
-            Ok(paging::Page { content, items, next: next.0, has_more: !is_last, is_scant })
+            Ok(paging::Page { content, items, next: next.0, has_more: !is_last, is_scant, head: 0 })
         });
         fetched.await
     }

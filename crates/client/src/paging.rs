@@ -35,6 +35,15 @@ pub struct Page<T> {
     pub next: u64,
     pub has_more: bool,
     pub is_scant: bool,
+    /// For a page of the log, the position of the ledger head that proves it. Otherwise 0.
+    pub head: u64,
+}
+
+impl<T> Page<T> {
+    /// It proves that there is something to read before this.
+    fn end(&self) -> u64 {
+        self.next.saturating_add(self.has_more.into()).max(self.head.saturating_add(1))
+    }
 }
 
 /// What is read.
@@ -54,10 +63,13 @@ struct Reader {
     source: Option<Arc<Endpoint>>,
     /// With the time for which it is asked alone.
     leader: Option<(Arc<Connection>, Duration)>,
-    /// The items that it has ever had.
-    total: usize,
-    /// Items a second, between the last two trials. The rest is counted since the last.
+    /// The furthest [end](Page::end) of its pages and its trials.
+    end: u64,
+    /// Whether it had a backlog at every call between the last two trials, so that its rate is not that of a quiet log.
+    was_behind: bool,
+    /// Items a second, in that time. The rest is counted since the last trial.
     rate: f64,
+    has_caught_up: bool,
     pages: usize,
     items: usize,
     waited: Duration,
@@ -68,7 +80,8 @@ impl Reader {
         let is_due = self.pages >= limits::TRIAL_PAGES && self.waited >= limits::TRIAL_GAP;
         if is_due {
             self.rate = self.items as f64 / self.waited.as_secs_f64();
-            (self.pages, self.items, self.waited) = Default::default();
+            self.was_behind = !self.has_caught_up;
+            (self.has_caught_up, self.pages, self.items, self.waited) = Default::default();
         }
         is_due
     }
@@ -85,7 +98,7 @@ impl Readers {
     pub async fn read<T, F>(
         &self,
         pool: &Pool,
-        place @ (subject, _): Place,
+        place @ (subject, from): Place,
         deadline: Duration,
         attempt: impl Fn(Arc<Connection>) -> F,
     ) -> Result<T, Error>
@@ -101,15 +114,19 @@ impl Readers {
         let known = self.0.lock().iter().rfind(|(at, _)| *at == place).map(|(_, reader)| reader.clone());
         let reader = known.unwrap_or_default();
         let is_due = reader.lock().claim_trial();
+        {
+            let mut reader = reader.lock();
+            reader.has_caught_up |= from >= reader.end;
+        }
         if is_due && let Some(trial) = trial(pool, &reader, 1, &attempt) {
-            tokio::spawn(timeout(limits::TRIAL_TIMEOUT, trial));
+            tokio::spawn(trial);
         }
         let (leader, mut led) = (reader.lock().leader.clone(), None);
         if let Some((leader, head_start)) = leader
             && pool.endpoints().iter().any(|listed| listed.is(&leader.endpoint))
         {
             // A failure that matters, such as a conflict, is met again by the usual call.
-            let page = timeout(head_start.min(deadline / 2), attempt(leader.clone())).await;
+            let page = timeout(head_start.min(deadline / 2), ask_alone(&leader, &attempt)).await;
             led = page.ok().and_then(Result::ok).map(|page| (page, leader.endpoint.clone()));
             if !led.as_ref().is_some_and(|(page, _)| page.has_more && !page.is_scant) {
                 reader.lock().leader.take_if(|(now, _)| Arc::ptr_eq(now, &leader));
@@ -124,7 +141,7 @@ impl Readers {
         if is_new
             && page.is_scant
             && let Some(trial) = trial(pool, &reader, limits::FIRST_TRIAL_WIDTH, &attempt)
-            && let Ok(Some(other)) = timeout(limits::TRIAL_TIMEOUT.min(left() / 2), trial).await
+            && let Ok(Some(other)) = timeout(left() / 2, trial).await
             && other.items > page.items
         {
             page = other;
@@ -133,7 +150,7 @@ impl Readers {
             let mut reader = reader.lock();
             reader.pages += 1;
             reader.items += page.items;
-            reader.total += page.items;
+            reader.end = page.end().max(reader.end);
             reader.waited += began.elapsed();
         }
         let mut all = self.0.lock();
@@ -146,7 +163,25 @@ impl Readers {
     }
 }
 
-/// One attempt at each of so many other endpoints than the reader's last, if there are any. The first page ends it.
+/// Asks once more if a close has retired the page's proof on its way.
+fn ask_alone<T, F>(
+    connection: &Arc<Connection>,
+    attempt: &dyn Fn(Arc<Connection>) -> F,
+) -> impl Future<Output = Result<Page<T>, AttemptError>> + use<T, F>
+where
+    F: Future<Output = Result<Page<T>, AttemptError>>,
+{
+    let [first, second] = [(); 2].map(|()| attempt(connection.clone()));
+    let in_time = |attempt| timeout(limits::TRIAL_TIMEOUT, attempt).map_err(|_| AttemptError::not_yet());
+    async move {
+        match in_time(first).await? {
+            Err(AttemptError::OutOfStep) => in_time(second).await?,
+            answer => answer,
+        }
+    }
+}
+
+/// Asks each of so many other endpoints than the reader's last, if there are any. The first page ends it.
 fn trial<T, F>(
     pool: &Pool,
     reader: &Arc<Mutex<Reader>>,
@@ -160,14 +195,15 @@ where
     others.retain(|endpoint| !endpoint.is(&source));
     let first = (clock::seed() as usize).checked_rem(others.len())?;
     others.rotate_left(first);
-    let (began, before) = (Instant::now(), reader.lock().total);
-    let ask = |connection: Arc<Connection>| attempt(connection.clone()).map_ok(|page| (page, connection));
+    let began = Instant::now();
+    let ask = |connection: Arc<Connection>| ask_alone(&connection, attempt).map_ok(|page| (page, connection));
     let attempts = others.iter().take(width).map(|endpoint| Box::pin(ask(pool.connection(endpoint))));
     Some(select_ok(attempts).map(move |answer| {
         let ((page, connection), took, mut reader) = (answer.ok()?.0, began.elapsed(), reader.lock());
+        reader.end = page.end().max(reader.end);
         if page.items as f64 > 2.0 * reader.rate * took.as_secs_f64() {
-            // A liar could hold a page back to stall the next. So one that is short, or is old news, earns no time.
-            let earns = page.items >= limits::PAGE_ENTRIES && page.items > 2 * (reader.total - before);
+            // A liar could hold a page back to stall the next. So one that is short, or only beats a quiet log, earns no time.
+            let earns = page.items >= limits::PAGE_ENTRIES && reader.was_behind;
             reader.leader =
                 Some((connection, limits::HEAD_START + if earns { 2 * took } else { Duration::ZERO }));
         }

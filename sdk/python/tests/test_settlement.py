@@ -292,6 +292,34 @@ def test_pages_of_one_entry_do_not_keep_a_follower_behind(
         assert len(both.log(paid[0], deadline=60)) >= len(paid)
 
 
+def test_nor_do_they_if_a_close_retires_the_proof_of_the_slow_page(
+    steady_localnet: Localnet, steady_client: Client, serve: Serve, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    net, payer, held = steady_localnet, steady_localnet.signer(steady_client), list[Json]()
+    paid = [steady_client.submit(payer.transfer(Transfer(0, 1, 1))).entry for _ in range(20)]
+    # The page waits for a real close, however long that takes.
+    monkeypatch.setattr("epochal.limits.ATTEMPT_TIMEOUT", 150)
+    monkeypatch.setattr("epochal.limits.MIN_TIMEOUT", 150)
+
+    def drip(method: str, fields: Json) -> Json:
+        return net.forward(method, fields | {"limit": 1} if method == "get_log" else fields)
+
+    def hold(method: str, fields: Json) -> Json:
+        answer = net.forward(method, fields)
+        if method == "get_log" and not held:
+            held.append(answer)
+            close = ["governor", "close", "--key", "governor.key"]
+            subprocess.run([os.environ["EPOCHAL"], *close], cwd=net.folder, check=True)
+            wait_until(lambda: both.balance(0).epoch > paid[-1].epoch, "the client has heard of the close")
+        return answer
+
+    with Client(dataclasses.replace(net.profile, endpoints=[serve(drip), serve(hold)])) as both:
+        both.balance(0)
+        page = both.log(paid[0].position, deadline=300)
+        assert held[0]["page"] and both.light_client.latest.epoch == paid[-1].epoch
+        assert page[: len(paid)] == paid
+
+
 def test_a_follower_leaves_an_endpoint_that_begins_to_drip(
     steady_localnet: Localnet, steady_client: Client, serve: Serve
 ) -> None:

@@ -261,6 +261,51 @@ fn a_validator_in_doubt_votes_on_and_a_digest_costs_it_neither_its_key_nor_its_d
     until("it is ready", || truth.status(DOUBTER).ready);
 }
 
+/// Three validators of four were down at a close, and have since been shown its rival. All four vote.
+fn most_are_in_doubt() -> Cluster {
+    let mut truth = Cluster::found(&[10_000, 1000, 1000, 1000], "");
+    let mut rival = truth.copy(FOUNDERS);
+    for cluster in [&mut rival, &mut truth] {
+        cluster.use_nodes([0]);
+        cluster.start(0);
+        cluster.await_role(0, Role::Voting);
+        cluster.close_epoch();
+    }
+    rival.kill(0);
+    let recent = truth.status(0).checkpoint;
+    for node in 1..FOUNDERS {
+        truth.start(node);
+        until("it votes", || truth.status(node).checkpoint == recent && truth.status(node).ready);
+    }
+    truth.kill(0);
+    let impostor = home(&rival, 0);
+    impostor.set_config(&Config { routes: Default::default(), ..impostor.config().unwrap() }).unwrap();
+    rival.start(0);
+    (1..FOUNDERS).for_each(|node| until("it is in doubt", || truth.status(node).trouble.is_some()));
+    rival.kill(0);
+    truth.start(0);
+    truth.use_nodes(0..FOUNDERS);
+    truth.succeeds("transfer --from 0 --to 1 --amount 1 --sequence 0");
+    truth
+}
+
+#[test]
+#[epochal_known_bug::known_bug("V74")]
+fn a_payment_finds_its_sequence_while_most_endpoints_are_in_doubt() {
+    most_are_in_doubt().succeeds("transfer --from 0 --to 1 --amount 1");
+}
+
+#[test]
+fn it_does_once_half_of_them_are_out_of_doubt() {
+    let mut truth = most_are_in_doubt();
+    let recent = truth.status(0).checkpoint;
+    truth.kill(1);
+    truth.succeeds(&format!("trust renew {recent} --home node-1 --endpoint {}", truth.endpoint(0)));
+    truth.start(1);
+    until("it is ready", || truth.status(1).ready);
+    truth.succeeds("transfer --from 0 --to 1 --amount 1");
+}
+
 /// The files under `folder` that hold any 16 bytes of the secret, raw or in hexadecimal.
 fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
     let pieces: Vec<_> =

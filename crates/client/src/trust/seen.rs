@@ -139,7 +139,15 @@ impl SeenFile {
 
     /// After a renewal of trust, forgets what was seen beyond its latest checkpoint, unless the old trust had that
     /// checkpoint too. It may have been part of a rival history, and no true node would ever reach it.
-    pub fn renew(&self, old: Option<&LightClient>, new: &LightClient) -> Result<()> {
+    ///
+    /// But a position stays if `find` proves that the new history has an entry there, and gives that entry's epoch. The file
+    /// is locked meanwhile, so that nobody raises it.
+    pub fn renew(
+        &self,
+        old: Option<&LightClient>,
+        new: &LightClient,
+        find: impl FnOnce(Position) -> Option<Epoch>,
+    ) -> Result<()> {
         let latest = new.latest();
         // A command that was given a digest may have followed checkpoints that the old trust never heard of.
         let is_of_old_trust =
@@ -151,8 +159,12 @@ impl SeenFile {
         {
             return Ok(());
         }
-        let (epoch, position) = (latest.epoch(), latest.ledger_head.position);
-        self.update(|saved, _| Ok((saved.min(Seen { epoch, position }), Some((epoch, latest.digest())))))
+        let close = Seen { epoch: latest.epoch(), position: latest.ledger_head.position };
+        self.update(|saved @ Seen { position, .. }, _| {
+            let found = (saved > close && position > close.position).then(|| find(position)).flatten();
+            let kept = found.map_or(saved.min(close), |epoch| Seen { epoch, position });
+            Ok((kept, Some((close.epoch, latest.digest()))))
+        })
     }
 
     fn update(

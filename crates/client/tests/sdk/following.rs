@@ -83,3 +83,69 @@ async fn a_page_that_the_reader_has_long_had_earns_no_time_to_stall_it() {
     commit(&scene, 1);
     timeout(Duration::from_secs(10), client.log(Position(205), 0, DEADLINE)).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn nor_does_a_burst_that_comes_while_the_program_is_not_reading() {
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Pages(200, 300));
+    scene.validators[1].behave(Conduct::Pages(200, 5000));
+    let client = scene.client(0);
+    let burst = Vec::from_iter((0..200).map(|_| scene.request()));
+    for from in 1..=5 {
+        commit(&scene, 1);
+        client.log(Position(from), 0, DEADLINE).await.unwrap();
+    }
+    scene.chain.lock().history.commit(burst);
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    scene.validators[1].behave(Conduct::Pages(200, 600_000));
+    timeout(Duration::from_secs(10), client.log(Position(6), 0, DEADLINE)).await.unwrap().unwrap();
+}
+
+/// A trial goes with every fourth page.
+#[tokio::test]
+async fn half_a_page_in_each_trial_does_not_keep_a_slow_endpoint_from_leading() {
+    let scene = Scene::new(2);
+    scene.validators[1].behave(Conduct::Pages(200, 1500));
+    commit(&scene, 2000);
+    let (client, mut from) = (scene.client(0), 1);
+    for nth in 0..40 {
+        scene.validators[0].behave(Conduct::Pages(if nth % 4 == 0 { 100 } else { 1 }, 700));
+        match client.log(Position(from), 0, DEADLINE).await.unwrap().len() {
+            200 => return,
+            entries => from += entries as u64,
+        }
+    }
+    panic!("the honest endpoint never led");
+}
+
+#[tokio::test]
+async fn a_close_that_retires_the_proof_of_a_slow_page_does_not_let_one_entry_overtake_it() {
+    let scene = Scene::new(2);
+    scene.validators[0].behave(Conduct::Pages(1, 0));
+    scene.validators[1].behave(Conduct::HoldsPages);
+    commit(&scene, 20);
+    let client = scene.client(0);
+    client.refresh(DEADLINE).await.unwrap();
+    let close = async {
+        while scene.validators[1].readings() == 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        scene.chain.lock().history.close();
+        client.refresh(DEADLINE).await.unwrap();
+        scene.validators[1].behave(Conduct::Pages(200, 0));
+    };
+    let (page, ()) = tokio::join!(client.log(Position(1), 0, DEADLINE), close);
+    assert!(page.unwrap().len() >= 20);
+}
+
+/// It may be the honest one, and slow. The call still ends in time, and the next page does not wait.
+#[tokio::test]
+async fn the_silent_one_of_two_endpoints_costs_a_scant_first_page_only_time() {
+    let scene = Scene::new(2);
+    scene.validators[1].behave(Conduct::Pages(100, 600_000));
+    commit(&scene, 20);
+    let (client, deadline) = (scene.client(0), Duration::from_secs(14));
+    let first = timeout(deadline, client.log(Position(1), 0, deadline)).await.unwrap().unwrap();
+    let second = timeout(deadline, client.log(Position(4), 0, 2 * DEADLINE)).await.unwrap().unwrap();
+    assert_eq!([first, second].concat(), scene.history().entries[..6]);
+}

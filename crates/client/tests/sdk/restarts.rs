@@ -103,7 +103,7 @@ async fn a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal() 
 
     let (file, renewed) =
         (file(&scene, folder.path()), LightClient::new(scene.history().latest().clone()).unwrap());
-    file.renew(Some(&scene.network.light_client()), &renewed).unwrap();
+    file.renew(Some(&scene.network.light_client()), &renewed, |_| None).unwrap();
     let informed = alone(&Network::new(renewed), 0);
     let paid = informed.submit(&scene.request(), DEADLINE).await.unwrap().entry.position;
     let forged = misled.submit(&scene.request(), DEADLINE).await;
@@ -120,14 +120,35 @@ async fn a_renewal_lifts_the_fence_of_a_history_that_was_given_up() {
     let (file, mut given_up) = (file(&scene, folder.path()), scene.history());
     given_up.commit([scene.request()]);
     given_up.close();
-    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap()).unwrap();
+    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), |_| None).unwrap();
 
     scene.chain.lock().history.close();
     let client = start(&scene, 0, folder.path());
     client.refresh(DEADLINE).await.unwrap();
     let trust = scene.network.light_client();
     assert!(file.raise(Seen::default(), &trust).is_err());
-    file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap()).unwrap();
+    file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap(), |_| None).unwrap();
     file.raise(Seen::default(), &trust).unwrap();
     client.submit(&scene.request(), DEADLINE).await.unwrap();
+}
+
+/// The trust in use began after the fence, which only a renewal from an earlier digest can see.
+#[tokio::test]
+async fn lifting_a_fence_keeps_a_position_that_the_true_log_has() {
+    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
+    let (file, mut given_up) = (file(&scene, folder.path()), scene.history());
+    given_up.commit([scene.request()]);
+    given_up.close();
+    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), |_| None).unwrap();
+
+    (0..2).for_each(|_| scene.chain.lock().history.close());
+    let trust = LightClient::new(scene.history().latest().clone()).unwrap();
+    let client = Client::new(Network::new(trust.clone()), scene.endpoints(0), Options::default());
+    client.keep_position_beside(&folder.path().join("epochal.trust"));
+    let paid = client.submit(&scene.request(), DEADLINE).await.unwrap().entry.position;
+
+    scene.client(0).refresh(DEADLINE).await.unwrap();
+    let find = |position| Some(scene.history().receipt(position).entry.epoch);
+    file.renew(Some(&trust), &scene.network.light_client(), find).unwrap();
+    assert_eq!(file.read().unwrap().position, paid);
 }

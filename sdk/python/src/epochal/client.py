@@ -260,7 +260,9 @@ class AsyncClient:
             self._verified = max(self._verified, entries[-1].position)
             has_more = entries[-1].position < head.position
             is_scant = has_more and _is_scant(entries, encoded, limit)
-            return Page(entries, endpoint, len(entries), start + len(entries), has_more, is_scant)
+            return Page(
+                entries, endpoint, len(entries), start + len(entries), has_more, is_scant, head.position
+            )
 
         self._keep_trust_fresh()
         # An honest page is scant where a file of the log ends, so such a page counts as an answer.

@@ -212,12 +212,13 @@ public final class Client implements AutoCloseable {
             verifyThat(page.entries().get(0).position() == from, "the page starts elsewhere than was asked");
             int items = page.entries().size();
             return Reads.Page.of(
-                    page.entries(),
-                    endpoint,
-                    items,
-                    from + items,
-                    from + items <= head.position(),
-                    response.getPage().size());
+                            page.entries(),
+                            endpoint,
+                            items,
+                            from + items,
+                            from + items <= head.position(),
+                            response.getPage().size())
+                    .under(head.position());
         });
     }
 

@@ -1,5 +1,7 @@
 package epochal.transport;
 
+import epochal.VerificationException;
+import epochal.VerificationException.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -29,28 +31,38 @@ public final class Readers {
         volatile Endpoint source;
 
         volatile Leader leader;
-        /** The items that it has ever had. */
-        volatile long total;
-        /** Items a nanosecond, between the last two trials. The rest is counted since the last. */
+        /** Whether it had a backlog at every call between the last two trials, so its rate is no quiet log's. */
+        volatile boolean wasBehind;
+        /** Items a nanosecond, in that time. The rest is counted since the last trial. */
         volatile double rate;
 
+        /** The furthest end of its pages and its trials. */
+        private long end;
+
+        private boolean hasCaughtUp;
         private long pages;
         private long items;
         private long waited;
 
-        synchronized boolean claimTrial() {
+        synchronized boolean claimTrial(long start) {
             boolean isDue = pages >= Limits.TRIAL_PAGES && waited / 1_000_000 >= Limits.TRIAL_GAP;
             if (isDue) {
                 rate = (double) items / waited;
+                wasBehind = !hasCaughtUp;
+                hasCaughtUp = false;
                 pages = items = waited = 0;
             }
+            hasCaughtUp |= start >= end;
             return isDue;
+        }
+
+        synchronized void noteEnd(Reads.Page<?> page) {
+            end = Math.max(end, page.end());
         }
 
         synchronized void count(int more, long nanos) {
             pages++;
             items += more;
-            total += more;
             waited += nanos;
         }
     }
@@ -80,13 +92,13 @@ public final class Readers {
         }
         long began = System.nanoTime();
         Reader reader = find(place);
-        if (reader.claimTrial()) {
+        if (reader.claimTrial(place.start)) {
             CompletableFuture.runAsync(() -> tryOthers(among, reader, 1, attempt), Scheduling.WORKERS);
         }
         Leader leader = reader.leader;
         Optional<Reads.Page<T>> led = Optional.empty();
         if (leader != null) {
-            led = among.tryAny(List.of(leader.endpoint), leader.headStart, attempt);
+            led = among.tryAny(List.of(leader.endpoint), leader.headStart, acrossAClose(attempt));
             if (reader.leader == leader
                     && led.filter(each -> each.hasMore() && !each.isScant()).isEmpty()) {
                 reader.leader = null;
@@ -102,25 +114,41 @@ public final class Readers {
                     .filter(other -> other.items() > items)
                     .orElse(page);
         }
+        reader.noteEnd(page);
         reader.count(page.items(), System.nanoTime() - began);
         move(reader, place, new Place(place.subject, page.next()));
         return page.content();
     }
 
-    /** Makes one attempt at each of so many other endpoints than the reader's last. The first page ends it. */
+    /** Asks once more if a close has retired the page's proof on its way. */
+    private static <T> Function<Endpoint, T> acrossAClose(Function<Endpoint, T> attempt) {
+        return endpoint -> {
+            try {
+                return attempt.apply(endpoint);
+            } catch (VerificationException e) {
+                if (e.reason() != Reason.RETIRED && e.reason() != Reason.BEHIND) {
+                    throw e;
+                }
+                return attempt.apply(endpoint);
+            }
+        };
+    }
+
+    /** Asks each of so many other endpoints than the reader's last. The first page ends it. */
     private static <T> Optional<Reads.Page<T>> tryOthers(
             Reads among, Reader reader, int width, Function<Endpoint, Reads.Page<T>> attempt) {
         var others = new ArrayList<>(among.endpoints());
         others.remove(reader.source);
         Collections.shuffle(others);
         long began = System.nanoTime();
-        long before = reader.total;
         Optional<Reads.Page<T>> answer =
-                among.tryAny(others.stream().limit(width).toList(), Limits.CALL_TIMEOUT, attempt);
+                among.tryAny(others.stream().limit(width).toList(), 2 * Limits.CALL_TIMEOUT, acrossAClose(attempt));
         long took = System.nanoTime() - began;
+        answer.ifPresent(reader::noteEnd);
         answer.filter(page -> page.items() > 2 * reader.rate * took).ifPresent(page -> {
-            // A liar could hold a page back to stall the next. So one that is short, or is old news, earns no time.
-            boolean earns = page.items() >= Limits.PAGE_ENTRIES && page.items() > 2 * (reader.total - before);
+            // A liar could hold a page back to stall the next. So one that is short, or only beats a quiet log, earns
+            // no time.
+            boolean earns = page.items() >= Limits.PAGE_ENTRIES && reader.wasBehind;
             reader.leader = new Leader(page.source(), Limits.MIN_TIMEOUT + (earns ? 2 * took / 1_000_000 : 0));
         });
         return answer;

@@ -128,12 +128,24 @@ public final class Reads {
      *
      * @param next where its reader will go on
      * @param isScant whether it has more after it, and is shorter than an honest validator would usually make it
+     * @param head for a page of the log, the position of the ledger head that proves it
      */
-    public record Page<T>(T content, Endpoint source, int items, long next, boolean hasMore, boolean isScant) {
+    public record Page<T>(
+            T content, Endpoint source, int items, long next, boolean hasMore, boolean isScant, long head) {
         /** Judges a page of so many entries and bytes. */
         public static <T> Page<T> of(T content, Endpoint source, int entries, long next, boolean hasMore, int bytes) {
             boolean isScant = hasMore && entries < Limits.PAGE_ENTRIES && bytes < Limits.SCANT_PAGE_BYTES;
-            return new Page<>(content, source, entries, next, hasMore, isScant);
+            return new Page<>(content, source, entries, next, hasMore, isScant, 0);
+        }
+
+        /** Returns the same, as a page of the log that a ledger head at that position proves. */
+        public Page<T> under(long position) {
+            return new Page<>(content, source, items, next, hasMore, isScant, position);
+        }
+
+        /** It proves that there is something to read before this. */
+        long end() {
+            return Math.max(next + (hasMore ? 1 : 0), head + 1);
         }
     }
 
