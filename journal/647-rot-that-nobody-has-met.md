@@ -2,13 +2,22 @@
 
 Open. It is what [the scrub](130-scrubbing.md) leaves of B25.
 
-**How it shows.** A leaver has been released. The same entry then rots on the disks of all that stay, and nobody reads it. Their claims stand, and the leaver is still told that it is safe to switch off, though it has the last good copy.
-A margin is shown on the same terms, and it is the same if the rot came before the claims, in a node's own archive.
+**How it shows.** A leaver has been released. The same entry then rots at all that stay, and nobody reads it. Their claims stand, and the leaver is still told that it is safe to switch off, though it has the last good copy.
+A margin is shown on the same terms.
 
-**Cause.** A node learns of rot only by reading. The scrub takes a day for every 340 GB.
+**Cause.** A node learns of rot only by reading. The scrub takes a day for every 340 GB on the disk, or 42 GB in the archive.
 
-**Why it has no fix.** Until a sector is read, a node whose sector has rotted and one whose sector has not are in the same state, and so say the same. Reading everything again before each claim would not help in this test, where the rot follows the claim.
-That reading [is now done](667-rot-from-before-a-departure.md), for rot that came earlier, but only of segments that no archive of the node holds. To read the archive too would have each leaver wait while every member fetched half a terabyte for each day of the log.
+**What is fixed.** Rot from before the departure. Before its claim a member reads again [its entries](667-rot-from-before-a-departure.md), [its checkpoints](750-a-checkpoint-that-rotted-before-a-departure.md)
+and [its own archive](830-rot-in-a-successors-archive.md), [past the page cache](752-rot-beneath-the-page-cache.md).
+
+**What is left.**
+
+- Rot in bytes that this reading has already passed. The reading can take days, so that may be before the claim as well as after it.
+- Rot behind a cache that the node cannot empty: a drive's, a file server's or an object store's, or that of a file system which ignores the advice.
+- Entries that a member leaves to the public archives. It checks each volume once, and afterwards only samples it.
+- A margin rests on the scrub alone, since no departure starts a reading.
+
+**Why it has no fix.** Until a sector is read, a node whose sector has rotted and one whose sector has not are in the same state, and so say the same. However often it reads, the rot can follow the last reading, as it does in the test.
 
 An entry is lost only if it rots at every honest member of the vouching quorum before any of them has read it.
 

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use epochal_storage::{Archive, DiskFile};
+use epochal_storage::{Advice, Archive, Disk, DiskFile, FsDisk};
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -219,6 +219,19 @@ impl Archive for Bucket {
             (object.location == self.path(name) && name != MARKER).then(|| (name.to_owned(), object.size))
         });
         Ok(named.collect())
+    }
+
+    fn uncache(&self, name: &str) {
+        let Some(marker) = self.marker.clone() else { return };
+        let (folder, file) = (self.location.clone(), name.to_owned());
+        let advise = move || -> io::Result<()> {
+            // To open a missing folder would make it.
+            marker.metadata()?;
+            FsDisk::open(folder)?.read_only().open(&file)?.inspect(|file| file.advise(Advice::Done));
+            Ok(())
+        };
+        // The read that follows meets any error too.
+        _ = self.read(name, async { Ok(tokio::task::spawn_blocking(advise).await) });
     }
 }
 

@@ -17,6 +17,7 @@ use crate::data_dir::{DataDir, SegmentFile};
 use crate::disk::frame;
 use crate::error::Result;
 use crate::file_names::{INDEX, MANIFEST, SegmentName, UNFINISHED};
+use crate::log::reread;
 use crate::log::scan::scan_segment;
 use crate::state::file::{self as state_file, StateFile};
 use crate::state::pages;
@@ -116,8 +117,12 @@ fn copy_if(
     pages::file_names().try_for_each(|name| copy(&name))?;
     // The log comes after the pages, so that it covers them; and newest first, since a segment that has a
     // successor is whole.
-    let is_wanted =
-        |name: &String| name != LIST && !name.ends_with(UNFINISHED) && !state_file::is_state_file(name);
+    let is_wanted = |name: &String| {
+        name != LIST
+            && name != reread::FILE
+            && !name.ends_with(UNFINISHED)
+            && !state_file::is_state_file(name)
+    };
     from.list()?.iter().rev().filter(|name| is_wanted(name)).try_for_each(&mut copy)?;
     // A segment that was pruned meanwhile has left a manifest.
     from.list()?.iter().filter(|name| name.ends_with(MANIFEST)).try_for_each(&mut copy)?;

@@ -29,7 +29,8 @@ use crate::log::backfill::Backfill;
 use crate::log::catalog::Stage;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
-use crate::log::scrub::{Reread, Scrub};
+use crate::log::reread::{self, Reread};
+use crate::log::scrub::Scrub;
 use crate::log::sender_ranges;
 use crate::log::writer::Log;
 use crate::log::{effects_reader, maintenance};
@@ -77,6 +78,12 @@ struct PublicState {
     reported: ArchiveReport,
     /// The end of a [`Task::Reread`] that is done, and has yet to be reported.
     reread: Option<Position>,
+    /// The latest [`Task::Reread`], until the next step takes it. The background lane must not wait for a step.
+    reread_wanted: Option<Position>,
+    /// The leaves that the present pass has left, if that has yet to be saved.
+    reread_left: Option<Range<u64>>,
+    /// Whether that pass has met bytes that the archive keeps refusing.
+    is_reread_refused: bool,
 }
 
 impl Store {
@@ -183,6 +190,7 @@ impl Store {
         let checkpoints = dir.checkpoints().latest_run()?;
         let keepers = (0..dir.options().public_archives.len()).map(|nth| Keeper::new(&dir, nth, &names));
         let (standings, keepers) = keepers.map(|keeper| (keeper.standing(), Mutex::new(keeper))).unzip();
+        let reread = Mutex::new(Reread::open(&dir)?);
         let store = Self {
             dir,
             log: Mutex::new((log, signing_folder)),
@@ -191,7 +199,7 @@ impl Store {
             archiver: Mutex::new(None),
             keepers,
             scrub: Mutex::default(),
-            reread: Mutex::default(),
+            reread,
             public: Mutex::new(PublicState { standings, ..PublicState::default() }),
         };
         store.run_background::<u64>(Vec::new(), |_| ())?;
@@ -279,11 +287,25 @@ impl Store {
         self.scrub.lock().step(&self.dir, is_within_reach)
     }
 
-    /// Reads a few more megabytes for a [`Task::Reread`], and says whether there are more. Call it at least once a second.
+    /// Reads a few more megabytes for a [`Task::Reread`], and says whether to call again at once; otherwise call in a second.
+    /// It may wait on the archive, so it wants a thread of its own.
     pub fn reread(&self) -> Result<bool, StoreError> {
-        let mut reread = self.reread.lock();
-        if let Some(through) = reread.step(&self.dir)? {
-            self.public.lock().reread = Some(through);
+        let is_within_reach = self.public.lock().is_own_within_reach;
+        let archive = self.dir.options().archive.as_deref().filter(|_| is_within_reach);
+        self.step_reread(&mut self.reread.lock(), archive)
+    }
+
+    fn step_reread(&self, reread: &mut Reread, archive: Option<&dyn Archive>) -> Result<bool> {
+        reread.wanted = self.public.lock().reread_wanted.take().or(reread.wanted);
+        let left = reread.step(&self.dir, archive)?;
+        let mut public = self.public.lock();
+        public.is_reread_refused = reread.is_refused();
+        match left {
+            Some(left) if left.is_empty() => {
+                (public.reread, public.reread_left) = (Some(Position(left.end)), None);
+            }
+            Some(left) => public.reread_left = Some(left),
+            None => {}
         }
         Ok(reread.is_busy())
     }
@@ -316,6 +338,7 @@ impl Store {
         catalog.set_exempt(exempt);
         let exempt = if catalog.holds_exempt() { Position(0) } else { exempt };
         let is_readable = catalog.suspects().is_empty()
+            && !public.is_reread_refused
             && (public.is_own_within_reach || catalog.pruned().next().is_none());
         let (archives, gaps) = (ArchiveReport { exempt, is_readable, ..latest }, catalog.gaps());
         let is_news = std::mem::replace(&mut public.reported, archives) != archives;
@@ -458,9 +481,11 @@ impl Store {
                     self.report_history(false, &mut report);
                 }
                 Task::Reread(through) => {
-                    self.reread.lock().wanted = Some(through);
-                    // That is all of a short log.
-                    self.reread()?;
+                    self.public.lock().reread_wanted = Some(through);
+                    // One step is all of a short log. This lane never waits for the archive, nor for a step that does.
+                    if let Some(mut reread) = self.reread.try_lock() {
+                        self.step_reread(&mut reread, None)?;
+                    }
                 }
                 Task::StateSync(task) => self.run_state_sync(task, state_file, sync, &mut report)?,
                 _ => return Err(WRONG_LANE),
@@ -468,9 +493,18 @@ impl Store {
         }
         state_file.follow_log(self.dir.disk())?;
         state_file.write_deferred()?;
-        // It is taken before the damage is looked for, and reported after that, so that none which it met is left out.
-        let reread = self.public.lock().reread.take();
+        // These are taken before the damage is looked for, and saved or reported after that, so that none which was met is left out.
+        let (reread, left) = {
+            let mut public = self.public.lock();
+            (public.reread.take(), public.reread_left.take())
+        };
         let repaired = maintenance::repair(&self.dir, backfill)?;
+        let is_all_repaired = self.dir.catalog().suspects().is_empty();
+        match left {
+            Some(left) if is_all_repaired => reread::save(&self.dir, &left)?,
+            _ if reread.is_some() => reread::forget(&self.dir)?,
+            _ => {}
+        }
         let (archived, checked) = {
             let public = self.public.lock();
             (public.policy.archived(), public::report(&self.dir, &public.policy, &public.standings).checked)

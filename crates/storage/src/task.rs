@@ -99,7 +99,7 @@ pub enum Task<T: Tags> {
     Backfill(ProvedEntries),
     /// Says which public archives and waived ranges the committed ledger names.
     Policy(HistoryPolicy),
-    /// Has the checkpoints read again, and the entries up to this position of which the disk has the only copy.
+    /// Has the checkpoints read again, and the entries up to this position, from the disk or else from its own archive.
     /// [`TaskResult::Reread`] follows.
     Reread(Position),
     /// Does one step of a state sync, for this node or for a peer.

@@ -52,7 +52,9 @@ fn a_missing_bucket_or_folder_is_not_taken_for_a_missing_object() {
     for bucket in [unmounted, s3(address, "s3://mistyped", "secret"), s3(address, "s3://history", "wrong")] {
         assert_ne!(bucket.get("any", 0..1).unwrap_err().kind(), ErrorKind::NotFound, "{bucket:?}");
         assert!(bucket.size_of("any").is_err(), "{bucket:?}");
+        bucket.uncache("any");
     }
+    assert!(!root.path().join("unmounted").exists());
 }
 
 /// A mount point is another folder, and an empty one, while its disk is not mounted.

@@ -171,7 +171,7 @@ impl Threads {
         body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let (inbox, lock) = (self.inbox.clone(), self.lock.clone());
-        let uses_archive = name == "read" || name.ends_with("archive");
+        let uses_archive = name == "read" || name == "scrub" || name.ends_with("archive");
         let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
             let _lock = lock;
             let ended = catch_unwind(AssertUnwindSafe(|| body(&inbox)));

@@ -199,6 +199,7 @@ fn holds_checkpoint(archive: &Arc<dyn Archive>, epoch: Epoch) -> Result<bool> {
     let name = checkpoints::file_name(epoch);
     let size = archive.size_of(&name).map_err(StoreError::Archive)?;
     let Some(size) = size.filter(|&size| size <= MAX_CHECKPOINT_BYTES) else { return Ok(false) };
+    archive.uncache(&name);
     match frame::is_whole(&Remote::unchecked(archive.clone(), name, size)) {
         Err(error @ StoreError::Archive(_)) => Err(error),
         // What is not understood is not damage.

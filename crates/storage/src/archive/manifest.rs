@@ -4,10 +4,12 @@ use std::io::{self, ErrorKind};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::data_dir::DataDir;
 use crate::disk::frame::{self, Frames};
 use crate::error::Result;
 use crate::file_names::{INDEX, SegmentName};
 use crate::log::catalog::Segment;
+use crate::log::scrub;
 use crate::{Archive, Disk, DiskFile, StoreError, disk};
 
 /// The unit in which the archive is read and checked. It is part of the format.
@@ -85,6 +87,28 @@ impl Manifest {
     }
 }
 
+/// Has the next reads of a pruned segment's manifest and objects pass by the page cache.
+pub fn uncache(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Result<()> {
+    scrub::uncache(dir, &segment.manifest_name())?;
+    let manifest = Manifest::load(dir.disk(), &segment.manifest_name())?;
+    manifest.iter().flat_map(|manifest| &manifest.0).for_each(|digest| archive.uncache(&digest.name));
+    Ok(())
+}
+
+/// Checks the next few chunks of a pruned segment, moves `offset` past them, and says whether they were the last. Offsets run
+/// through the segment, and on through its index.
+pub fn read_back(dir: &DataDir, archive: &dyn Archive, segment: &Segment, offset: &mut u64) -> Result<bool> {
+    if *offset == 0 {
+        uncache(dir, archive, segment)?;
+    }
+    let damaged = || StoreError::Damaged(segment.name.to_string());
+    let Manifest([file, index]) =
+        Manifest::load(dir.disk(), &segment.manifest_name())?.ok_or_else(damaged)?;
+    let (digest, start) = if *offset < file.size { (&file, *offset) } else { (&index, *offset - file.size) };
+    *offset += digest.fetch(archive, start, CHUNKS_AT_ONCE)?.ok_or_else(damaged)?.len() as u64;
+    Ok(*offset >= file.size + index.size)
+}
+
 impl Digest {
     /// Hashes a file that is to be uploaded under this name.
     pub fn of(name: String, file: &dyn DiskFile) -> Result<Self> {
@@ -129,6 +153,7 @@ impl Digest {
     }
 
     fn is_readable(&self, archive: &dyn Archive) -> Result<bool> {
+        archive.uncache(&self.name);
         for start in (0..self.size).step_by((CHUNKS_AT_ONCE * CHUNK_BYTES) as usize) {
             if self.fetch(archive, start, CHUNKS_AT_ONCE)?.is_none() {
                 return Ok(false);

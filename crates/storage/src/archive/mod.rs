@@ -15,4 +15,5 @@ mod manifest;
 mod remote;
 
 pub use archiver::{Archiver, has_archived, next_to_prune, prune};
+pub use manifest::{read_back, uncache};
 pub use remote::{Remote, open};

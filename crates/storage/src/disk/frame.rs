@@ -143,7 +143,8 @@ impl Frame {
         borsh::from_slice(self.body()).ok()
     }
 
-    fn end(&self) -> u64 {
+    /// The offset of the next frame.
+    pub fn end(&self) -> u64 {
         self.offset + self.bytes.len() as u64
     }
 }

@@ -76,6 +76,8 @@ pub trait Archive: Debug + Send + Sync {
     fn size_of(&self, name: &str) -> io::Result<Option<u64>>;
     /// Every object's name and size.
     fn objects(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Has the next reads of an object pass by this machine's page cache, where a good copy would hide rot. It is only advice.
+    fn uncache(&self, _name: &str) {}
 }
 
 /// Opens a file that ought to exist. A missing one is reported as damage.

@@ -24,6 +24,7 @@ pub mod index;
 pub mod maintenance;
 pub mod reader;
 pub mod record;
+pub mod reread;
 pub mod scan;
 pub mod scrub;
 pub mod sender_ranges;

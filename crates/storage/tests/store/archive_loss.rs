@@ -360,7 +360,7 @@ fn the_scrub_finds_an_object_that_has_rotted_in_the_archive() {
 }
 
 #[test]
-fn a_history_is_read_again_without_its_archive_and_its_damage_is_reported_first() {
+fn the_background_lane_reads_a_history_again_without_its_archive_and_reports_its_damage_first() {
     let end = CHAIN.ledger_head(BLOCKS).position;
     let reread = |node: &mut Node| {
         let reports = node.run(Lane::Background, vec![Task::Reread(end)]).unwrap();
@@ -371,8 +371,13 @@ fn a_history_is_read_again_without_its_archive_and_its_damage_is_reported_first(
     let mut node = Node::open_with(&disk, flaky.options()).unwrap();
     maintain(&mut node);
     flaky.bad_reads.store(1, Relaxed);
-    reread(&mut node);
-    assert_eq!((flaky.bad_reads.load(Relaxed), node.gap), (1, None));
+    assert!(node.run(Lane::Background, vec![Task::Reread(end)]).unwrap().is_empty());
+    assert_eq!((flaky.bad_reads.load(Relaxed), &node.gap), (1, &None));
+    // The rest is for another thread, and one wrong answer is no damage.
+    node.store.reread().unwrap();
+    let reports = node.run(Lane::Background, Vec::new()).unwrap();
+    assert!(matches!(reports[..], [TaskResult::Reread(through)] if through == end));
+    assert_eq!((flaky.bad_reads.load(Relaxed), node.gap), (0, None));
 
     let disk = crate::node::finished();
     let mut node = Node::open(&disk).unwrap();

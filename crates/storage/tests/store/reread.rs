@@ -1,14 +1,21 @@
 //! Reading the history again for a leaver, when that takes many steps.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
 
 use epochal_protocol::*;
-use epochal_storage::{Advice, Committed, Disk, DiskFile, FaultyDisk, Lane, Options, Task, TaskResult};
+use epochal_storage::{
+    Advice, Archive, Committed, Disk, DiskFile, FaultyDisk, Lane, Options, Store, StoreError, Task,
+    TaskResult,
+};
 
-use crate::chain::{CHAIN, key};
+use crate::archive::{archived, indexes, pruning};
+use crate::chain::{BLOCKS, CHAIN, key};
 use crate::node::{Node, finished, founded, options};
 
 const CHECKPOINTS: u64 = 200;
@@ -168,4 +175,269 @@ fn a_pass_finds_rot_beneath_the_page_cache() {
             reports.iter().any(|report| matches!(report, TaskResult::CheckpointLost(_)));
         assert!(has_lost_checkpoint || !node.store.gaps().is_empty(), "{name}");
     }
+}
+
+#[test]
+fn so_does_the_scrub() {
+    let sound = finished();
+    for name in [segments(&sound)[0].clone(), "checkpoint-0000000000".into()] {
+        let disk = sound.copy(0);
+        let file = |disk: &FaultyDisk| disk.open(&name).unwrap().unwrap();
+        let cached = CachedFile { on_disk: file(&disk), in_memory: file(&sound), is_cached: true.into() };
+        let cached = Arc::new(Cached(disk.clone(), name.clone(), Arc::new(cached)));
+        let mut node = Node::open_on(cached.clone(), options()).unwrap();
+        node.run(Lane::Background, Vec::new()).unwrap();
+        cached.2.is_cached.store(true, Relaxed);
+        let size = file(&disk).size().unwrap();
+        (1..20).for_each(|part| assert!(disk.corrupt(&name, size * part / 20)));
+        (0..150).for_each(|_| node.store.scrub().unwrap());
+        let reports = node.run(Lane::Background, Vec::new()).unwrap();
+        let has_lost_checkpoint = reports.iter().any(|it| matches!(it, TaskResult::CheckpointLost(_)));
+        assert!(has_lost_checkpoint || node.gap.is_some(), "{name}");
+    }
+}
+
+/// The log's segments, oldest first.
+fn segments(disk: &FaultyDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-") && !name.contains('.')).collect()
+}
+
+/// A segment is scanned before it is uploaded, and whenever its index is lost.
+#[test]
+fn no_bad_bit_that_a_pass_misses_costs_an_entry_at_the_next_scan() {
+    let (sound, end) = (finished(), CHAIN.ledger_head(BLOCKS).position);
+    drop(Node::open(&sound).unwrap());
+    let index = indexes(&sound)[1].clone();
+    let name = index.split('.').next().unwrap();
+    for offset in (0..sound.open(name).unwrap().unwrap().size().unwrap()).step_by(97) {
+        let disk = sound.copy(0);
+        assert!(disk.corrupt(name, offset));
+        let mut node = Node::open(&disk).unwrap();
+        finish_pass(&mut node, Some(end));
+        if node.gap.is_none() {
+            disk.remove(&index).unwrap();
+            assert_eq!(Node::open(&disk).unwrap().gap, None, "byte {offset}");
+        }
+    }
+}
+
+/// An archive in a folder. Each object has a good copy in the page cache until that is evicted.
+#[derive(Debug)]
+struct Folder {
+    on_disk: FaultyDisk,
+    in_memory: FaultyDisk,
+    evicted: Mutex<BTreeSet<String>>,
+    /// Reads of a segment's bytes fail, but for those of its first byte alone.
+    is_failing: AtomicBool,
+    /// Reads wait for this lock, and are counted first.
+    gate: Mutex<()>,
+    reads: AtomicU64,
+}
+
+impl Archive for Folder {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.on_disk.put(name, file)
+    }
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.reads.fetch_add(1, Relaxed);
+        drop(self.gate.lock());
+        if self.is_failing.load(Relaxed) && name.starts_with("log-") && bytes.end > 1 {
+            return Err(io::Error::from_raw_os_error(5));
+        }
+        let is_evicted = self.evicted.lock().unwrap().contains(name);
+        if is_evicted { &self.on_disk } else { &self.in_memory }.get(name, bytes)
+    }
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        self.on_disk.size_of(name)
+    }
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.on_disk.objects()
+    }
+    fn uncache(&self, name: &str) {
+        self.evicted.lock().unwrap().insert(name.into());
+    }
+}
+
+/// A running node whose whole chain is in its archive, and which keeps so many of those segments on its disk.
+fn archiving(keep_segments: Option<usize>) -> (FaultyDisk, Arc<Folder>, Node) {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    archived(&disk, Options { keep_segments, ..pruning(&archive) }).unwrap();
+    let folder = Arc::new(Folder {
+        in_memory: archive.copy(0),
+        on_disk: archive,
+        evicted: Mutex::default(),
+        is_failing: false.into(),
+        gate: Mutex::default(),
+        reads: 0.into(),
+    });
+    let options = Options { archive: Some(folder.clone()), keep_segments, ..options() };
+    let mut node = Node::open_with(&disk, options).unwrap();
+    while node.store.archive().unwrap() {}
+    node.run(Lane::Background, Vec::new()).unwrap();
+    folder.evicted.lock().unwrap().clear();
+    assert!(node.is_readable && node.gap.is_none());
+    (disk, folder, node)
+}
+
+/// Has a member leave at the end of the chain, and gives the node some time. Says whether it would then vouch for the history.
+fn would_vouch(node: &mut Node) -> bool {
+    let end = CHAIN.ledger_head(BLOCKS).position;
+    let mut reports = node.run(Lane::Background, vec![Task::Reread(end)]).unwrap();
+    for _ in 0..20 {
+        if is_through(&reports, end) {
+            return node.is_readable && node.gap.is_none();
+        }
+        node.store.reread().unwrap();
+        reports = node.run(Lane::Background, Vec::new()).unwrap();
+    }
+    false
+}
+
+#[test]
+fn a_pass_finds_rot_in_any_object_of_a_pruned_segment_even_beneath_the_page_cache() {
+    let (_, folder, mut node) = archiving(Some(1));
+    assert!(would_vouch(&mut node));
+    let objects = folder.on_disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).count();
+    // The last segment and its index are on the disk too.
+    for nth in 0..objects - 2 {
+        let (_, folder, mut node) = archiving(Some(1));
+        let (name, size) =
+            folder.objects().unwrap().into_iter().filter(|it| it.0.starts_with("log-")).nth(nth).unwrap();
+        assert!(folder.on_disk.corrupt(&name, size - 1));
+        assert!(!would_vouch(&mut node) && node.gap.is_some(), "{name}");
+    }
+}
+
+#[test]
+fn the_scrub_finds_rot_beneath_the_cached_pages_of_an_archive() {
+    let (_, folder, mut node) = archiving(Some(1));
+    assert!(folder.on_disk.corrupt(&segments(&folder.on_disk)[1], 100));
+    (0..300).for_each(|_| node.store.scrub().unwrap());
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert!(node.gap.is_some());
+}
+
+#[test]
+fn no_segment_is_pruned_on_the_strength_of_cached_pages() {
+    let (disk, folder, _) = archiving(None);
+    assert!(folder.on_disk.corrupt(&segments(&folder.on_disk)[1], 100));
+    let node = Node::open_with(&disk, Options { archive: Some(folder.clone()), ..pruning(&folder.on_disk) });
+    while node.as_ref().unwrap().store.archive().unwrap() {}
+    assert!(Node::open_with(&disk, pruning(&folder.on_disk)).unwrap().serves_all(BLOCKS));
+}
+
+#[test]
+fn a_pass_finds_a_segment_that_has_rotted_both_on_the_disk_and_in_the_archive() {
+    let (disk, folder, mut node) = archiving(None);
+    for copy in [&disk, &folder.on_disk] {
+        (0..8000).step_by(1000).for_each(|offset| _ = copy.corrupt(&segments(copy)[1], offset));
+    }
+    assert!(!would_vouch(&mut node) && node.gap.is_some());
+}
+
+#[test]
+fn a_pass_waits_for_an_archive_that_fails_and_gives_nothing_up() {
+    let (_, folder, mut node) = archiving(Some(1));
+    folder.is_failing.store(true, Relaxed);
+    assert!(!would_vouch(&mut node) && !node.store.reread().unwrap());
+    // The archive's own rounds see nothing wrong.
+    node.store.archive().unwrap();
+    node.run(Lane::Background, Vec::new()).unwrap();
+    assert!(!node.is_readable && node.gap.is_none());
+    folder.is_failing.store(false, Relaxed);
+    assert!(is_through(&finish_pass(&mut node, None).1, CHAIN.ledger_head(BLOCKS).position));
+    assert!(node.is_readable && node.gap.is_none());
+}
+
+#[test]
+fn no_lane_waits_for_a_pass_that_waits_for_the_archive() {
+    let (_, folder, Node { store, .. }) = archiving(Some(1));
+    let (end, (done, is_done)) = (CHAIN.ledger_head(BLOCKS).position, mpsc::channel());
+    let run = |lane, task| store.run::<u64>(lane, vec![task], |_| ()).unwrap();
+    run(Lane::Background, Task::Reread(Position(end.0 - 1)));
+    std::thread::scope(|scope| {
+        let (_closed, before) = (folder.gate.lock(), folder.reads.load(Relaxed));
+        let pass = scope.spawn(|| store.reread().unwrap());
+        while folder.reads.load(Relaxed) == before {
+            assert!(!pass.is_finished(), "the pass does not read the archive");
+            std::thread::yield_now();
+        }
+        scope.spawn(|| {
+            run(Lane::Background, Task::Reread(end));
+            run(Lane::Log, Task::Sync);
+            run(
+                Lane::Read,
+                Task::ReadEntries { requester: 0, from: end, under: end, limit: 1, max_bytes: 0 },
+            );
+            done.send(()).unwrap();
+        });
+        is_done.recv_timeout(Duration::from_secs(120)).expect("no lane waits");
+    });
+    let mut reports = Vec::new();
+    store.reread().unwrap();
+    store.run(Lane::Background, Vec::new(), |report| reports.push(report)).unwrap();
+    assert!(is_through(&reports, end), "the second departure was forgotten");
+}
+
+/// Starts a store and asks it for a pass, which takes one step. Gives the store, and the end of a pass if it reported one.
+fn start_and_step(disk: &FaultyDisk, departure: Position) -> Result<(Store, Option<Position>), StoreError> {
+    let options = Options { segment_bytes: 2 << 20, ..options() };
+    let (store, _) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options)?;
+    let mut reported = None;
+    store.run::<u64>(Lane::Background, vec![Task::Reread(departure)], |report| {
+        if let TaskResult::Reread(through) = report {
+            reported = Some(through);
+        }
+    })?;
+    Ok((store, reported))
+}
+
+#[test]
+fn restarts_do_not_keep_a_pass_from_ending_nor_make_it_cover_a_later_departure() {
+    let (disk, _, end) = long_log();
+    let first = Position(end.0 - 1);
+    assert_eq!(start_and_step(&disk, first).unwrap().1, None);
+    // The first segment has been read, and will be read again only for the second departure.
+    assert!(disk.corrupt(&segments(&disk)[0], 1_500_000));
+    for (through, gaps) in [(first, 0), (end, 1)] {
+        let mut lives = (0..10).map(|_| start_and_step(&disk, end).unwrap());
+        let ended = lives.find_map(|(store, reported)| Some((reported?, store.gaps().len())));
+        assert_eq!(ended, Some((through, gaps)));
+    }
+    assert!(disk.open("reread").unwrap().is_none());
+}
+
+#[test]
+fn a_kill_at_any_write_makes_no_pass_forget_the_damage_that_it_met() {
+    let (rotten, _, end) = long_log();
+    assert!(rotten.corrupt(&segments(&rotten)[0], 1_500_000));
+    let open = |disk: &FaultyDisk| {
+        let options = Options { segment_bytes: 2 << 20, ..options() };
+        Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options).unwrap().0
+    };
+    drop(open(&rotten));
+    for writes in 0.. {
+        let disk = rotten.copy(writes);
+        let store = open(&disk);
+        disk.fail_after(writes);
+        let is_finished = store.run::<u64>(Lane::Background, vec![Task::Reread(end)], |_| ()).is_ok();
+        disk.lose_power();
+        let mut lives = (0..10).map(|_| start_and_step(&disk, end).unwrap());
+        let (store, _) = lives.find(|(_, reported)| reported.is_some()).unwrap();
+        assert_eq!(store.gaps().len(), 1, "write {writes}");
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_pass_is_not_taken_up_for_an_earlier_departure_nor_from_a_backup() {
+    let (disk, _, end) = long_log();
+    assert_eq!(start_and_step(&disk, end).unwrap().1, None);
+    let backup = FaultyDisk::new(0);
+    epochal_storage::copy_data(&disk, Arc::new(backup.clone()), |_| ()).unwrap();
+    assert!(disk.open("reread").unwrap().is_some() && backup.open("reread").unwrap().is_none());
+    assert!(disk.corrupt(&segments(&disk)[0], 1_500_000));
+    assert_eq!(start_and_step(&disk, Position(end.0 - 1)).unwrap().0.gaps().len(), 1);
 }

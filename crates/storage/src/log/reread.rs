@@ -1,0 +1,200 @@
+//! One quick pass over the whole history, before this node claims to hold it for a member that has left.
+//!
+//! A segment is read from the disk if it is there, and otherwise from the node's own archive. Damage puts it up for repair.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use epochal_protocol::{Epoch, Position};
+
+use crate::data_dir::DataDir;
+use crate::disk::frame::{self, Frame, Frames};
+use crate::error::Result;
+use crate::file_names::SegmentName;
+use crate::log::catalog::{Segment, Stage};
+use crate::log::index::Index;
+use crate::log::scrub::uncache;
+use crate::{Archive, StoreError, archive, checkpoints, disk};
+
+/// The file that holds the leaves which an unfinished pass has yet to read. A pass can take days, and so must outlive restarts.
+pub const FILE: &str = "reread";
+
+/// About the most that one step reads.
+const STEP_BYTES: u64 = 4 << 20;
+/// The checkpoints that one step reads. Each is a file.
+const STEP_CHECKPOINTS: usize = 64;
+/// After so many failures in a row, the archive is taken to refuse the bytes.
+const MAX_FAILURES: u32 = 10;
+
+/// How far the present pass has got.
+#[derive(Default)]
+pub struct Reread {
+    /// The leaves that it has yet to read. It is never begun anew, or frequent departures could keep it from ending.
+    pass: Option<Range<u64>>,
+    /// The checkpoints that it has yet to read.
+    epochs: Vec<Epoch>,
+    /// The segment that it is in, whether that is pruned, and how many of its bytes have been read.
+    cursor: Option<(SegmentName, bool, u64)>,
+    /// How often in a row the archive has failed to give the next bytes.
+    failures: u32,
+    /// Whether its latest step stopped for want of the archive.
+    is_waiting: bool,
+    /// What was left of a pass when the node last stopped. It is taken up if a leaver still waits.
+    saved: Option<Range<u64>>,
+    /// Where the next pass is to end.
+    pub wanted: Option<Position>,
+}
+
+impl Reread {
+    /// Finds what an earlier run [saved](save). If that is damaged, the pass begins anew.
+    pub fn open(dir: &DataDir) -> Result<Self> {
+        let saved = dir.disk().open(FILE)?.map(|file| frame::load(&*file, 0)).transpose()?.flatten();
+        Ok(Self { saved: saved.map(|(next, until)| next..until), ..Self::default() })
+    }
+
+    /// Whether there is more that can be read at once.
+    pub fn is_busy(&self) -> bool {
+        !self.is_waiting && (self.pass.is_some() || self.wanted.is_some())
+    }
+
+    /// Whether the archive keeps failing at the same bytes.
+    pub fn is_refused(&self) -> bool {
+        self.failures >= MAX_FAILURES
+    }
+
+    /// Reads a little more, and stops at a pruned segment if it has no `archive`. If that takes the pass further, it gives the
+    /// leaves that are left, which end where the pass does.
+    pub fn step(&mut self, dir: &DataDir, archive: Option<&dyn Archive>) -> Result<Option<Range<u64>>> {
+        if self.pass.is_none()
+            && let Some(through) = self.wanted.take()
+        {
+            // One that ends later is of a log that a disaster recovery has cut short.
+            let resumed = self.saved.take().filter(|left| left.end <= through.0);
+            self.wanted = resumed.as_ref().is_some_and(|left| left.end < through.0).then_some(through);
+            (self.pass, self.cursor) = (resumed.or(Some(0..through.0)), None);
+            self.epochs = dir.checkpoints().filed_except(&BTreeSet::new());
+        }
+        for epoch in self.epochs.drain(self.epochs.len().saturating_sub(STEP_CHECKPOINTS)..) {
+            uncache(dir, &checkpoints::file_name(epoch))?;
+            dir.checkpoints().read(epoch)?;
+        }
+        let Some(before) = self.pass.clone().filter(|_| self.epochs.is_empty()) else { return Ok(None) };
+        let (mut left, mut budget) = (before.clone(), STEP_BYTES);
+        self.is_waiting = false;
+        while !left.is_empty() && budget > 0 && !self.is_waiting {
+            let catalog = dir.catalog();
+            let segment = catalog.holding(left.start).or_else(|| catalog.at_or_after(left.start)).cloned();
+            drop(catalog);
+            match segment.filter(|segment| segment.leaves.start < left.end) {
+                Some(segment) if self.read_on(dir, archive, &segment, left.end, &mut budget)? => {
+                    left.start = segment.leaves.end.min(left.end);
+                }
+                Some(_) => {}
+                None => left.start = left.end,
+            }
+        }
+        if left.is_empty() {
+            (self.pass, self.failures) = (None, 0);
+            return Ok(Some(left));
+        }
+        self.pass = Some(left.clone());
+        Ok((left != before).then_some(left))
+    }
+
+    /// Reads on in one segment, and says whether the pass is done with it.
+    fn read_on(
+        &mut self,
+        dir: &DataDir,
+        archive: Option<&dyn Archive>,
+        segment: &Segment,
+        until: u64,
+        budget: &mut u64,
+    ) -> Result<bool> {
+        let is_pruned = matches!(segment.stage, Stage::Pruned);
+        let from = match self.cursor {
+            Some((name, was_pruned, offset)) if (name, was_pruned) == (segment.name, is_pruned) => offset,
+            _ => 0,
+        };
+        let mut offset = from;
+        let reading = match (is_pruned, archive) {
+            (false, _) => read_local(dir, segment, until, &mut offset, *budget),
+            (true, Some(archive)) => archive::read_back(dir, archive, segment, &mut offset),
+            (true, None) => {
+                self.is_waiting = true;
+                return Ok(false);
+            }
+        };
+        let is_done = match reading {
+            Ok(is_done) => is_done,
+            Err(StoreError::Damaged(_)) => {
+                let mut catalog = dir.catalog();
+                // Its files may have gone because it was pruned meanwhile.
+                if !is_pruned && catalog.current(segment).is_some_and(|it| matches!(it.stage, Stage::Pruned))
+                {
+                    return Ok(false);
+                }
+                catalog.suspect(segment);
+                true
+            }
+            Err(error @ StoreError::Archive(_)) => {
+                (self.failures, self.is_waiting) = (self.failures.saturating_add(1), true);
+                if self.failures.is_power_of_two() {
+                    tracing::warn!(
+                        %error,
+                        "no leaver is released by this node until {} can be read; if its objects never can, move them aside, and peers \
+                         will replace them",
+                        segment.name
+                    );
+                }
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        };
+        (self.cursor, self.failures) = (Some((segment.name, is_pruned, offset)), 0);
+        *budget = budget.saturating_sub(offset - from);
+        Ok(is_done)
+    }
+}
+
+/// Checks about so many bytes of a segment's frames, and moves `offset` past them. Says whether it has passed the record of the
+/// last leaf before `until`.
+///
+/// Frames that hold no entry count too. Without its first ones a segment serves all its entries, but loses some when it is next scanned.
+fn read_local(dir: &DataDir, segment: &Segment, until: u64, offset: &mut u64, bytes: u64) -> Result<bool> {
+    let (name, from) = (segment.name.to_string(), *offset);
+    let (file, damaged) = (dir.open(&name)?, || StoreError::Damaged(name.clone()));
+    if from == 0 {
+        uncache(dir, &name)?;
+        uncache(dir, &segment.index_name())?;
+    }
+    let index = match segment.open_index() {
+        Some(index) => Index::Open(index.clone()),
+        None => {
+            let index = dir.open(&segment.index_name())?;
+            if from == 0 && !frame::is_whole(&*index)? {
+                return Err(damaged());
+            }
+            Index::sealed(index)?
+        }
+    };
+    let (_, last) = index.record(segment.leaves.end.min(until) - 1)?.ok_or_else(damaged)?;
+    while *offset <= last && *offset - from < bytes {
+        *offset = Frame::read(&*file, *offset)?.ok_or_else(damaged)?.end();
+    }
+    Ok(*offset > last)
+}
+
+/// Records what a pass has left to read. All the damage that it has met must have been durably repaired, or a restart would forget it.
+pub fn save(dir: &DataDir, left: &Range<u64>) -> Result<()> {
+    let mut frames = Frames::at(0);
+    frames.push(&(left.start, left.end));
+    disk::write_whole(dir.disk(), FILE, |file| frames.write(file))
+}
+
+/// Deletes the record of a pass that has ended.
+pub fn forget(dir: &DataDir) -> Result<()> {
+    if dir.disk().open(FILE)?.is_some() {
+        dir.disk().remove(FILE)?;
+    }
+    Ok(())
+}
