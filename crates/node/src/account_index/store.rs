@@ -3,7 +3,7 @@
 //! Nothing is synced. A crash loses the latest batches whole, and they are worked out again from the log.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -109,6 +109,7 @@ impl Batch {
 impl IndexStore {
     /// Opens the store, or creates it. One that has lost anything is emptied, to be worked out again from the log.
     pub fn open(folder: &Path) -> Result<Self, IndexError> {
+        check_layout(folder)?;
         check_manifests(folder)?;
         let store = Self::open_as_found(folder)?;
         if let Some(batches) = store.batches_if_whole()? {
@@ -322,6 +323,25 @@ impl PageSource for IndexStore {
     }
 }
 
+/// Refuses a folder or a link where the key-value store would panic on it: in the place of a journal or a table, or among the
+/// keyspaces under another name than a small number.
+fn check_layout(folder: &Path) -> Result<(), IndexError> {
+    // What is missing shows when the store is opened.
+    let all_but_files = |folder: PathBuf| {
+        let found = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        found.filter(|found| !found.file_type().is_ok_and(|kind| kind.is_file())).map(|found| found.path())
+    };
+    let is_journal = |path: PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("jnl"));
+    let is_keyspace = |path: PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.parse::<u32>().is_ok_and(|number| number.to_string() == name)
+            && all_but_files(path.clone()).flat_map(all_but_files).next().is_none()
+    };
+    let is_known = !all_but_files(folder.into()).any(is_journal)
+        && all_but_files(folder.join("keyspaces")).all(is_keyspace);
+    if is_known { Ok(()) } else { Err(IndexError::Unreadable) }
+}
+
 /// Holds each keyspace's list of tables against the checksum that the key-value store saves beside it, and never checks. One bad
 /// bit there can hide a table, or make the store panic.
 fn check_manifests(folder: &Path) -> Result<(), IndexError> {
@@ -358,7 +378,6 @@ fn key(account: AccountId, reference: Option<Reference>, position: Position) -> 
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::path::PathBuf;
 
     use epochal_protocol::log_tree::Frontier;
     use epochal_protocol::{ClientId, Epoch, LedgerHead, Time};
@@ -548,6 +567,30 @@ mod tests {
                 let failure = outcome.unwrap_or(Err("it ends the node".into())).err();
                 failures.extend(failure.map(|failure| format!("{damaged:?}, {how}: {failure}")));
             }
+        }
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
+
+    #[test]
+    fn no_stray_folder_or_link_ends_the_node_or_outlives_a_rebuild() {
+        let strays = "keyspaces/old keyspaces/5.copy keyspaces/05 keyspaces/18446744073709551615 keyspaces/5/tables/old \
+                      keyspaces/0/tables/7 keyspaces/5/blobs/1 7.jnl old.JNL";
+        let harmless = ["lost+found", "old", "keyspaces/5/old"];
+        let mut failures = Vec::new();
+        for (stray, is_link) in strays.split(' ').chain(harmless).flat_map(|it| [(it, false), (it, true)]) {
+            let (folder, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+            open_account(&IndexStore::open(folder.path()).unwrap(), &mut List::default(), 1);
+            let path = folder.path().join(stray);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            if is_link { std::os::unix::fs::symlink(&elsewhere, path) } else { fs::create_dir(path) }
+                .unwrap();
+            // A release build aborts on a panic.
+            let outcome = std::panic::catch_unwind(|| accounts_after_a_start(folder.path())).ok();
+            if outcome != Some(Ok(harmless.contains(&stray).into())) {
+                failures.push(format!("{stray}: {outcome:?}"));
+            }
+            open_account(&IndexStore::open_afresh(folder.path()).unwrap(), &mut List::default(), 1);
+            assert_eq!(accounts_after_a_start(folder.path()), Ok(1), "{stray}");
         }
         assert!(failures.is_empty(), "{failures:#?}");
     }
