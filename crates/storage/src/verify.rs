@@ -56,7 +56,7 @@ pub struct Verdict {
     pub checkpoints: (Epoch, Epoch),
     /// The entries that a trusted checkpoint or certificate vouches for.
     pub proved: Vec<Range<Position>>,
-    /// The entries that are intact, but for which no checkpoint or certificate here vouches.
+    /// The entries that are intact, but for no copy of which a checkpoint or certificate here vouches.
     pub unproved: Vec<Range<Position>>,
     /// How many segments are only in the archive.
     pub pruned: usize,
@@ -307,7 +307,13 @@ impl<'a> Audit<'a> {
             }
         }
         self.verdict.proved = merge(self.runs.iter().map(|run| run.leaves.start..run.proved_until));
-        self.verdict.unproved = merge(self.runs.iter().map(|run| run.proved_until..run.leaves.end));
+        // An archive may hold several copies of a segment, of which only the longest is proved.
+        let ends = self.verdict.proved.iter().map(|proved| proved.end.0 - 1);
+        let starts = self.verdict.proved.iter().map(|proved| proved.start.0 - 1);
+        let between = Vec::from_iter([0].into_iter().chain(ends).zip(starts.chain([u64::MAX])));
+        self.verdict.unproved = merge(self.runs.iter().flat_map(|run| {
+            between.iter().map(|&(start, end)| start.max(run.proved_until)..end.min(run.leaves.end))
+        }));
     }
 
     /// Hashes every page as recovery would leave it.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
 use super::Remote;
-use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest};
+use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
 use crate::data_dir::DataDir;
 use crate::disk::frame;
 use crate::error::Result;
@@ -200,11 +200,15 @@ fn holds_checkpoint(archive: &Arc<dyn Archive>, epoch: Epoch) -> Result<bool> {
     let size = archive.size_of(&name).map_err(StoreError::Archive)?;
     let Some(size) = size.filter(|&size| size <= MAX_CHECKPOINT_BYTES) else { return Ok(false) };
     archive.uncache(&name);
-    match frame::is_whole(&Remote::unchecked(archive.clone(), name, size)) {
-        Err(error @ StoreError::Archive(_)) => Err(error),
-        // What is not understood is not damage.
-        is_whole => Ok(is_whole.unwrap_or(true)),
+    for _ in 0..READ_ATTEMPTS {
+        match frame::is_whole(&Remote::unchecked(archive.clone(), name.clone(), size)) {
+            Err(error @ StoreError::Archive(_)) => return Err(error),
+            Ok(false) => {}
+            // What is not understood is not damage.
+            Ok(true) | Err(_) => return Ok(true),
+        }
     }
+    Ok(false)
 }
 
 fn holds(dir: &DataDir, archive: &dyn Archive, manifest: &str, check: Check) -> Result<bool> {

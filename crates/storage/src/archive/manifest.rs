@@ -17,7 +17,7 @@ pub const CHUNK_BYTES: u64 = 512 << 10;
 /// How many chunks are fetched together when a whole object is read back.
 const CHUNKS_AT_ONCE: u64 = 2;
 /// How often a read is tried before a wrong answer is blamed on the object and not on the network.
-const READ_ATTEMPTS: usize = 2;
+pub const READ_ATTEMPTS: usize = 2;
 
 /// The digests of a segment and of its index.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -318,6 +318,34 @@ fn a_restored_backup_replaces_no_object_of_the_archive() {
 }
 
 #[test]
+fn the_entries_of_a_short_copy_are_not_called_unproved_if_a_longer_copy_is_proved() {
+    for height in 3..9 {
+        let (disk, backup, archive) = (founded(0), FaultyDisk::new(0), FaultyDisk::new(0));
+        let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
+        node.run_to(height).unwrap();
+        // The backup ends in the middle of a replay, so its last commit has no certificate.
+        let mut tasks = node.next_tasks();
+        let Some(Task::Commit(committed)) = tasks.last_mut() else { unreachable!() };
+        committed.commit_proof = None;
+        tasks.push(Task::Sync);
+        node.run(Lane::Log, tasks).unwrap();
+        epochal_storage::copy_data(&disk, Arc::new(backup.clone()), |_| ()).unwrap();
+        node.run_to(BLOCKS).unwrap();
+        maintain(&mut node);
+        let verify =
+            || epochal_storage::verify_archive(Arc::new(archive.clone()), &CHAIN.checkpoint).unwrap();
+        let before = verify();
+        let (restored, _) =
+            epochal_storage::Store::open(Arc::new(backup), Arc::new(FaultyDisk::new(0)), pruning(&archive))
+                .unwrap();
+        while restored.archive().unwrap() {}
+        let after = verify();
+        assert!(!before.proved.is_empty());
+        assert_eq!((after.proved, after.unproved), (before.proved, before.unproved), "height {height}");
+    }
+}
+
+#[test]
 fn a_segment_that_is_damaged_on_the_disk_is_read_from_the_archive_and_replaces_nothing_there() {
     // Until a restart, recovery needs the segment's effects, so the damaged file stays on the disk.
     for (is_truncated, is_restarted, nth) in (0..8).map(|case| (case & 1 == 0, case & 2 == 0, case / 4 + 1)) {
@@ -445,6 +473,21 @@ fn a_checkpoint_that_is_damaged_in_the_archive_is_uploaded_again_and_an_intact_o
         (0..10).for_each(|_| maintain(&mut node));
         assert_eq!(archive.changes(), changes);
     }
+}
+
+/// It may be the only copy of a checkpoint that a disaster recovery gave up.
+#[test]
+fn one_wrong_answer_does_not_have_an_intact_checkpoint_replaced() {
+    let (disk, archive) = (founded(0), FaultyDisk::new(0));
+    let flaky = Flaky::new(&archive);
+    let mut node = Node::open_with(&disk, flaky.options()).unwrap();
+    (0..3).for_each(|_| maintain(&mut node));
+    // The checkpoint of genesis is all that there is to read.
+    assert_eq!(archive.list().unwrap().len(), 1);
+    let changes = archive.changes();
+    flaky.bad_reads.store(1, Relaxed);
+    (0..3).for_each(|_| maintain(&mut node));
+    assert_eq!((flaky.bad_reads.load(Relaxed), archive.changes()), (0, changes));
 }
 
 /// No client reads such an object, and nothing is pruned that would have it read back.
