@@ -637,7 +637,8 @@ fn a_checkpoint_that_is_not_at_a_close_does_not_cut_the_log_short() -> Verdict {
 }
 
 /// The liar has no retired keys. Its checkpoint is a true one, changed so as to pass for a later close or an earlier recovery.
-fn invent_checkpoints(draws: u64) -> Verdict {
+/// If it `spoils` the checkpoint, that has a head which was never certified too, or is reported beside the true ones.
+fn invent_checkpoints(draws: u64, spoils: bool) -> Verdict {
     let (mut world, truth) = run(None)?;
     let templates = templates(&mut world, &truth);
     let (own, start, commits) = (&templates[LAGGARD], templates[LAGGARD].position, truth.commits());
@@ -657,7 +658,20 @@ fn invent_checkpoints(draws: u64) -> Verdict {
             _ => {}
         }
         let quorum = if below(rng, 3) == 0 { quorum } else { QuorumSignature::NONE };
-        lie.checkpoint = CertifiedCheckpoint { checkpoint, quorum };
+        let head = &mut checkpoint.ledger_head;
+        match spoils.then(|| below(rng, 6)) {
+            Some(0) => head.log_root = head.state_root,
+            Some(1) => head.state_root = head.log_root,
+            Some(2) => head.position = Position(below(rng, truth.entries.len()) as u64),
+            Some(3) => head.time = [Time(0), Time(head.time.0 + 1), Time(u64::MAX)][below(rng, 3)],
+            Some(4) => head.epoch = Epoch(1 + below(rng, truth.checkpoints.len()) as u64),
+            _ => {}
+        }
+        if spoils && below(rng, 2) == 0 {
+            lie.earlier.insert(0, CertifiedCheckpoint { checkpoint, quorum });
+        } else {
+            lie.checkpoint = CertifiedCheckpoint { checkpoint, quorum };
+        }
         others.push(lie);
         for believed in [honest, honest + 1] {
             let Ok(entries) = kept_believing(&world, own, &others, believed) else { continue };
@@ -675,5 +689,11 @@ fn invent_checkpoints(draws: u64) -> Verdict {
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn an_invented_checkpoint_makes_no_plan_drop_what_honest_reports_prove() -> Verdict {
-    invent_checkpoints(1500)
+    invent_checkpoints(1500, false)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_does_one_with_an_invented_head_or_among_the_earlier_ones() -> Verdict {
+    invent_checkpoints(3000, true)
 }
