@@ -1,6 +1,6 @@
 # 741. Y10: a node key that nobody knows yet stalls a bare quorum
 
-**Open.** It costs time, and no answer is wrong.
+It costs time, and no answer is wrong. [801](801-a-key-that-a-block-names.md) has since fixed this case.
 
 **How it showed.** [The adversary](740-what-the-adversary-had-not-drawn.md) kept one validator of five silent. The leader committed its own member's
 `RotateNodeKey`, gave the receipt, and restarted with the new key before the others had heard of the commit. It voted again after 14.6 s.

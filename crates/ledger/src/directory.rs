@@ -183,6 +183,11 @@ impl Directory {
         judge(&self.committed, &mut View { pages: &mut self.pages, speculative: None }, request)
     }
 
+    /// The tip and the registry after the speculative blocks.
+    pub fn newest(&self) -> &Snapshot {
+        self.speculative.back().map_or(&self.committed, |update| &update.snapshot)
+    }
+
     /// Like [`Self::why_skipped`], but after the speculative blocks.
     pub fn why_skipped_speculatively(&mut self, request: &Request) -> Option<Skip> {
         let snapshot = self.speculative.back().map_or(&self.committed, |update| &update.snapshot);

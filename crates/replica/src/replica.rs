@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
-use epochal_ledger::{Damage, Skip};
+use epochal_ledger::{Contact, Damage, Skip};
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Checkpoint, CommitProof, Entropy, Epoch, Equivocation, Hash,
     Invalid, LogPage, Operation, Position, Proposal, ProvedEntries, PublicKey, Qc, Receipt, Request,
@@ -654,13 +654,16 @@ impl Replica {
                 self.timing.on_step(executor.take_start(serial, self.cx.now), self.cx.now);
                 if let Some((at, execution)) = executor.on_executed(serial, execution, update, &mut self.out)
                 {
-                    let at = *at;
+                    let (at, governs) = (*at, execution.governs);
                     self.epoch.tree.executed(at, execution.ledger_head);
                     // A node that lags learns that much later what has been placed.
                     let latency = self.timing.qc_latency() + self.lag.at(self.cx.now);
                     self.mempool.on_executed(self.cx.now, &execution.entries, latency);
                     if let Some(node) = self.epoch.tree.get(at) {
                         self.epoch.carryover.on_executed(&node.block, self.is_closed());
+                    }
+                    if governs && !self.proposed_node_keys().is_empty() {
+                        self.choose_peers();
                     }
                 }
             }
@@ -2144,8 +2147,13 @@ impl Replica {
                 contact.address = Some(self.cx.committee[seat].address.clone());
             }
         }
+        contacts.extend(self.proposed_node_keys());
         contacts.extend(self.strangers.stand_ins(&self.cx));
         self.peers.choose(&self.cx, contacts, &mut self.out);
+    }
+
+    fn proposed_node_keys(&self) -> Vec<Contact> {
+        self.mode.executor().map(|executor| executor.proposed_node_keys(&self.cx)).unwrap_or_default()
     }
 
     fn change_links(&mut self, change: impl FnOnce(&mut StandIns) -> Vec<LinkChange>) {

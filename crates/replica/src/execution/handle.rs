@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_ledger::{Damage, Directory, DirectoryUpdate, Execution, Flush, Ledger, Snapshot};
+use epochal_ledger::{Contact, Damage, Directory, DirectoryUpdate, Execution, Flush, Ledger, Snapshot};
 use epochal_protocol::{
     Block, BlockId, BlockRef, Checkpoint, CommitProof, Content, Entry, Height, LedgerHead, Position, Qc, Time,
 };
@@ -149,6 +149,18 @@ impl ExecutorHandle {
     /// Whether the block's result has come, and it has been neither committed nor rolled back.
     pub fn has_executed(&self, block: BlockRef) -> bool {
         self.executed.iter().any(|(at, _)| *at == block)
+    }
+
+    /// The seats' next node keys that only speculative blocks name, as observers.
+    ///
+    /// A leader may commit such a block, and restart with the key before anyone else has the certificate. Then it must be able
+    /// to bring that. It speaks for its seat only once the block is committed here.
+    pub fn proposed_node_keys(&self, cx: &Context) -> Vec<Contact> {
+        let newest = self.directory.newest();
+        let [proposed, known] = [newest, self.committed()].map(|it| it.waiting_node_keys(&cx.committee));
+        let is_new = |key| proposed.contains_key(&key) && !known.contains_key(&key);
+        let contacts = newest.contacts().into_iter().filter(|contact| is_new(contact.node_key));
+        contacts.map(|contact| Contact { address: None, observer: true, ..contact }).collect()
     }
 
     /// Whether a speculative block is known to close the epoch.
