@@ -1,6 +1,6 @@
 # 743. Y12: two restarts in a row, beside attackers that are heard but sign nothing
 
-**Open.** It costs time, and no answer is wrong.
+**Open.** It costs time, and no answer is wrong. [802](802-a-timeout-held-in-the-second-view.md) has since traced and narrowed it.
 
 **How it showed.** [The adversary](740-what-the-adversary-had-not-drawn.md) had two validators of seven go deaf, so that they went on sending pings and signed nothing. One honest validator
 lost power, and a second restarted with a new node key just after the first was back. No transfer was saved for over 19.1 s after that, which is the search's bound.

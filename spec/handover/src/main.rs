@@ -9,6 +9,7 @@ mod gains;
 mod given_up;
 mod hearing;
 mod history;
+mod hold;
 mod keys;
 mod node_keys;
 mod restart;
@@ -36,6 +37,7 @@ fn main() -> ExitCode {
     check_closing(&mut cases);
     check_restart(&mut cases);
     check_wait(&mut cases);
+    check_hold(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_given_up(&mut cases);
@@ -228,6 +230,14 @@ fn check_wait(cases: &mut Cases) {
         ForeignSilenceIsNotPassedOn,
     ] {
         cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
+    }
+}
+
+fn check_hold(cases: &mut Cases) {
+    use hold::{BYPASSED, Flaw::*, Hold};
+    cases.check("hold", Hold(None), None);
+    for flaw in [NoHold, HoldEndsWhenNeeded] {
+        cases.check(&format!("hold/{flaw:?}"), Hold(Some(flaw)), Some(BYPASSED));
     }
 }
 

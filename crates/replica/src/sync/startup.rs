@@ -80,6 +80,8 @@ pub(crate) struct Startup {
     fresh_key: Option<VotingKey>,
     /// The last view of this epoch in which an earlier life can have signed, as far as the reports have shown.
     earlier_life: View,
+    /// The view in which it last found a quorum. No earlier life can have held a QC of a later one.
+    found_in: View,
     /// The validators that were waited for in vain, and have sent nothing since. A new epoch does not wait for them again.
     absent: BTreeSet<PublicKey>,
     /// What is left of [`WAIT_FOR_OTHERS`]. A new epoch does not renew it, or short epochs would keep it from ever ending.
@@ -155,6 +157,7 @@ impl Startup {
             in_doubt: None,
             fresh_key: None,
             earlier_life: View(0),
+            found_in: View(0),
             absent: BTreeSet::new(),
             wait_left: silence.map_or(WAIT_FOR_OTHERS, left),
             silent_until: silent_for.map_or(Time(0), |span| now + span),
@@ -264,8 +267,12 @@ impl Startup {
             return false;
         };
         let with_own: BTreeSet<_> = done.iter().copied().chain(safety.seat()).collect();
-        // What ends the first of the two views brings that QC.
-        if safety.sits_out(safety.view().next()) && cx.committee.weigh(with_own) < cx.committee.quorum() {
+        let is_needed = cx.committee.weigh(with_own) >= cx.committee.quorum();
+        // What has ended the first of the two views has brought that QC.
+        if is_needed && safety.view() > self.found_in && !matches!(self.stage, Stage::Asking { .. }) {
+            return false;
+        }
+        if safety.sits_out(safety.view().next()) && !is_needed {
             self.times_out_by = self.times_out_by.max(cx.now + WAIT_FOR_TIMEOUTS);
         }
         self.times_out_at = self.times_out_at.max(self.times_out_by.min(heard + WAIT_FOR_TIMEOUTS));
@@ -346,6 +353,7 @@ impl Startup {
             }
             self.earlier_life =
                 if is_sure || self.absent.is_empty() { sits_out_through } else { View(u64::MAX) };
+            self.found_in = safety.view();
             self.times_out_at = cx.now + WAIT_FOR_TIMEOUTS;
             self.turn_ends = turn_ends();
             self.times_out_by = self.turn_ends + WAIT_FOR_TIMEOUTS;

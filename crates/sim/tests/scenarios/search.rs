@@ -155,7 +155,7 @@ fn two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_las
 }
 
 /// The longest stall, with the strategy's own seed.
-fn stall_with_one_restart(edit: fn(&str) -> String) -> Verdict<u64> {
+fn stall_with_one_restart(edit: impl Fn(&str) -> String) -> Verdict<u64> {
     let strategy = edit(include_str!("../open-strategies/one-restart-in-a-roll-call.toml"));
     let trial = Trial::run(&strategy.parse().expect("it is a strategy"), Trace::from_environment());
     trial.verdict.map(|()| trial.scores.worst(Measure::Stall))
@@ -165,8 +165,11 @@ fn stall_with_one_restart(edit: fn(&str) -> String) -> Verdict<u64> {
 #[ignore = "for toy signatures, with which it was found"]
 #[epochal_known_bug::known_bug("Y12")]
 fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict {
-    let stall = stall_with_one_restart(str::to_owned)?;
-    assert!(stall < 10_000, "{stall}");
+    for from in 53..63 {
+        let stall =
+            stall_with_one_restart(|strategy| strategy.replace("from = 53", &format!("from = {from}")))?;
+        assert!(stall < 10_000, "{stall}");
+    }
     Ok(())
 }
 
