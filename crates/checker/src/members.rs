@@ -35,7 +35,7 @@ pub(crate) struct Members {
     being_removed: BTreeSet<MemberId>,
     /// Those of them whose removal was decided before the open roll call, if that is an ordinary one.
     removals_due: BTreeSet<MemberId>,
-    /// The newcomers that were removed during the open roll call, which had called them.
+    /// The newcomers whose joins the open roll call had frozen, and a motion has dropped.
     dropped: BTreeSet<MemberId>,
     /// The ceilings that the log has set. The history does not give those of genesis.
     ceilings: BTreeMap<MemberId, Stake>,
@@ -164,6 +164,9 @@ impl Members {
 
     fn cap(&mut self, member: MemberId) {
         let stake = self.stake(member);
+        if stake == Stake(0) && self.frozen.get(&member) > Some(&stake) {
+            self.dropped.insert(member);
+        }
         for wishes in [&mut self.asked, &mut self.frozen] {
             wishes.retain(|&of, wish| of != member || *wish <= stake);
         }
@@ -203,19 +206,16 @@ impl Members {
                 if self.seats.contains_key(&member) {
                     self.being_removed.insert(member);
                 } else {
-                    self.dropped.extend(self.frozen.get(&member).filter(|wish| wish.0 > 0).map(|_| member));
                     self.cap(member);
                 }
             }
             (_, Operation::Approve(Motion::SetCeiling { member, ceiling })) => {
                 self.capped.remove(&member);
-                self.dropped.remove(&member);
                 self.ceilings.insert(member, ceiling);
                 self.ceiling_dates.insert(member, self.roll_calls + 1);
             }
             (_, Operation::Approve(Motion::CancelJoin { member })) => {
                 self.capped.insert(member);
-                self.dropped.remove(&member);
                 if self.withdrawn.remove(&member).is_some() {
                     self.awaited_since.remove(&member);
                 }
@@ -266,7 +266,7 @@ impl Members {
         };
         let gains = || self.gains().filter(|member| !is_expelled(member));
         let mut missing: BTreeSet<_> = gains().filter(|member| !self.answers.contains_key(member)).collect();
-        missing.extend(self.dropped.difference(&self.evicted));
+        missing.extend(self.dropped.difference(&self.evicted).filter(|it| self.withdrawn.contains_key(it)));
         let weigh = |stake: Stake| u128::from(stake.0);
         let answered = gains().filter(|member| !missing.contains(member));
         let gained: u128 =

@@ -3,7 +3,7 @@
 //! A Byzantine member has 30 of 100. Two honest members ask for stake at any time, one of them twice, and so do two
 //! Byzantine ones. Any of them may miss any roll call. The governors raise ceilings at any time, and count on all the
 //! honest stake that has been asked for, whether or not it sits. Each member may take its request back, but an honest one
-//! only if the other has asked for enough. On the same terms the governors may remove one that has no seat. They may also cap the second honest one once it sits.
+//! only if the other has asked for enough. On the same terms the governors may remove one that has no seat, also during a roll call. They may also cap the second honest one once it sits.
 //!
 //! A close may also make all the gains that were answered if the Byzantine members then stay under a third. That covers any
 //! test of harmless gains that is sound for one close.
@@ -44,6 +44,8 @@ pub enum Flaw {
     WithdrawalsAreForgotten,
     /// Nor is it once its member has been removed.
     RemovalsAreForgotten,
+    /// One that is removed during a roll call is not missing from it, if it is readmitted before the close.
+    ReadmissionEndsTheWait,
     /// A capped member stays so when a recovery unseats it.
     RecoveryKeepsCaps,
     /// A recovery leaves the dates of the ceilings as they are.
@@ -240,6 +242,28 @@ impl Rules for Gains {
                 if next.is_sound(|member| member.wants, |member| member.ceiling) {
                     step("a disaster", "unseats some, and one had asked to leave", next);
                 }
+            }
+        }
+        for [removed, successor] in [HONEST, [HONEST[1], HONEST[0]]] {
+            // The successor asks too late to be called.
+            let replace = |mut state: State| {
+                state.members[removed].wants = 0;
+                state.members[successor].wants = state.members[successor].ceiling;
+                state
+            };
+            let is_newcomer = state.members[removed].stake == 0 && state.members[removed].wants > 0;
+            if !is_newcomer || !replace(*state).is_sound(|member| member.wants, |member| member.ceiling) {
+                continue;
+            }
+            for absent in (0..1 << MEMBERS).filter(|absent| absent >> removed & 1 == 1) {
+                let mut next = *state;
+                self.open(&mut next);
+                next.members[removed].withdrew = true;
+                if self.has(Flaw::ReadmissionEndsTheWait) {
+                    next.members[removed].wants = 0;
+                }
+                self.close(&mut next, std::array::from_fn(|m| absent >> m & 1 == 0), false);
+                step("a roll call", "ends after a newcomer was removed in it", replace(next));
             }
         }
         for absent in 0..1 << MEMBERS {

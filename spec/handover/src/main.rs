@@ -120,6 +120,7 @@ fn check_gains(cases: &mut Cases) {
         (HarmlessGainsAreForgotten, THIRD),
         (WithdrawalsAreForgotten, THIRD),
         (RemovalsAreForgotten, THIRD),
+        (ReadmissionEndsTheWait, THIRD),
         (RecoveryKeepsCaps, THIRD),
         (RecoveryKeepsDates, THIRD),
         (OnlyReturnsAreAwaited, THIRD),

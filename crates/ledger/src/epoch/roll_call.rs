@@ -248,7 +248,8 @@ fn candidate(member: &Member, epoch: Epoch, rekeys_only: bool) -> Candidate {
         withdrew: member.awaited.is_withdrawn(),
     };
     // A newcomer that was removed during this roll call is missing from it, since its successor may have asked too late to be called.
-    if candidate.withdrew && member.call.is_some() && member.sanction == Some(Sanction::Removed) {
+    // That is so even if it has been readmitted, since it has then asked too late itself.
+    if candidate.withdrew && member.call.is_some() && member.seat.is_none() && frozen.is_none() {
         return Candidate { wants: Stake(1), answered: false, ..candidate };
     }
     candidate

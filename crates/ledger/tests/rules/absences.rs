@@ -199,6 +199,22 @@ fn a_gain_waits_for_the_successor_of_a_newcomer_that_was_removed() {
     }
 }
 
+/// The governors remove the honest newcomer during a roll call, and readmit it before the close. It asks for its stake again.
+#[test]
+fn a_gain_waits_for_a_newcomer_that_was_removed_and_readmitted_in_one_roll_call() {
+    let (mut net, [byzantine, honest]) = while_an_honest_newcomer_is_missing();
+    net.open_roll_call();
+    net.enact(Motion::Remove { member: MemberId(honest) });
+    set_ceiling(&mut net, honest, 50);
+    let account = Game::account(4, honest);
+    net.does(client(0), pay(0, account, 50));
+    net.does(operator(honest), set_stake(50, account));
+    net.close_without(&[honest]);
+    assert_eq!(net.seats().len(), 4, "{:?}", net.seats());
+    net.hand_over_without(&[]);
+    assert_eq!(net.seats()[4..], [(byzantine, 20), (honest, 50)]);
+}
+
 /// Member 0 has 25 of 100. A newcomer's 20 are allowed it because member 3 rises by 50. That is kept out, and replaced.
 #[test]
 fn a_gain_waits_for_the_successor_of_a_removed_member_whose_rise_it_counted_on() {
@@ -442,6 +458,62 @@ fn a_minority_also_stays_one_through_withdrawals_removals_evictions_new_keys_and
             (0..game.rng.random_range(0..12)).for_each(|_| game.rare_step());
             game.net.open_roll_call();
             (0..game.rng.random_range(0..4)).for_each(|_| game.rare_step());
+            if game.net.ledger.committed().roll_call().is_some() {
+                game.close();
+            }
+            let (byzantine, honest) = (game.weigh(&game.byzantine), game.weigh(&game.honest));
+            assert!(2 * byzantine < honest, "seed {seed}: {:?}", game.net.seats());
+        }
+    }
+}
+
+impl Game {
+    /// Another honest member asks for all that one has or has asked for. That one then leaves, or is removed, or both.
+    fn replace(&mut self) {
+        let [old, new] = [(); 2].map(|()| self.honest[self.rng.random_range(0..self.honest.len())]);
+        let stake = self.wants[old as usize] + self.wants[new as usize];
+        if old == new || self.wants[old as usize] == 0 || self.net.member(new).being_removed {
+            return;
+        }
+        if stake > self.ceiling(new) {
+            set_ceiling(&mut self.net, new, stake);
+        }
+        self.ask(new, stake);
+        if self.wants[new as usize] != stake {
+            return;
+        }
+        let ways = self.rng.random_range(1..4);
+        if ways & 1 > 0 {
+            self.ask(old, 0);
+        }
+        if ways & 2 > 0 && self.carry(Motion::Remove { member: MemberId(old) }) {
+            self.wants[old as usize] = 0;
+        }
+    }
+
+    /// The attackers take all the room that there is, at once.
+    fn step_with_replacements(&mut self) {
+        match self.rng.random_range(0..6) {
+            0..2 => self.replace(),
+            2 if self.room() > 0 => {
+                let id = self.byzantine[self.rng.random_range(0..self.byzantine.len())];
+                let ceiling = self.ceiling(id) + self.room();
+                set_ceiling(&mut self.net, id, ceiling);
+                self.ask(id, ceiling);
+            }
+            _ => self.rare_step(),
+        }
+    }
+}
+
+#[test]
+fn a_minority_stays_one_whenever_honest_members_are_replaced() {
+    for seed in 250..350 {
+        let mut game = Game::new(seed);
+        for _ in 0..16 {
+            (0..game.rng.random_range(0..6)).for_each(|_| game.step_with_replacements());
+            game.net.open_roll_call();
+            (0..game.rng.random_range(0..6)).for_each(|_| game.step_with_replacements());
             if game.net.ledger.committed().roll_call().is_some() {
                 game.close();
             }

@@ -49,6 +49,8 @@ struct RollCall {
     answers: BTreeMap<MemberId, (VotingKey, PublicKey)>,
     /// Those that answered, and then asked for another node key, and the newcomers that were removed.
     voided: BTreeSet<MemberId>,
+    /// The newcomers that it called.
+    newcomers: BTreeSet<MemberId>,
     said_close: BTreeSet<MemberId>,
 }
 
@@ -78,7 +80,10 @@ impl Seating {
                 let unchanged =
                     self.put_off.iter().filter(|(member, (stake, _))| frozen.get(member) == Some(stake));
                 let waited = unchanged.map(|(&member, &(_, closes))| (member, closes)).collect();
+                let joins =
+                    frozen.iter().filter(|&(&member, &stake)| stake > 0 && stake_of(sitting, member) == 0);
                 self.open = Some(RollCall {
+                    newcomers: joins.map(|(&member, _)| member).collect(),
                     frozen,
                     waited,
                     answers: BTreeMap::new(),
@@ -200,6 +205,15 @@ impl Seating {
             && let Some(&since) = self.awaited_since.get(&member)
         {
             self.withdrawn.entry(member).or_insert(since);
+            // A join that was cancelled during the roll call is missing from it again.
+            if let Some(call) = &mut self.open
+                && call.newcomers.contains(&member)
+                && !call.frozen.contains_key(&member)
+            {
+                call.frozen.insert(member, 1);
+                call.answers.remove(&member);
+                call.voided.insert(member);
+            }
         }
     }
 
@@ -255,14 +269,8 @@ impl Seating {
                     self.asked.entry(member).or_insert(stake);
                 }
             }
-            (_, Operation::Approve(Motion::SetCeiling { member, .. }), open) => {
-                // The join of one that was removed during the roll call is no longer missing from it.
-                if self.capped.remove(&member)
-                    && stake_of(sitting, member) == 0
-                    && let Some(call) = open
-                {
-                    call.frozen.remove(&member);
-                }
+            (_, Operation::Approve(Motion::SetCeiling { member, .. }), _) => {
+                self.capped.remove(&member);
                 self.allowed_at.insert(member, self.roll_calls + 1);
             }
             (Sender::Node(member), Operation::Close { .. }, Some(call)) => {
