@@ -15,4 +15,4 @@ memory. They then refuse too.
 Java also has a sweep of kills through its outbox now, `KillTest`, which found nothing.
 
 **Cost.** After such a renewal the file has five elements, which an earlier client cannot read. The misled program's calls end as unknown until it is restarted.
-A program that has followed the rival for a whole trusting period has dropped the checkpoint to compare, and is not fenced off.
+A program that has followed the rival for a whole trusting period has dropped the checkpoint to compare, and is not fenced off. That is [S54](894-a-long-misled-program-undoes-a-renewal.md).

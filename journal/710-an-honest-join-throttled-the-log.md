@@ -16,4 +16,4 @@ better left to catch up, since it has the last tenth of the epoch in any case.
 
 **What remains** is what the throttle is for, since a node cannot tell an attack from its own slowness. At that load, a newcomer that was paused for five seconds had the log throttled for four, and transfers waited for 4.4 s.
 One that is still syncing in the last tenth of the next epoch, or at an early roll call, has it throttled for that time, and a greater load than the log then takes can wait for over 30 s.
-That is [W33](780-a-newcomer-that-is-still-syncing.md).
+That was [W33](780-a-newcomer-that-is-still-syncing.md), and the pause is [S51](891-a-paused-newcomer-throttles-the-log.md).

@@ -496,7 +496,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 760 | [T50: an old doubt halts a bare quorum (fixed in part)](760-an-old-doubt-halts-a-bare-quorum.md) | A known issue |
 | 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A known issue |
 | 770 | [T52: a close that a validator had signed let a false next epoch in without a hearing](770-an-own-close-vouched-for-the-next-epoch.md) | |
-| 780 | [BUG: W33, an honest newcomer that is still syncing throttles the log](780-a-newcomer-that-is-still-syncing.md) | A known issue |
+| 780 | [BUG: W33, an honest newcomer that was still syncing throttled the log](780-a-newcomer-that-is-still-syncing.md) | |
 | 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | A known issue |
 | 782 | [BUG: W35, short epochs keep a very slow executor behind](782-a-slow-executor-stays-behind.md) | A known issue |
 | 790 | [O8, O9 and O11: long waits on a machine that was starved](790-waits-on-a-starved-machine.md) | A known issue |

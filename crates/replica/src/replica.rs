@@ -1524,6 +1524,10 @@ impl Replica {
         let (position, roll_call) = (self.mode.position(), &self.epoch.governance.roll_call);
         let mean_bytes = self.mode.replay_mut().map_or(0, |replay| replay.mean_bytes());
         let head = ordering::committed_position(&self.cx, &self.safety);
+        // A node's first copy of the state has no position yet. It is not behind while it keeps up with the effects.
+        let is_only_new = !self.startup.is_awake()
+            && self.last_state_sync.is_none()
+            && self.mode.state_sync_mut().is_some_and(|client| !client.is_outrun(head));
         let is_beyond = |distance| {
             let is_beyond =
                 |head: Position| Distance::of(head.0.saturating_sub(position.0), mean_bytes) > distance;
@@ -1533,7 +1537,7 @@ impl Replica {
             is_awake: self.startup.is_awake(),
             is_live: self.mode.is_live(),
             is_summoned: roll_call.is_summoned(&self.cx, |_| true),
-            is_far: is_beyond(Distance::Near),
+            is_far: !is_only_new && is_beyond(Distance::Near),
             is_lost: is_beyond(Distance::Far),
         };
         self.lagging.poll(&self.cx, standing, &self.peers, &mut self.out);

@@ -157,6 +157,37 @@ fn a_return_waits_for_the_successors_of_lost_members_that_were_removed() {
     assert_waits_for(&mut net, &successors);
 }
 
+/// No governor signs, and member 9 has lost its operator key too. It had named a recovery key.
+#[test]
+fn a_recovery_key_ends_the_wait_for_a_lost_member_without_the_governors() {
+    let mut net = Net::new(&[10; 10]);
+    net.does(operator(9), Operation::set_recovery_key(&key(recovery(9))));
+    recover(&mut net, &[0, 1, 2, 3, 4]);
+    net.hand_over_without(&[9]);
+    assert_eq!(net.seats().len(), 5);
+    net.send(recovery(9), Operation::recover_operator_key(&key("new")));
+    net.wait(RECOVERY_SECONDS);
+    net.does(recovery(9), Operation::recover_operator_key(&key("new")));
+    assert_eq!(net.send_with(&key("new"), operator(9), Operation::Leave), Ok(Outcome::Done));
+    // The scheduled roll call may have opened meanwhile.
+    net.ledger.committed().roll_call().is_some().then(|| net.close_without(&[9]));
+    net.hand_over_without(&[9]);
+    assert_eq!(net.seats().len(), 9);
+}
+
+/// Member 9 has no key left at all, and nor have enough governors. The other nine would keep the bound without it.
+#[test]
+#[epochal_known_bug::known_bug("S50")]
+fn members_return_and_leave_after_a_disaster_that_took_the_governors_keys() {
+    let mut net = Net::new(&[10; 10]);
+    recover(&mut net, &[0, 1, 2, 3, 4]);
+    net.does(operator(4), Operation::Leave);
+    (0..10).for_each(|_| net.hand_over_without(&[9]));
+    recover(&mut net, &[0, 1, 2, 3, 4]);
+    (0..10).for_each(|_| net.hand_over_without(&[9]));
+    assert_eq!(net.seats(), [0, 1, 2, 3, 5, 6, 7, 8].map(|id| (id, 10)));
+}
+
 #[test]
 fn an_open_roll_call_is_called_off_and_nobody_gains_weight() {
     let mut net = Net::new(&[10, 20, 30, 40]);

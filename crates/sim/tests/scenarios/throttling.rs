@@ -147,12 +147,23 @@ fn an_honest_newcomer_that_misses_a_roll_call_slows_no_client() -> Verdict {
 /// The same newcomer is still syncing when the governors call the next close.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("W33")]
 fn nor_does_one_that_is_still_syncing_at_the_next_roll_call() -> Verdict {
     let load =
         "--clients 200 --warm-up 1 --stakes 10 --rate 30000 --cache-mib 256 --accounts 300000 --seconds 9";
     let join = "--tune copy.fetch_mib_per_second=1 --event 1000,join,4,10 --event 2000,close-epoch";
     let report = Load::from_flags(&format!("{load} {join} --event 4000,close-epoch")).run()?;
+    assert!(report.whole.max_ms < 1000.0, "{report}");
+    Ok(())
+}
+
+/// A newcomer that has followed the head is paused for five seconds. To its node, that is just what a siege is like.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("S51")]
+fn nor_does_one_that_was_paused() -> Verdict {
+    let load = "--clients 200 --warm-up 1 --stakes 10 --rate 30000 --cache-mib 256 --seconds 14";
+    let pause = "--event 1000,join,4,10 --event 4000,pause,4 --event 9000,resume,4";
+    let report = Load::from_flags(&format!("{load} {pause}")).run()?;
     assert!(report.whole.max_ms < 1000.0, "{report}");
     Ok(())
 }

@@ -251,6 +251,11 @@ impl StateSyncClient {
         self.deadline
     }
 
+    /// Whether the log, which has reached this position, holds the sync up. If not, a slower log would end it no sooner.
+    pub fn is_outrun(&self, head: Position) -> bool {
+        self.progress.passes > 1 || self.pass.as_ref().is_some_and(|pass| pass.tail.is_outrun(head))
+    }
+
     pub fn progress(&self, now: Time) -> StateSyncProgress {
         let StateSyncProgress { done_bytes, total_bytes, .. } = self.progress;
         let done_bytes = done_bytes.min(total_bytes);

@@ -12,6 +12,7 @@ use epochal_ledger::Tip;
 use epochal_protocol::{CommitProof, Committee, Position, PublicKey, Time};
 use epochal_storage::EffectsMark;
 
+use super::limits::is_far_behind;
 use super::message::Want;
 
 /// Once a blocking set lacks the effects, the other peers have this long to supply each [`HEADWAY_BYTES`] of them.
@@ -30,6 +31,8 @@ pub struct EffectsTail {
     head: Option<(Tip, CommitProof)>,
     /// The effects from here to the head have been fetched, and those between the tail and here have not.
     gap: Option<EffectsMark>,
+    /// The size of those that have been fetched.
+    beyond_gap: usize,
     /// The peers that have said that they lack the effects that are needed.
     lacking: BTreeSet<PublicKey>,
     /// When to give up, once those peers are a blocking set, and what has come since that was decided.
@@ -60,6 +63,11 @@ impl EffectsTail {
         self.head.as_ref()
     }
 
+    /// Whether the log, which has reached this position, has left the tail far behind.
+    pub fn is_outrun(&self, head: Position) -> bool {
+        self.end.is_some_and(|end| is_far_behind(head.0.saturating_sub(end.position.0), self.beyond_gap))
+    }
+
     /// The next request, and the position that its server must have reached. The tail starts at `floor` or later.
     pub fn request(&self, floor: Position) -> (Want, Position) {
         match (self.end, self.gap) {
@@ -80,6 +88,7 @@ impl EffectsTail {
     /// tail has reached the head.
     pub fn on_run(&mut self, start: Option<EffectsMark>, bytes: usize) -> bool {
         self.gap = start;
+        self.beyond_gap = if start.is_some() { self.beyond_gap + bytes } else { 0 };
         if start.is_some() {
             let give_up = self.give_up.map(|(time, gained)| (time, gained + bytes));
             self.give_up = give_up.filter(|&(_, gained)| gained < HEADWAY_BYTES);

@@ -59,6 +59,11 @@ pub const BACKOFF_BUSY: Duration = Duration::from_millis(50);
 pub const BACKOFF_SILENT: Duration = Duration::from_secs(3);
 pub const BACKOFF_BYZANTINE: Duration = Duration::from_secs(600);
 
+/// Whether a client is too far behind the log, if it lacks the effects of so many entries, or so many bytes of them.
+pub fn is_far_behind(entries: u64, effects_bytes: usize) -> bool {
+    entries.max(effects_bytes as u64 / EFFECTS_BYTES_PER_ENTRY) > FEW_ENTRIES
+}
+
 /// Whether the effects of so many entries would be more bytes than the state that they would save.
 pub fn prefers_pages(entries: u64, fetched_bytes: u64) -> bool {
     entries > FEW_ENTRIES.max(fetched_bytes / EFFECTS_BYTES_PER_ENTRY)
