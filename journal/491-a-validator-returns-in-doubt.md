@@ -14,4 +14,4 @@ Partly fixed. The fix for [C6](186-timeouts-without-limit.md) caused it.
 
 **Still open.** An outage in which the missing validator answers pings, and its votes are lost, has no return: `nor_if_it_answered_pings_all_along` is expected to fail. The same goes for one that returns twice within a doubling,
 with four rounds of failures between. Until some leader has a QC, the others see just what they would if that validator were Byzantine and the slow ones honest, and then turns must be long. So the turn of a Byzantine leader
-that comes first cannot be kept short without bringing C6 back. Later ones could be, if one handover ended all doubt, but a network that is truly slow would then wait four rounds and more for each term. To undo the fix for C6 would be worse: that was a halt.
+that comes first cannot be kept short without bringing C6 back. Later ones could be, if one handover ended all doubt, but a network that is truly slow would then wait four rounds and more for each term. That was [built, and not kept](850-one-handover-ends-all-doubt.md). To undo the fix for C6 would be worse: that was a halt.

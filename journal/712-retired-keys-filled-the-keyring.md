@@ -8,6 +8,6 @@ This is by reading, and the figures agree: each key takes 387 bytes with its ans
 
 **Fix.** Only the oldest 256 retired keys are kept. Erasing a key is always safe. They are kept in case the checkpoint that retired one was forged, and a forged history retires the true key first.
 
-**Test.** `keys::retired_keys_do_not_pile_up_without_limit_and_the_oldest_stays` in `consensus/tests/rules`. The run that showed it takes ten minutes, is not among the tests, and was not repeated.
+**Test.** `keys::retired_keys_do_not_pile_up_without_limit_and_the_oldest_stays` in `consensus/tests/rules`. The run that showed it takes ten minutes, is not among the tests, and was not repeated. A like run was made later: a validator that got no block and no entry answered 3,000 roll calls, then caught up, and a bare quorum that needed it saved a transfer.
 
 **Cost.** A validator that holds 256 retired keys, and is only then led into a forged history, needs a rekeying close after its digest. No format changed.

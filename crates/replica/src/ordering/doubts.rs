@@ -27,11 +27,11 @@ pub(crate) struct Doubts {
     /// The leaders that have failed in this round, and the seats that have been present at any time in it.
     failed: BTreeSet<MemberId>,
     witnesses: BTreeSet<MemberId>,
-    /// Only of the seats that have any.
+    /// Only a handover removes a seat. When our own links break every seat returns at once, and the failures have not ended.
     rounds: BTreeMap<MemberId, u32>,
     /// The seats that were present at the last look.
     present: BTreeSet<MemberId>,
-    /// When no seat last had a round against it, and from when each seat's return clears its record again.
+    /// When `rounds` was last empty, and from when each seat's return clears its record again.
     began: Time,
     next_clearing: BTreeMap<MemberId, Time>,
 }
@@ -46,7 +46,7 @@ impl Doubts {
         let before = std::mem::replace(&mut self.present, seats.iter().copied().collect());
         for &seat in self.present.difference(&before) {
             if self.next_clearing.get(&seat).is_none_or(|&next| now > next) {
-                self.rounds.remove(&seat);
+                self.rounds.entry(seat).and_modify(|rounds| *rounds = 0);
                 self.next_clearing.insert(seat, now + (now - self.began));
             }
         }
@@ -71,7 +71,7 @@ impl Doubts {
     pub fn on_handed_over(&mut self) {
         self.failed.clear();
         self.witnesses.clear();
-        self.rounds.values_mut().for_each(|rounds| *rounds -= 1);
+        self.rounds.values_mut().for_each(|rounds| *rounds = rounds.saturating_sub(1));
         self.rounds.retain(|_, rounds| *rounds > 0);
     }
 }
@@ -129,6 +129,21 @@ mod tests {
             !doubts.on_present(&with, None, Time(now))
         });
         assert_eq!(Vec::from_iter(cleared_at), [0, 1, 3, 7, 15, 31, 63]);
+    }
+
+    #[test]
+    fn so_are_seats_that_all_come_and_go_together() {
+        let (committee, mut doubts) = (Fixture::new().cx.committee, Doubts::default());
+        let all = [1, 2, 3].map(MemberId);
+        let cleared_at = (0..100).filter(|&now| {
+            for leader in [0, 1].repeat(4) {
+                doubts.on_present(&all, None, Time(now));
+                doubts.on_failed(&committee, MemberId(leader));
+            }
+            doubts.on_present(&[], None, Time(now));
+            !doubts.on_present(&all, None, Time(now))
+        });
+        assert!(cleared_at.count() < 10);
     }
 
     #[test]
