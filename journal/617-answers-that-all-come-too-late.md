@@ -16,4 +16,4 @@ So every turn that the seat got went to an answer of no use.
 
 **What held.** In simulations of ten validators on four slow cores, three of them crowding, a seat that restarted, a seat that lost its disk, an observer and a newcomer all caught up, and backfilled.
 So did a seat that the quorum needed, while the attackers kept the log growing in their own turns: `load::a_crowd_that_votes_only_for_its_own_leaders_keeps_no_seat_behind`.
-A seat that no quorum needs still gets only one answer from a server in each round, so under a heavy load it can be kept behind until that ends.
+A seat that no quorum needs still gets only one answer from a server in each round, so under a heavy load it can be kept behind until that ends. [Journal 865](865-what-the-allowance-left-untested.md) has a test of that.

@@ -16,5 +16,4 @@ that a new connection brings no new credit, and that all of the credit comes bac
 
 **Limits.** A link that stands still while both ends run is not covered, since a liar could pretend to that. TCP gives such a link up after 4 s. Behind a proxy it can last for 50 s, and by calculation
 a sender with a backlog then waits for up to 14 s more.
-That is open, as a part of K20. `allowance::nor_does_a_validator_whose_links_stood_still` shows that the link is held up, though not for how long, and is expected to fail.
-With a pause of the same length in its place, `nor_for_backlogs_that_came_meanwhile` passes.
+[Journal 860](860-a-link-that-stood-still.md) has since fixed that. `allowance::nor_for_backlogs_that_came_meanwhile` has a pause of the same length.

@@ -267,7 +267,11 @@ impl Replica {
     /// one that has [forwarded](Message::forwarded) requests while the peer is [overdrawn](Self::overdrawn_until).
     pub fn charge(&mut self, now: Time, peer: &PublicKey, message: &Message) {
         if let Some(requests) = message.forwarded() {
-            self.may_read.charge(now, self.payer(peer), requests.bytes().len());
+            // One observer's pong says nothing of the others' links.
+            let payer = self.payer(peer);
+            let name = self.stand_ins.name_of(*peer).filter(|_| matches!(payer, Payer::Node(_)));
+            let since = name.and_then(|name| self.peers.last_answered(&name)).unwrap_or_default();
+            self.may_read.charge(now, since, payer, requests.bytes().len());
         }
     }
 
@@ -404,8 +408,14 @@ impl Replica {
     }
 
     fn on_message(&mut self, peer: PublicKey, message: Message) {
-        if matches!(message, Message::Forward { .. }) && self.overdrawn_until(&peer) > self.cx.now {
-            return self.proposal_queue.drop_unchecked(self.peers.flow(&peer).key);
+        if matches!(message, Message::Forward { .. })
+            && self.may_read.has_surfeit(self.cx.now, self.payer(&peer))
+        {
+            // The queue is the member's, and an observer must not be able to empty it.
+            if self.stand_ins.name_of(peer).is_some_and(|name| self.cx.committee.seat_of(&name).is_some()) {
+                self.proposal_queue.drop_unchecked(self.peers.flow(&peer).key);
+            }
+            return;
         }
         match (&message, self.stand_ins.name_of(peer)) {
             // These speak of the sender's own key.
@@ -1062,8 +1072,9 @@ impl Replica {
         self.verify_qc(&header.justify)?;
         self.timing.on_header(at, header, self.safety.view(), self.cx.now);
         self.epoch.view_timer.on_header(header, self.cx.now);
-        // What an old block added to our bucket at its leader may have overflowed long ago.
-        if header.view >= self.safety.view() {
+        // What an old block added to our bucket at its leader may have overflowed long ago, and one that we have evicted has
+        // been counted.
+        if sighting.is_first {
             self.may_send.on_proposed(&self.cx.leader(header.view), header.payload_len as usize);
         }
         self.epoch.pending.admit(&self.cx, at, proposal, &sighting, &self.safety, &self.epoch.tree);

@@ -65,7 +65,8 @@ pub(crate) struct Sighting {
     pub rival: Option<Proposal>,
     /// Whether the block should be verified and [admitted](PendingBlocks::admit).
     pub is_wanted: bool,
-    is_first: bool,
+    /// Whether it is of the present view or the next, and none has been admitted at its height there.
+    pub is_first: bool,
 }
 
 impl Pending {

@@ -5,7 +5,8 @@
 //! recipient drops what an overdrawn sender has forwarded, and reads no further.
 //!
 //! That would hold up the sender's votes too, so an honest one never does. It keeps a smaller bucket for each recipient,
-//! refilled more slowly, and leaves in its pool what that has no room for.
+//! refilled more slowly, and leaves in its pool what that has no room for. But a link that has stood still delivers at once
+//! what was sent over a long time. So a link is held up only for what is too much however early it may have been sent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +19,10 @@ use crate::peers::FlowKey;
 const PER_PROPOSED_BYTE: usize = 4;
 /// A recipient halves what is left of that so often.
 const HALF_LIFE: Duration = Duration::from_secs(2);
-/// A longer pause grants no more than this one, which is more than a link's queues and sockets hold.
+/// A longer pause, of this node or of a link, grants no more than this one, which is more than a link's queues and sockets hold.
 const LONGEST_PAUSE: Duration = Duration::from_secs(64);
+/// What comes too fast is dropped for at most this long after the last of it, unless it was also sent too fast.
+const LONGEST_SURFEIT: Duration = Duration::from_secs(1);
 /// What the overdue lists of all who share a bucket may take of it each second.
 const LISTED_RATE: usize = 96 << 10;
 
@@ -80,19 +83,28 @@ pub(crate) struct ReadAllowances {
 
 #[derive(Debug, Default)]
 struct Bucket {
-    /// When it will be full again.
+    /// When it will be full again, if each message was sent as early as it can have been.
     full: Time,
+    /// The same, by when they were read.
+    full_as_read: Time,
     used_credit: usize,
 }
 
+/// Nothing that is read now counts as sent before this.
+fn earliest(now: Time) -> Time {
+    Time(now.0.saturating_sub(LONGEST_PAUSE.as_micros() as u64))
+}
+
 impl ReadAllowances {
-    /// So many bytes of requests have been read.
-    pub fn charge(&mut self, now: Time, payer: Payer, bytes: usize) {
+    /// So many bytes of requests have been read, which were sent at some time `since` then.
+    pub fn charge(&mut self, now: Time, since: Time, payer: Payer, bytes: usize) {
         self.fade(now);
         let bucket = self.buckets.entry(payer).or_default();
         let covered = bytes.min(self.credit - bucket.used_credit);
         bucket.used_credit += covered;
-        READ.take(&mut bucket.full, now, bytes - covered);
+        READ.take(&mut bucket.full, since.max(earliest(now)), bytes - covered);
+        READ.take(&mut bucket.full_as_read, now, bytes - covered);
+        bucket.full_as_read = bucket.full_as_read.min(now + READ.time_for(READ.burst) + LONGEST_SURFEIT);
     }
 
     /// We have proposed a payload of so many bytes.
@@ -100,9 +112,11 @@ impl ReadAllowances {
         self.fade(now);
         self.credit += PER_PROPOSED_BYTE * bytes;
         for bucket in self.buckets.values_mut() {
-            let refill = READ.missing(bucket.full, now).min(PER_PROPOSED_BYTE * bytes);
+            let refill =
+                READ.missing(bucket.full.max(bucket.full_as_read), now).min(PER_PROPOSED_BYTE * bytes);
             bucket.used_credit += refill;
             READ.refill(&mut bucket.full, refill);
+            READ.refill(&mut bucket.full_as_read, refill);
         }
     }
 
@@ -117,13 +131,20 @@ impl ReadAllowances {
         self.buckets.get(&payer).map_or(Time(0), |bucket| READ.holds_at(bucket.full, 0))
     }
 
+    /// Whether the payer is overdrawn, or would be if nothing could have waited in its link.
+    pub fn has_surfeit(&self, now: Time, payer: Payer) -> bool {
+        self.buckets
+            .get(&payer)
+            .is_some_and(|bucket| READ.holds_at(bucket.full.max(bucket.full_as_read), 0) > now)
+    }
+
     fn fade(&mut self, now: Time) {
         if now >= self.next_halving {
             self.next_halving = now + HALF_LIFE;
             self.credit /= 2;
             self.buckets.retain(|_, bucket| {
                 bucket.used_credit /= 2;
-                bucket.full > now || bucket.used_credit > 0
+                bucket.full > earliest(now) || bucket.full_as_read > now || bucket.used_credit > 0
             });
         }
     }
@@ -204,7 +225,7 @@ mod tests {
         for now in (0..6000).map(|step| START + millis(10 * step)) {
             allowances.on_proposed(now, proposed);
             while allowances.overdrawn_until(SENDER) <= now {
-                allowances.charge(now, SENDER, MESSAGE);
+                allowances.charge(now, now, SENDER, MESSAGE);
                 read += MESSAGE;
             }
             assert!(allowances.overdrawn_until(Payer::Node(LEADER)) <= now);
@@ -221,6 +242,24 @@ mod tests {
     }
 
     #[test]
+    fn a_liar_that_answers_no_ping_is_read_no_faster_in_the_long_run_and_has_no_more_queued() {
+        for rest in [0, 3, 20, 100] {
+            let (mut allowances, mut read) = (ReadAllowances::default(), 0);
+            for now in (0..600).step_by(1 + rest).map(|second| START + millis(1000 * second)) {
+                let mut queued = 0;
+                allowances.on_proposed(now, 0);
+                while allowances.overdrawn_until(SENDER) <= now {
+                    allowances.charge(now, Time(0), SENDER, MESSAGE);
+                    read += MESSAGE;
+                    queued += if allowances.has_surfeit(now, SENDER) { 0 } else { MESSAGE };
+                }
+                assert!(queued <= READ.burst, "{rest}");
+            }
+            assert!(read <= READ.burst + (600 + 64) * READ.rate + MESSAGE, "{rest}");
+        }
+    }
+
+    #[test]
     fn what_a_distant_sender_forwards_on_the_strength_of_a_term_may_all_come_after_it() {
         let (mut sender, mut leader, mut sent) = (SendAllowances::default(), ReadAllowances::default(), 0);
         for now in (0..100).map(|step| START + millis(10 * step)) {
@@ -231,7 +270,7 @@ mod tests {
             sent += room;
         }
         let arrival = START + millis(1900);
-        leader.charge(arrival, SENDER, sent);
+        leader.charge(arrival, arrival, SENDER, sent);
         assert!(sent >= 100 << 20 && leader.overdrawn_until(SENDER) <= arrival);
     }
 
@@ -244,7 +283,7 @@ mod tests {
                 sender.share_among(8);
                 if sender.room(now, &LEADER) > 0 {
                     sender.charge(now, LEADER, MESSAGE);
-                    leader.charge(now, SENDER, MESSAGE);
+                    leader.charge(now, now, SENDER, MESSAGE);
                     *sent_late += usize::from(now > START + millis(30_000));
                 }
             }

@@ -245,7 +245,12 @@ impl Peers {
 
     /// Whether the peer has answered a ping that went out at this time or later.
     pub fn has_answered_since(&self, peer: &PublicKey, time: Time) -> bool {
-        self.known.get(peer).and_then(|known| known.whereabouts).is_some_and(|(sent, ..)| sent >= time)
+        self.last_answered(peer).is_some_and(|sent| sent >= time)
+    }
+
+    /// When the last ping went out that the peer has answered. What follows the pong on its link was sent after that.
+    pub fn last_answered(&self, peer: &PublicKey) -> Option<Time> {
+        self.known.get(peer)?.whereabouts.map(|(sent, ..)| sent)
     }
 
     /// The latest time at which a quorum, with this node, was in `view` or before it, by its answers to pings.

@@ -49,6 +49,8 @@ pub(crate) struct RangeFetch {
     asked: BTreeMap<PublicKey, Time>,
     /// The pages that are being verified: who gave each, and how long it took.
     verifying: VecDeque<(PublicKey, Duration)>,
+    /// How long a peer is given before any back-off.
+    patience: Duration,
     backoff: f64,
     /// The peers that have reached the ledger head and yet lack the next page, and when the first said so.
     lacking: BTreeSet<PublicKey>,
@@ -67,6 +69,7 @@ impl RangeFetch {
             first_asked: None,
             asked: BTreeMap::new(),
             verifying: VecDeque::new(),
+            patience: Duration::ZERO,
             backoff: 1.0,
             lacking: BTreeSet::new(),
             lacking_since: None,
@@ -158,6 +161,7 @@ impl RangeFetch {
             self.backoff = (self.backoff * BACKOFF).min(MAX_BACKOFF);
         }
         self.asked.entry(peer).or_insert(now);
+        self.patience = patience;
         (self.peer, self.waiting, self.next) = (Some(peer), true, now + patience.mul_f64(self.backoff));
     }
 
@@ -219,6 +223,11 @@ impl RangeFetch {
             (rest.peer, rest.first_asked) = (None, self.first_asked);
         } else {
             peers.on_served(cx, Service::Entries, &server, took);
+        }
+        // The next page is likely to take as long, and on a narrow link each further copy of it would delay the one after. So the
+        // back-off lasts until a page comes in time, as TCP's does. A peer that dawdles must not keep the job on those terms.
+        if took > self.patience {
+            (rest.backoff, rest.peer) = (self.backoff, None);
         }
         *self = rest;
         proved

@@ -1,11 +1,14 @@
 //! What a node reads of its peers. Every run on finite hardware fails if an honest node's link is held up.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use epochal_protocol::limits::MAX_REQUEST_BYTES;
 use epochal_protocol::{Block, Payload};
 use epochal_replica::Message;
-use epochal_sim::{Crash, Load, MachineId, Resource, Verdict, World, ms, seconds};
+use epochal_sim::{Attack, Crash, Load, MachineId, Resource, Verdict, World, ms, seconds};
+
+use crate::script::{forgery, leader};
 
 /// Four validators that have been voting for a second.
 fn running(flags: &str) -> Verdict<World> {
@@ -85,14 +88,28 @@ fn nor_for_backlogs_that_came_meanwhile() -> Verdict {
 /// Both ends run, but all that is sent arrives at once, as it can behind a proxy.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
 fn nor_does_a_validator_whose_links_stood_still() -> Verdict {
-    reads_backlogs_late(|world, id| {
-        (0..500).rev().try_for_each(|tenths| {
-            world.delay_link(id, ms(100 * tenths));
-            world.run_for(ms(100))
-        })
+    reads_backlogs_late(stop_links)
+}
+
+/// For 50 s.
+fn stop_links(world: &mut World, id: MachineId) -> Verdict {
+    (0..500).rev().try_for_each(|tenths| {
+        world.delay_link(id, ms(100 * tenths));
+        world.run_for(ms(100))
     })
+}
+
+/// They share a bucket, and the link of one is up to date while those of the others still deliver.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_does_it_hold_up_a_members_observers() -> Verdict {
+    let mut world = running("--round-trip-ms 80")?;
+    let observers = add_observers(&mut world)?;
+    let [up, _] = begin_outage(&mut world);
+    burden(&mut world, &observers, 20);
+    stop_links(&mut world, up[0])?;
+    world.run_for(seconds(5))
 }
 
 #[test]
@@ -145,6 +162,93 @@ fn nor_do_restarts_in_an_outage() -> Verdict {
         world.start(dead[0])?;
         world.run_until("all is saved", seconds(30), world.requests_so_far())?;
     }
+    Ok(())
+}
+
+/// Each start brings full buckets, and a new backlog to spend them on.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_do_restarts_in_quick_succession_while_the_others_commit() -> Verdict {
+    let mut world = running("--round-trip-ms 80")?;
+    for _ in 0..30 {
+        world.crash(0, Crash::Kill);
+        world.start(0)?;
+        world.run_until("it is ready", seconds(30), |world| {
+            world.status(0).is_some_and(|status| status.ready)
+        })?;
+        burden(&mut world, &[0], 40);
+        world.run_for(ms(100))?;
+    }
+    world.run_until("all is saved", seconds(120), world.requests_so_far())
+}
+
+/// The observer's message comes just after its validator's, whose request no other path would place.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn an_overdrawn_observer_does_not_have_its_validators_requests_dropped() -> Verdict {
+    let mut world = running("--tune term_ms=600000")?;
+    let leader = leader(&world, 0);
+    let validator = (leader + 1) % 4;
+    let observer = world.add_observer(validator);
+    saves_all(&mut world)?;
+    world.start(observer)?;
+    world.run_for(seconds(1))?;
+    world.attack(observer, &[Attack::Censor]);
+
+    let junk = Message::Forward { requests: Payload::new(&vec![forgery(); 10_000]), light: 0 };
+    while world.coverage.count("link left unread for what it forwarded") == 0 {
+        assert!(world.elapsed() < seconds(10), "the observer is never overdrawn");
+        world.carry(observer, leader, &junk);
+        world.run_for(ms(10))?;
+    }
+    let (payment, before) = (world.sign_payment(), world.history.position());
+    world.slip(validator, leader, Message::Forward { requests: Payload::new([&payment]), light: 0 });
+    world.slip(observer, leader, junk);
+    world.run_until("the transfer is committed", seconds(5), |world| world.history.position() > before)
+}
+
+/// The victim has a backlog, and gets only headers. Soon it evicts the oldest, and takes that again each time that it comes.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn repeats_of_a_header_add_nothing_to_what_a_node_may_forward() -> Verdict {
+    let mut world = running("--round-trip-ms 200 --sites 4 --tune term_ms=600000")?;
+    let [victim, liar] = [1, 2].map(|nth| (leader(&world, 0) + nth) % 4);
+    let (proposals, forwarded) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
+    world.lose_messages(Box::new({
+        let (proposals, forwarded) = (proposals.clone(), forwarded.clone());
+        move |from, to, message| {
+            match message {
+                Message::Block(block) if to == victim => proposals.borrow_mut().push(block.proposal.clone()),
+                Message::Forward { requests, .. } if from == victim => {
+                    forwarded.set(forwarded.get() + requests.bytes().len())
+                }
+                Message::Overdue(_) | Message::Entries { .. } => {}
+                _ => return false,
+            }
+            true
+        }
+    }));
+    world.offer(200);
+    burden(&mut world, &[victim], 100);
+    let (began, mut shown) = (world.elapsed(), 0);
+    while shown < 180 {
+        world.run_until("there is a new block", seconds(1), |_| proposals.borrow().len() > shown)?;
+        let proposals = proposals.borrow();
+        let repeats = proposals[..shown.saturating_sub(150)].iter().cycle().take(10_000);
+        for proposal in [&proposals[shown]].into_iter().chain(repeats) {
+            world.slip(liar, victim, Message::Header(Box::new(proposal.clone())));
+        }
+        shown += 1;
+    }
+    world.run_for(ms(100))?;
+    let proposed: u32 = proposals.borrow().iter().map(|proposal| proposal.header.payload_len).sum();
+    let by_time = ((world.elapsed() - began).as_secs_f64() * 65_536.0) as usize;
+    let allowed = (1 << 20) + by_time + 4 * proposed as usize + MAX_REQUEST_BYTES;
+    assert!(
+        forwarded.get() <= allowed,
+        "it forwarded {} bytes, where {allowed} were allowed",
+        forwarded.get()
+    );
     Ok(())
 }
 

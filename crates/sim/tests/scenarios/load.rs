@@ -1,7 +1,10 @@
 //! Open-loop load on finite hardware. Every assertion is on simulated time.
 
+use epochal_protocol::Payload;
 use epochal_replica::{Message, Role};
-use epochal_sim::{Load, Report, Resource, Verdict, World, seconds};
+use epochal_sim::{Crash, Load, Report, Resource, Verdict, World, ms, seconds};
+
+use crate::script::forgery;
 
 /// The bytes of one transfer as its client signs it.
 const TRANSFER_BYTES: f64 = 159.0;
@@ -277,6 +280,46 @@ fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
     is_prompt_on_a_slow_host(800, &["stuff", "censor"])
 }
 
+/// Each censor forwards so many forgeries to every honest validator ten times a second, and is never overdrawn.
+fn is_prompt_beside_censors_that_forge(forgeries: usize) -> Verdict {
+    let host =
+        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 500 --tune direct_bytes=1048576";
+    let lies = lies(&[1, 2, 3], &["censor"]);
+    let load = Load::from_flags(&format!(
+        "--clients 200 --accounts 10000 --warm-up 1 {host} --rate 100 --seconds 1{lies}"
+    ));
+    let mut world = World::new(load.plan())?;
+    load.run_in(&mut world, |_| ())?;
+    let junk = Message::Forward { requests: Payload::new(&vec![forgery(); forgeries]), light: 0 };
+    world.offer(2000);
+    for _ in 0..200 {
+        for to in [0, 4, 5, 6, 7, 8, 9] {
+            (1..4).for_each(|liar| world.carry(liar, to, &junk));
+        }
+        world.run_for(ms(100))?;
+    }
+    assert_eq!(world.coverage.count("link left unread for what it forwarded"), 0);
+    let waits =
+        world.traffic_stats().transfers.iter().map(|sent| sent.saved.unwrap_or(world.elapsed()) - sent.due);
+    let longest = waits.max().expect("there were transfers");
+    assert!(longest < seconds(5), "a transfer waited for {longest:?}");
+    Ok(())
+}
+
+/// So the next test fails by its forgeries, and not by the host alone.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn nor_do_censors_that_forward_a_few_forgeries() -> Verdict {
+    is_prompt_beside_censors_that_forge(1)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn nor_do_censors_that_forward_many_and_keep_within_their_allowance() -> Verdict {
+    is_prompt_beside_censors_that_forge(200)
+}
+
 /// No block needs checking for seconds at a time here, and the crowd must go on giving way meanwhile.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
@@ -320,6 +363,82 @@ fn a_crowd_that_votes_only_for_its_own_leaders_keeps_no_seat_behind() -> Verdict
             .status(9)
             .is_some_and(|status| status.role == Role::Voting && status.position >= world.history.position())
     })
+}
+
+/// A seat starts again after seven seconds, on a host that its load nearly fills. No quorum needs it.
+fn catches_up_under_a_heavy_load(attacks: &[&str]) -> Verdict {
+    let host =
+        "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 300 --tune direct_bytes=1048576";
+    let events = format!("--event 1000,kill,9{}", lies(&[1, 4, 7], attacks));
+    let load = Load::from_flags(&format!(
+        "--clients 200 --accounts 10000 --warm-up 1 {host} --rate 12000 --seconds 8 {events}"
+    ));
+    let mut world = World::new(load.plan())?;
+    load.run_in(&mut world, |_| ())?;
+    world.offer(12_000);
+    world.start(9)?;
+    world.run_until("it votes", seconds(15), |world| {
+        world.status(9).is_some_and(|status| status.role == Role::Voting)
+    })
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_seat_that_no_quorum_needs_catches_up_under_a_heavy_load() -> Verdict {
+    catches_up_under_a_heavy_load(&[])
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K20")]
+fn so_it_does_beside_a_crowd() -> Verdict {
+    catches_up_under_a_heavy_load(&["crowd"])
+}
+
+/// A validator that receives 1 MB/s is down while the log `grows`, and then the quorum needs it.
+fn replays_over_a_narrow_link(grows: impl Fn(&mut World) -> Verdict, limit: u64) -> Verdict {
+    let flags =
+        "--link-mbit 1000,1000,8,1000 --round-trip-ms 80 --cache-mib 512 --tune copy.far_entries=100000000";
+    let load = Load::from_flags(&format!(
+        "--clients 20 --accounts 10000 --stakes 10 --warm-up 0 --rate 100 --seconds 1 {flags}"
+    ));
+    let mut world = World::new(load.plan())?;
+    load.run_in(&mut world, |_| ())?;
+    world.crash(2, Crash::Kill);
+    grows(&mut world)?;
+    world.crash(3, Crash::Kill);
+    world.start(2)?;
+    let payment = world.pay(Some(0));
+    world.run_until("the transfer is saved", seconds(limit), |world| world.saved(payment).is_some())
+}
+
+/// It has missed 28 MB of the largest requests, and is allowed twice the time that those take.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_replay_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
+    let grows = |world: &mut World| {
+        for nth in 0..600 {
+            let request = world.sign_ballast();
+            world.submit_ballast(request, nth % 2);
+            world.run_for(ms(5))?;
+        }
+        world.run_until("all is saved", seconds(60), world.requests_so_far())
+    };
+    replays_over_a_narrow_link(grows, 2 * 28)
+}
+
+/// It has missed 19 MB of single transfers, which it asks for in eight ranges at once.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("K50")]
+fn nor_is_one_of_many_ranges() -> Verdict {
+    let grows = |world: &mut World| {
+        world.offer(20_000);
+        world.run_for(seconds(5))?;
+        world.offer(0);
+        world.run_for(seconds(3))
+    };
+    replays_over_a_narrow_link(grows, 2 * 19)
 }
 
 /// The liar sends each leader 10 MB/s, and 15 MB in all fit in the queues on the way.

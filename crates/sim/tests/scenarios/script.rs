@@ -80,6 +80,14 @@ pub fn with_and_without_lists(scenario: impl Fn(bool) -> Verdict) -> Verdict {
     [false, true].into_iter().try_for_each(scenario)
 }
 
+/// A small request whose signature is of another network.
+pub fn forgery() -> epochal_protocol::Request {
+    use epochal_protocol::{ClientId, NetworkId, Operation, Request, RequestId, SecretKey, Sender, Sequence};
+    let id = RequestId { sender: Sender::Client(ClientId(9999)), sequence: Sequence(0) };
+    Request::sign(NetworkId::ZERO, &SecretKey::from_seed(&[9; 32]), id, &Operation::Void)
+        .expect("a client may void a sequence")
+}
+
 /// Makes a validator answer pings and sign timeouts, and take no other part.
 pub fn withhold_votes_and_blocks(world: &mut World, id: MachineId) {
     world.lose_messages(Box::new(move |from, to, message| match message {
