@@ -11,6 +11,7 @@ mod hearing;
 mod history;
 mod hold;
 mod keys;
+mod naming;
 mod node_keys;
 mod restart;
 mod roll_call;
@@ -44,6 +45,7 @@ fn main() -> ExitCode {
     check_unseen(&mut cases);
     check_trust(&mut cases);
     check_hearing(&mut cases);
+    check_naming(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
     if cases.run > 0 && cases.surprises == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -343,6 +345,21 @@ fn check_hearing(cases: &mut Cases) {
         (OwnCloseVouchesForTheSequel, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
+    }
+}
+
+fn check_naming(cases: &mut Cases) {
+    use naming::{Flaw::*, LED_AWAY, Naming};
+    const MINORITY: Naming = Naming { honest: 3, forgers: 2, flaw: None };
+    const THIRD: Naming = Naming { forgers: 3, ..MINORITY };
+    cases.check("naming, forgers with under a third", MINORITY, None);
+    cases.check("naming, forgers with over a third", THIRD, None);
+    // The limit. With `OnlyAQuorum`, and the two sides swapped, it shows that no rule gives both safety and progress here.
+    cases.check("naming, too few honest seats", Naming { honest: 2, ..THIRD }, Some(LED_AWAY));
+    for (flaw, rules, failure) in
+        [(BlockingAtOnce, THIRD, LED_AWAY), (EitherOfTwo, THIRD, LED_AWAY), (OnlyAQuorum, MINORITY, STALL)]
+    {
+        cases.check(&format!("naming/{flaw:?}"), Naming { flaw: Some(flaw), ..rules }, Some(failure));
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! A validator that missed a close cannot tell the true checkpoint from a forged one, or from a forged sequel to the old epoch.
 //! Whichever it followed first could cost it its ledger and its key. But voting keys do not speak for a seat on a link. So it
-//! waits until a blocking stake of the committee that it knows has *named* a checkpoint, over links of their own. All of
+//! waits until a quorum of the committee that it knows, with itself, has *named* a checkpoint, over links of their own. All of
 //! those may have left, so after [`HEARING`] it follows what it has been shown, unless a peer or a stranger has shown a rival.
+//! It then follows only what a blocking stake has named, and nothing if each of two checkpoints has one.
 //!
 //! A sequel to the old epoch is heard out likewise: after a start, and when a commit ends a stall in which a close could hide.
 //! So is the epoch after a close of its own, if it takes that after a start or a stall.
@@ -57,7 +58,7 @@ pub(crate) enum Heard {
     /// A checkpoint to give to the light client, and who showed it. It is one to follow, or one that cannot be followed
     /// and so is a rival, false or old.
     Checkpoint(PublicKey, Arc<CertifiedCheckpoint>),
-    /// Two checkpoints, neither of which a blocking stake has named.
+    /// Two checkpoints, neither of which a quorum has named.
     Conflict(Arc<Conflict>),
 }
 
@@ -119,16 +120,13 @@ impl Hearing {
     /// Ends the wait after a start or a stall, if it is time.
     pub fn poll_opening(&mut self, cx: &Context, wait: Wait, peers: &Peers, out: &mut Outbox) {
         let Some(opens_at) = self.opens_at else { return };
-        let own = cx.committee.weigh(cx.committee.seat_of(&cx.me));
         let agree = weigh(cx, |_, peer| {
             self.named.get(peer) == Some(&cx.committee.checkpoint())
                 && self.asked_at.is_none_or(|asked_at| peers.has_answered_since(peer, asked_at))
         });
         // A blocking stake is not enough, since honest validators that have missed the close would count for the forgers.
-        let has_quorum = own + agree >= cx.committee.quorum();
-        let is_vouched_for =
-            has_quorum && agree >= cx.committee.blocking().min(cx.committee.total_stake() - own);
-        let has_waited = (has_quorum || wait != Wait::ForEver) && out.poll(opens_at);
+        let is_vouched_for = vouches(cx, agree);
+        let has_waited = (makes_quorum(cx, agree) || wait != Wait::ForEver) && out.poll(opens_at);
         if wait == Wait::NotAtAll || is_vouched_for || has_waited {
             (self.opens_at, self.asked_at) = (None, None);
             self.current_at = (is_vouched_for || self.current_at.is_some()).then_some(cx.now);
@@ -181,22 +179,27 @@ impl Hearing {
         out: &mut Outbox,
     ) -> Option<Heard> {
         self.certified.retain(|digest, _| self.pages.values().any(|page| page.chain[0].0 == *digest));
-        let from = match self.choose(cx, wait, share_of) {
+        let branches = self.weigh_branches(cx, share_of);
+        let from = match self.choose(cx, wait, &branches) {
             Some(from) => from,
             None => {
-                let Wait::Briefly(shown) = wait else { return None };
                 let (&from, first) = self.pages.iter().min_by_key(|(_, page)| page.came_at)?;
                 if !out.poll(first.came_at + HEARING) {
                     return None;
                 }
-                let ours = &self.certified[&first.chain[0].0];
-                let is_rival = |other: &&Arc<CertifiedCheckpoint>| other.checkpoint != ours.checkpoint;
-                if let Some(rival) = self.certified.values().chain(shown).find(is_rival) {
-                    let [ours, rival] = [ours, rival].map(|each| CertifiedCheckpoint::clone(each));
-                    let parent = cx.checkpoint.checkpoint.clone();
-                    return Some(Heard::Conflict(Arc::new(Conflict { parent, ours, rival })));
+                if let Wait::Briefly(shown) = wait {
+                    let ours = &self.certified[&first.chain[0].0];
+                    let is_rival = |other: &&Arc<CertifiedCheckpoint>| other.checkpoint != ours.checkpoint;
+                    if let Some(rival) = self.certified.values().chain(shown).find(is_rival) {
+                        let [ours, rival] = [ours, rival].map(|each| CertifiedCheckpoint::clone(each));
+                        let parent = cx.checkpoint.checkpoint.clone();
+                        return Some(Heard::Conflict(Arc::new(Conflict { parent, ours, rival })));
+                    }
+                    from
+                } else {
+                    let mut backed = branches.iter().filter(|(stake, _)| *stake >= cx.committee.blocking());
+                    backed.next().filter(|_| backed.next().is_none())?.1
                 }
-                from
             }
         };
         let mut page = self.pages.remove(&from).expect("it was chosen");
@@ -205,18 +208,12 @@ impl Hearing {
         Some(Heard::Checkpoint(from, certified))
     }
 
-    /// A peer whose next checkpoint need not wait. If there is none, all that wait are certified.
-    fn choose(
-        &mut self,
+    /// For each checkpoint that waits, the stake of the others that have named it, and a peer that has shown it.
+    fn weigh_branches(
+        &self,
         cx: &Context,
-        wait: Wait,
         share_of: impl Fn(SeatIndex) -> Option<Hash>,
-    ) -> Option<PublicKey> {
-        let is_next = |page: &Page| page.chain[0].1.checkpoint.previous == cx.committee.checkpoint();
-        if let Some((&from, _)) = self.pages.iter().find(|(_, page)| wait == Wait::NotAtAll || !is_next(page))
-        {
-            return Some(from);
-        }
+    ) -> Vec<(u128, PublicKey)> {
         // Whoever names a checkpoint names its ancestors too.
         let mut branches: BTreeMap<Hash, (PublicKey, BTreeSet<Hash>)> = BTreeMap::new();
         for (&from, Page { chain, .. }) in &self.pages {
@@ -231,8 +228,23 @@ impl Hearing {
             });
             (stake, from)
         };
-        let (stake, best) = branches.into_iter().map(support).max()?;
-        if stake >= cx.committee.blocking() {
+        branches.into_iter().map(support).collect()
+    }
+
+    /// A peer whose next checkpoint need not wait. If there is none, all that wait are certified.
+    fn choose(&mut self, cx: &Context, wait: Wait, branches: &[(u128, PublicKey)]) -> Option<PublicKey> {
+        let is_next = |page: &Page| page.chain[0].1.checkpoint.previous == cx.committee.checkpoint();
+        if let Some((&from, _)) = self.pages.iter().find(|(_, page)| wait == Wait::NotAtAll || !is_next(page))
+        {
+            return Some(from);
+        }
+        // Keys that have only just retired are not feared. Byzantine signers could otherwise hold up every close.
+        let is_current =
+            self.opens_at.is_none() && self.current_at.is_some_and(|then| cx.now - then < HEARING);
+        let &(stake, best) = branches.iter().max()?;
+        if stake >= cx.committee.blocking()
+            && (makes_quorum(cx, stake) || (is_current && branches.len() == 1))
+        {
             return Some(best);
         }
         // Only a certificate may keep the node waiting.
@@ -247,6 +259,17 @@ impl Hearing {
         }
         None
     }
+}
+
+/// Whether other seats with this stake make a quorum with the node.
+fn makes_quorum(cx: &Context, others: u128) -> bool {
+    others + cx.committee.weigh(cx.committee.seat_of(&cx.me)) >= cx.committee.quorum()
+}
+
+/// Whether they do, and are a blocking stake or all that there is.
+fn vouches(cx: &Context, others: u128) -> bool {
+    let all = weigh(cx, |_, _| true);
+    makes_quorum(cx, others) && others >= cx.committee.blocking().min(all)
 }
 
 /// The stake of the other seats of which this holds.
@@ -294,9 +317,9 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_is_followed_at_once_when_a_blocking_stake_of_the_seats_names_it() {
+    fn a_checkpoint_is_followed_at_once_when_a_quorum_of_the_seats_names_it() {
         let mut scene = Scene::new();
-        [1, 2, 8, 9].into_iter().for_each(|peer| scene.show(peer, 0));
+        [1, 2, 4, 8, 9].into_iter().for_each(|peer| scene.show(peer, 0));
         assert_eq!(scene.poll(), None);
         assert!(scene.hearing.is_pending());
         scene.hearing.on_status(node(3), scene.branches[0].checkpoint.digest());
