@@ -1795,6 +1795,7 @@ impl Replica {
     }
 
     fn on_conflict(&mut self) {
+        self.hearing.on_conflict(self.cx.now);
         self.save_trust();
         self.stop_if_in_doubt();
     }
@@ -2227,7 +2228,7 @@ impl Replica {
             self.claim_seat(self.peers.connected());
         }
         self.startup.remind(&self.cx, &self.safety, &self.peers, &mut self.out);
-        let is_asking = self.hearing.is_asking() || (self.trust.is_wary() && !self.hearing.is_over());
+        let is_asking = self.hearing.is_asking() || self.trust.is_wary();
         let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || is_asking;
         self.ping(if wants_all { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
@@ -2238,6 +2239,19 @@ impl Replica {
         self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
         self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
         self.hear_strangers();
+        self.let_doubt_lapse();
+    }
+
+    /// This follows [`Self::hear_strangers`], which has dropped the claims that waited at the conflict.
+    fn let_doubt_lapse(&mut self) {
+        if self.trust.is_wary()
+            && !self.trust.is_contested()
+            && self.hearing.is_reassured(&self.cx, &self.peers)
+        {
+            self.trust.lapse();
+            self.hearing.begin_anew(self.cx.now);
+            self.save_trust();
+        }
     }
 
     /// A node is alone if no quorum is connected, or if nothing commits, since retired peers may hide a close. One that is

@@ -38,7 +38,7 @@ enum Doubt {
     None,
     /// The node [is wary](Trust::is_wary).
     Fresh(Arc<Conflict>),
-    /// The node has since taken a close that it signed.
+    /// The node has since taken a close that it signed, or a quorum has named its checkpoint.
     Lapsed(Arc<Conflict>),
 }
 
@@ -104,8 +104,13 @@ impl Trust {
     pub(crate) fn pin_signed(&mut self, certified: &CertifiedCheckpoint, pinned: LightClient) {
         assert_eq!(*pinned.pinned(), certified.checkpoint);
         self.light_client = pinned;
-        self.doubt = self.conflict().cloned().map_or(Doubt::None, Doubt::Lapsed);
+        self.lapse();
         self.move_to(certified);
+    }
+
+    /// Ends the node's wariness, and nothing else of its doubt.
+    pub(crate) fn lapse(&mut self) {
+        self.doubt = self.conflict().cloned().map_or(Doubt::None, Doubt::Lapsed);
     }
 
     /// Takes a conflict among checkpoints that lie ahead, of which the node follows neither. It replaces one that has lapsed.
@@ -116,7 +121,8 @@ impl Trust {
     }
 
     /// Whether the node hears no strangers, so that time ends none of its hearings. That lasts from a conflict until it takes
-    /// a close that it has signed. If it lasted longer, the seats that it would wait for might all be gone.
+    /// a close that it has signed, or a quorum names its checkpoint. If it lasted longer, the seats that it would wait for
+    /// might all be gone.
     pub(crate) fn is_wary(&self) -> bool {
         matches!(self.doubt, Doubt::Fresh(_))
     }

@@ -4,15 +4,15 @@
 //! The forger has the retired voting keys, and perhaps one node key. It may come at any time, but it is not alone with the
 //! validator for a whole hearing. Times are kept as the ticks that are left.
 //!
-//! A doubt lapses when the validator takes a close that it has signed. It may have missed the next close too, so the forger
-//! and the honest strangers then begin again.
+//! A doubt lapses when the validator takes a close that it has signed, or when a quorum names its checkpoint afresh. It may
+//! miss the next close too, so the forger and the honest strangers then begin again.
 
 use crate::explore::{Move, Rules};
 
 pub const LED_AWAY: &str = "a validator that an honest stranger reaches in time follows the forgery";
 pub const LET_IN: &str = "a retired voting key makes the forger a peer";
 pub const SHUT_OUT: &str =
-    "a validator refuses the truth for a conflict from before the last close that it signed";
+    "a validator refuses the truth for a conflict from before its last close, or a quorum's word";
 
 const HEARING: u8 = 3;
 
@@ -34,8 +34,12 @@ pub enum Flaw {
     CheckpointOutwaitsDoubt,
     /// So are the old epoch's commits.
     SequelOutwaitsDoubt,
-    /// A doubt never lapses.
+    /// A doubt does not lapse at a close.
     DoubtOutlastsAClose,
+    /// Nor on a quorum's word.
+    DoubtOutlastsAQuorum,
+    /// It lapses on the word of any peer.
+    OnePeerEndsADoubt,
     /// Time in which it heard no strangers counts towards the waits that go on after a lapse.
     LapseKeepsTheWaits,
     /// A conflict after a lapse ends the strangers' hearing, but begins no doubt.
@@ -68,6 +72,8 @@ pub struct State {
     is_in_doubt: bool,
     /// It has signed a close since it last took note of a conflict.
     has_signed: bool,
+    /// A quorum has named its checkpoint since then.
+    is_vouched_for: bool,
     outcome: Option<Outcome>,
 }
 
@@ -114,16 +120,26 @@ impl Rules for Hearing {
         });
         add(true, "the forger", "contradicts itself in another epoch", &|next| {
             (next.strangers, next.claim) = (None, None);
-            if !(next.has_signed && is(Flaw::SecondConflictIsIgnored)) {
-                (next.is_in_doubt, next.has_signed) = (true, false);
+            if !((next.has_signed || next.is_vouched_for) && is(Flaw::SecondConflictIsIgnored)) {
+                (next.is_in_doubt, next.has_signed, next.is_vouched_for) = (true, false, false);
             }
         });
-        add(state.is_in_doubt, "the validator", "takes a close that it has signed", &|next| {
-            (next.is_in_doubt, next.has_signed) = (is(Flaw::DoubtOutlastsAClose), true);
+        let begin_again = |next: &mut State| {
             (next.has_truth, next.has_rival, next.alone) = (false, false, Some(0));
             if !is(Flaw::LapseKeepsTheWaits) {
                 (next.page, next.sequel) = (next.page.and(Some(HEARING)), next.sequel.and(Some(HEARING)));
             }
+        };
+        add(state.is_in_doubt, "the validator", "takes a close that it has signed", &|next| {
+            (next.is_in_doubt, next.has_signed) = (is(Flaw::DoubtOutlastsAClose), true);
+            begin_again(next);
+        });
+        add(state.is_in_doubt, "a quorum", "names its checkpoint", &|next| {
+            (next.is_in_doubt, next.is_vouched_for) = (is(Flaw::DoubtOutlastsAQuorum), true);
+            begin_again(next);
+        });
+        add(is_peer && is(Flaw::OnePeerEndsADoubt), "the forger", "names its checkpoint", &|next| {
+            next.is_in_doubt = false
         });
         add(!state.is_in_doubt, "the forger", "shows its rival as a stranger", &|next| {
             begin(&mut next.strangers, true);
@@ -175,7 +191,7 @@ impl Rules for Hearing {
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        let is_shut_out = state.has_signed && state.is_in_doubt && state.has_truth;
+        let is_shut_out = (state.has_signed || state.is_vouched_for) && state.is_in_doubt && state.has_truth;
         (state.outcome == Some(Outcome::Forged))
             .then_some(LED_AWAY)
             .or(state.is_let_in.then_some(LET_IN))

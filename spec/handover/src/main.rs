@@ -340,6 +340,8 @@ fn check_hearing(cases: &mut Cases) {
         (CheckpointOutwaitsDoubt, PEER, LED_AWAY),
         (SequelOutwaitsDoubt, PEER, LED_AWAY),
         (DoubtOutlastsAClose, STRANGER, SHUT_OUT),
+        (DoubtOutlastsAQuorum, STRANGER, SHUT_OUT),
+        (OnePeerEndsADoubt, PEER, LED_AWAY),
         (LapseKeepsTheWaits, PEER, LED_AWAY),
         (SecondConflictIsIgnored, PEER, LED_AWAY),
         (OwnCloseVouchesForTheSequel, PEER, LED_AWAY),

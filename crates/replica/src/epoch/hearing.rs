@@ -39,6 +39,8 @@ pub(crate) struct Hearing {
     commit: Option<(Epoch, Height)>,
     /// When that last rose, or when the node last had a hearing, unless that was of nothing.
     current_at: Option<Time>,
+    /// When it last met a conflict, or else started.
+    doubted_at: Time,
 }
 
 /// How long the node waits for enough of the seats to name a checkpoint.
@@ -72,7 +74,16 @@ struct Page {
 impl Hearing {
     pub fn new(now: Time) -> Self {
         let (named, pages, certified, asked_at, commit, current_at) = Default::default();
-        Self { named, pages, certified, opens_at: Some(now + HEARING), asked_at, commit, current_at }
+        Self {
+            named,
+            pages,
+            certified,
+            opens_at: Some(now + HEARING),
+            asked_at,
+            commit,
+            current_at,
+            doubted_at: now,
+        }
     }
 
     /// Whether some committee has certified the end of this epoch, and the node has yet to follow.
@@ -120,10 +131,7 @@ impl Hearing {
     /// Ends the wait after a start or a stall, if it is time.
     pub fn poll_opening(&mut self, cx: &Context, wait: Wait, peers: &Peers, out: &mut Outbox) {
         let Some(opens_at) = self.opens_at else { return };
-        let agree = weigh(cx, |_, peer| {
-            self.named.get(peer) == Some(&cx.committee.checkpoint())
-                && self.asked_at.is_none_or(|asked_at| peers.has_answered_since(peer, asked_at))
-        });
+        let agree = self.weigh_agreement(cx, peers, self.asked_at);
         // A blocking stake is not enough, since honest validators that have missed the close would count for the forgers.
         let is_vouched_for = vouches(cx, agree);
         let has_waited = (makes_quorum(cx, agree) || wait != Wait::ForEver) && out.poll(opens_at);
@@ -131,6 +139,23 @@ impl Hearing {
             (self.opens_at, self.asked_at) = (None, None);
             self.current_at = (is_vouched_for || self.current_at.is_some()).then_some(cx.now);
         }
+    }
+
+    /// The stake of the others that name the node's checkpoint, and have answered a ping since `asked_at`.
+    fn weigh_agreement(&self, cx: &Context, peers: &Peers, asked_at: Option<Time>) -> u128 {
+        weigh(cx, |_, peer| {
+            self.named.get(peer) == Some(&cx.committee.checkpoint())
+                && asked_at.is_none_or(|asked_at| peers.has_answered_since(peer, asked_at))
+        })
+    }
+
+    pub fn on_conflict(&mut self, now: Time) {
+        self.doubted_at = now;
+    }
+
+    /// Whether a quorum has named the node's checkpoint since the last conflict, so that it has missed no close.
+    pub fn is_reassured(&self, cx: &Context, peers: &Peers) -> bool {
+        !self.is_pending() && vouches(cx, self.weigh_agreement(cx, peers, Some(self.doubted_at)))
     }
 
     /// The node has not listened for this long.
