@@ -48,6 +48,8 @@ use crate::{
 
 /// A replica is woken more often than this, for its pings if for nothing else.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+/// After a pause or a leap of its clock of this length, a validator goes through the rules for starting again.
+const LONG_ABSENCE: Duration = Duration::from_secs(10);
 
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
@@ -301,6 +303,9 @@ impl Replica {
             self.strangers.postpone(lost);
             self.may_send.postpone(lost);
             self.may_read.on_paused(now, lost);
+        }
+        if lost >= LONG_ABSENCE && self.safety.has_key() {
+            self.startup.begin_anew(now, &mut self.out.rng);
         }
         self.cx.now = now;
     }

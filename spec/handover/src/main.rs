@@ -208,6 +208,7 @@ fn check_restart(cases: &mut Cases) {
         (SendBeforeRecord, PLAIN, FALSE_ALARM),
         (OneViewOnly, ROLLED_BACK, SIGNED_TWICE),
         (OwnReportAtOnce, ROLLED_BACK, SIGNED_TWICE),
+        (LeapIsIgnored, ROLLED_BACK, SIGNED_TWICE),
         (NeverOwnReport, PLAIN, STALL),
         (KeyWithoutRecord, PLAIN, SIGNED_TWICE),
         (SitOut, PLAIN, STALL),

@@ -4,6 +4,7 @@
 //! old data is one more restart. All must come to be in one view that none of them has given up.
 //!
 //! One validator may also have its whole machine rolled back, signing record included. It must not sign twice even then.
+//! That may be to a copy of its memory, and it then has no start. All that can tell it so is a leap of its clock.
 //! Whether its timeouts can hide a QC is a question for `ordering.py` (`resume_no_raise`).
 
 use crate::explore::{Move, QUORUM, Rules};
@@ -33,6 +34,9 @@ pub enum Flaw {
     BelieveClaims,
     /// Neither resent timeouts nor replies carry the proof of entry to a view.
     NoProofOfEntry,
+    /// A validator that resumes from a copy of its memory goes on, although its clock has leapt. If its clock was set back too,
+    /// it is in the very state in which it signed before, and no rule can make it do otherwise.
+    LeapIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,6 +163,9 @@ impl Restart {
         let forgetful = Validator { rolled_back: true, ..restarted };
         if v.has_snapshot && !v.rolled_back {
             (1..=v.view).for_each(|view| step("restarts with an old record", false, forgetful.in_view(view)));
+            let resumed = Validator { waiting: self.flaw != Some(Flaw::LeapIsIgnored), ..forgetful };
+            (1..=v.view)
+                .for_each(|view| step("resumes from a copy of its memory", false, resumed.in_view(view)));
         }
         if self.flaw == Some(Flaw::KeyWithoutRecord) {
             step("restarts with no record", false, forgetful.in_view(1));

@@ -218,6 +218,18 @@ impl Startup {
         (self.silent_until, self.uptime.1) = (self.silent_until + lost, self.uptime.1 + lost);
     }
 
+    /// The process may have been resumed from a snapshot of its memory. So another life may have signed with any of its keys,
+    /// and heard from those that were absent.
+    pub fn begin_anew(&mut self, now: Time, rng: &mut SeededRng) {
+        (self.stage, self.fresh_key, self.wait_left) = (Stage::asking(rng), None, WAIT_FOR_OTHERS);
+        self.absent.clear();
+        self.starting.clear();
+        // That life had the same generator.
+        if let Stage::Asking { nonce, .. } = &mut self.stage {
+            *nonce ^= now.0;
+        }
+    }
+
     /// Challenges those of `peers` whose report is still wanted.
     pub fn challenge(&self, cx: &Context, safety: &Safety, mut peers: Vec<PublicKey>, out: &mut Outbox) {
         if let Stage::Asking { nonce, reported, .. } = &self.stage {
