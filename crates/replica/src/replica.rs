@@ -304,6 +304,10 @@ impl Replica {
             self.may_send.postpone(lost);
             self.may_read.on_paused(now, lost);
         }
+        if now - self.cx.now >= epoch::HEARING {
+            self.hearing.ask_again(now);
+            self.strangers.begin_anew(now);
+        }
         if lost >= LONG_ABSENCE && self.safety.has_key() {
             self.startup.begin_anew(now, &mut self.out.rng);
         }
@@ -1827,7 +1831,6 @@ impl Replica {
         self.timing.on_views_ended(1, true, self.cx.now);
         self.peers.retire(self.cx.committee.clone(), self.cx.now);
 
-        let is_own = self.own_checkpoint().is_some();
         self.save_trust();
         self.cx.committee = self.trust.light_client().committee().clone();
         self.cx.checkpoint = Arc::new(certified.clone());
@@ -1850,7 +1853,7 @@ impl Replica {
         self.election.begin_epoch(&self.cx, &self.peers);
         self.startup.begin_epoch(&self.cx, &self.safety, &mut self.out.rng);
         self.on_governance();
-        if is_own && self.must_hear_others() && self.hearing.on_own_close(&self.cx) {
+        if self.must_hear_others() && self.hearing.on_news(&self.cx) {
             self.ping(self.peers.connected_seats(&self.cx));
         }
         self.out.reached(Milestone::EnteredEpoch(self.cx.epoch()));

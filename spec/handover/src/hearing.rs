@@ -46,6 +46,10 @@ pub enum Flaw {
     SecondConflictIsIgnored,
     /// The next epoch's commits are followed at once after a close that it has signed, however long ago.
     OwnCloseVouchesForTheSequel,
+    /// Or after a checkpoint that a quorum has named, however long ago.
+    OldNamesVouchForTheSequel,
+    /// A wait goes on where it was, after a pause in which another epoch has closed.
+    WaitOutlastsAClose,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -74,6 +78,8 @@ pub struct State {
     has_signed: bool,
     /// A quorum has named its checkpoint since then.
     is_vouched_for: bool,
+    /// It has entered its epoch on a quorum's word.
+    was_told: bool,
     outcome: Option<Outcome>,
 }
 
@@ -115,7 +121,8 @@ impl Rules for Hearing {
         });
         add(is_peer, "the forger", "shows its rival as a peer", &|next| begin(&mut next.page, true));
         add(is_peer, "the forger", "carries the old epoch on", &|next| {
-            let is_vouched_for = next.has_signed && is(Flaw::OwnCloseVouchesForTheSequel);
+            let is_vouched_for = (next.has_signed && is(Flaw::OwnCloseVouchesForTheSequel))
+                || (next.was_told && is(Flaw::OldNamesVouchForTheSequel));
             begin(&mut next.sequel, !is(Flaw::SequelDoesNotWait) && !is_vouched_for)
         });
         add(true, "the forger", "contradicts itself in another epoch", &|next| {
@@ -137,6 +144,19 @@ impl Rules for Hearing {
         add(state.is_in_doubt, "a quorum", "names its checkpoint", &|next| {
             (next.is_in_doubt, next.is_vouched_for) = (is(Flaw::DoubtOutlastsAQuorum), true);
             begin_again(next);
+        });
+        let is_first = state.alone.is_none() && !state.has_truth;
+        add(is_first, "the validator", "follows an earlier checkpoint that a quorum named", &|next| {
+            next.was_told = true
+        });
+        add(state.claim.is_none(), "the validator", "is paused while an epoch closes", &|next| {
+            let waits = (next.page, next.sequel, next.strangers);
+            begin_again(next);
+            // What strangers have shown so far may be true, and the forger adds its rival to the next checkpoint.
+            (next.has_rival, next.strangers) = (waits.2.is_some(), waits.2.and(Some(HEARING)));
+            if is(Flaw::WaitOutlastsAClose) {
+                (next.page, next.sequel, next.strangers) = waits;
+            }
         });
         add(is_peer && is(Flaw::OnePeerEndsADoubt), "the forger", "names its checkpoint", &|next| {
             next.is_in_doubt = false

@@ -346,6 +346,8 @@ fn check_hearing(cases: &mut Cases) {
         (LapseKeepsTheWaits, PEER, LED_AWAY),
         (SecondConflictIsIgnored, PEER, LED_AWAY),
         (OwnCloseVouchesForTheSequel, PEER, LED_AWAY),
+        (OldNamesVouchForTheSequel, PEER, LED_AWAY),
+        (WaitOutlastsAClose, PEER, LED_AWAY),
     ] {
         cases.check(&format!("hearing/{flaw:?}"), Hearing { flaw: Some(flaw), ..rules }, Some(failure));
     }

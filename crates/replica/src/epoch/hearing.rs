@@ -7,7 +7,7 @@
 //! It then follows only what a blocking stake has named, and nothing if each of two checkpoints has one.
 //!
 //! A sequel to the old epoch is heard out likewise: after a start, and when a commit ends a stall in which a close could hide.
-//! So is the epoch after a close of its own, if it takes that after a start or a stall.
+//! So is the epoch after a checkpoint that it takes without a full hearing, if that is after a start or a stall.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -104,21 +104,17 @@ impl Hearing {
     /// Notes the highest commit that is known. Returns whether it has ended a stall, so that the seats must be asked.
     pub fn on_commit(&mut self, cx: &Context, waits: bool, height: Height) -> bool {
         let before = self.commit.replace((cx.epoch(), height));
-        let Some((epoch, _)) = before.filter(|&before| before < (cx.epoch(), height)) else { return false };
+        let has_risen = before.is_some_and(|before| before < (cx.epoch(), height));
         // Commits that it takes without a hearing say nothing of how current it is.
-        waits && self.on_news(cx, epoch == cx.epoch())
+        has_risen && waits && self.on_news(cx)
     }
 
-    /// The node has entered an epoch by a checkpoint of its own, which needed no hearing. That epoch may be over too.
+    /// The node has learned of a commit, or has entered an epoch. That may be old news, whoever has named it.
     /// Returns whether the seats must be asked.
-    pub fn on_own_close(&mut self, cx: &Context) -> bool {
-        self.on_news(cx, true)
-    }
-
-    fn on_news(&mut self, cx: &Context, is_unheard: bool) -> bool {
+    pub fn on_news(&mut self, cx: &Context) -> bool {
         let has_stalled = self.current_at.replace(cx.now).is_none_or(|then| cx.now - then >= HEARING);
         let can_miss_a_close = cx.committee.weigh(cx.committee.seat_of(&cx.me)) < cx.committee.blocking();
-        if !(has_stalled && can_miss_a_close && is_unheard) {
+        if !(has_stalled && can_miss_a_close) {
             return false;
         }
         let was_open = self.opens_at.replace(cx.now + HEARING).is_none();
@@ -162,6 +158,12 @@ impl Hearing {
     pub fn postpone(&mut self, lost: Duration) {
         let times = self.pages.values_mut().map(|page| &mut page.came_at);
         times.chain(&mut self.opens_at).for_each(|time| *time = *time + lost);
+    }
+
+    /// The node has not listened for so long that a close could have come after all that it has been told.
+    pub fn ask_again(&mut self, now: Time) {
+        self.begin_anew(now);
+        self.asked_at = self.opens_at.and(Some(now));
     }
 
     /// The node has heard no strangers until now, so the time that it has waited counts for nothing.
@@ -220,6 +222,8 @@ impl Hearing {
                         let parent = cx.checkpoint.checkpoint.clone();
                         return Some(Heard::Conflict(Arc::new(Conflict { parent, ours, rival })));
                     }
+                    // Whoever knows of a later checkpoint has had the same time.
+                    self.current_at = Some(cx.now);
                     from
                 } else {
                     let mut backed = branches.iter().filter(|(stake, _)| *stake >= cx.committee.blocking());

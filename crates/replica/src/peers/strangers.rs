@@ -105,6 +105,11 @@ impl Strangers {
         times.for_each(|time| *time = *time + lost);
     }
 
+    /// An epoch may have closed meanwhile, so a checkpoint that is added to the hearing could be forged.
+    pub fn begin_anew(&mut self, now: Time) {
+        self.hearing.iter_mut().for_each(|hearing| hearing.until = now + HEARING);
+    }
+
     /// Any message prompts a request for checkpoints. Fails if two strangers' checkpoints conflict.
     ///
     /// `own` is the digest of the checkpoint with which the node itself has ended its epoch. No rival to that is heard.
