@@ -27,7 +27,7 @@ above the record, sign nothing until the others have certified a later view. The
    low a QC, and B can use the old vote for a commit and the new timeout to bypass it (`resume_no_raise`). To A this is a plain restart in which B has died after reporting,
    and then its timeout is needed. ([342](342-a-forgotten-qc.md) has since made this case need a cut too.)
 
-3. *A snapshot of the memory.* A resumes in the middle of a view, and signs there again. Nothing has started, and if its clock is set back too, it sees no more than a cut. `nor_does_a_snapshot_of_the_memory` is expected to fail. It runs one seed twice, since the simulator cannot copy a process.
+3. *A snapshot of the memory.* A resumes in the middle of a view, and signs there again. Nothing has started, and if its clock is set back too, it sees no more than a cut. `nor_does_a_snapshot_of_the_memory` is expected to fail. It runs one seed twice, since the simulator cannot copy a process. [816](816-a-snapshot-of-the-memory.md) covers a clock that shows the snapshot's age.
 
 All need a Byzantine validator at the moment of the roll-back. Telling the worlds apart takes state that a snapshot cannot take back, such as a hardware counter. The first
 keeps a test that is expected to fail, `a_snapshot_and_a_byzantine_validator_do_not_undo_a_receipt_however_long_the_cut`.

@@ -12,7 +12,7 @@ After three seconds it goes on, unless [it has been shown a rival](591-a-rival-t
 And a key is erased only when the checkpoint that retired it is beyond doubt.
 
 **What remains.** Forgers still lead it away if it hears no honest validator for three seconds, or if they hold the node keys of a third of the committee that it knew. With those they are its committee, for all that
-it can tell. Hearing strangers out even then [was tried, and failed](703-two-more-attempts-at-t1.md). ([591](591-a-rival-that-was-shown-in-time.md) and [592](592-a-sequel-after-a-stall.md) have closed three other ways.)
+it can tell. Hearing strangers out even then [was tried, and failed](703-two-more-attempts-at-t1.md). ([591](591-a-rival-that-was-shown-in-time.md) and [592](592-a-sequel-after-a-stall.md) have closed three other ways, and [815](815-a-third-against-a-third.md) has narrowed this one.)
 
 - If it only follows their checkpoint, it serves no reads once it meets an honest peer, and a digest brings it back. It has its key then, unless it has voted in the false history.
 - If it signs their close, it erases its key, takes honest peers for rivals, and serves the false history until it is given a digest. Clients that know the true checkpoint reject that.
@@ -22,7 +22,7 @@ V sees the same in both. If it believes its signature, it is misled in the first
 The model has the first two: `trust, a validator that signs a false close` and `trust/SignatureIsDoubted`. Preferring the checkpoint that seats it gains nothing, since a forger can seat any key.
 Waiting for a blocking stake without limit would keep it from a false sequel, but then one honest server is no longer enough to catch up. That is the planted bug
 `a_start_waits_for_a_blocking_stake_for_ever`, and `a_validator_that_can_reach_only_one_peer_catches_up_from_it` is its other world. The forgers would also just show a checkpoint instead, as strangers do when all of its committee has truly left.
-A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies, and was not built.
+A key that has voted in the false history could be kept if votes named their epoch's checkpoint. That changes every signature that a client verifies: see [820](820-votes-that-name-no-checkpoint.md).
 Nothing less helps. Its votes there are valid in the true epoch of the same number, so the key must go. Not voting until the next close would save the key, and would cost just what its loss does, also when nothing was forged.
 
 **Tests.** In `sim/tests/scenarios/own_close.rs`: `a_validator_that_missed_a_close_…` (two), `nor_is_it_by_a_rival_that_seats_it_…` and `a_leaver_that_missed_its_close_…`.

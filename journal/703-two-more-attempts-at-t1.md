@@ -14,4 +14,4 @@ Only a hearing before every commit would stop that, at a round trip each, and it
 - Those forgers could carry the old epoch on instead, so a second attempt also heard the epoch out for three seconds after every start.
   `a_needed_validator_that_restarts_again_and_again_does_not_begin_its_wait_anew` then failed as well: restarts two seconds apart stalled a bare quorum for 27 s, against a limit of 10.
 
-Asking for a quorum with the validator's own stake, in place of a third, would take more node keys in a large committee. In one of four equal seats it asks for the same two, so it would not pass the test, and was not built.
+Asking for a quorum with the validator's own stake, in place of a third, would take more node keys in a large committee. In one of four equal seats it asks for the same two, so it would not pass the test. [815](815-a-third-against-a-third.md) has since built it.

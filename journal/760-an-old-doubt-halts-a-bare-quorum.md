@@ -19,10 +19,10 @@ Time still ends a wait only if strangers could be heard in it, which is what T41
 Hearing strangers in doubt is not enough, since a forger ends their hearing each time that it contradicts itself: that is the model's `SecondConflictIsIgnored`.
 
 **What remains.** A validator that goes down before it has signed a close can still halt a bare quorum in the same way. It loses nothing, and goes on once it is given [a digest](../docs/runbooks.md#a-conflict).
-The doubt could lapse sooner, once a quorum has named the validator's checkpoint afresh. That was not built. It would still leave one that meets the forger as it returns, like [T51](761-a-rival-halts-a-bare-quorum.md).
+The doubt could lapse sooner, once a quorum has named the validator's checkpoint afresh. [817](817-a-quorum-ends-a-doubt.md) has since built that. It still leaves one that meets the forger as it returns, like [T51](761-a-rival-halts-a-bare-quorum.md).
 
 **Tests.** In `own_close.rs`, `an_old_doubt_does_not_halt_a_bare_quorum_after_a_member_is_replaced`, `nor_after_a_node_key_is_replaced` and `a_doubt_that_has_lapsed_still_shuts_reads_and_is_shown_to_the_operator` fail without the fix.
-`after_a_lapse_an_honest_stranger_still_keeps_it_from_a_forged_checkpoint` and the two that follow it attack the fix. `nor_does_a_doubt_after_which_it_has_signed_no_close` is expected to fail.
+`after_a_lapse_an_honest_stranger_still_keeps_it_from_a_forged_checkpoint` and the two that follow it attack the fix. `nor_does_a_doubt_after_which_it_has_signed_no_close` was expected to fail until 817.
 The models are `hearing/DoubtOutlastsAClose`, `hearing/LapseKeepsTheWaits` and `hearing/SecondConflictIsIgnored`.
 
 **Cost.** After a lapse the validator is as open to [T1](260-a-rival-that-comes-first.md) as one that never met a forger. A second conflict replaces the evidence of one that has lapsed.
