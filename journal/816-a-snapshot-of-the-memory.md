@@ -6,10 +6,10 @@ It is the third case of [139](139-c4-a-restored-machine.md).
 
 **Cause.** The rules for starting ran only at a start. The hearing after [a stall](592-a-sequel-after-a-stall.md) is no help: it asks only which epoch it is, and the validator's own word counts at once.
 
-**Fix.** A validator that finds that over ten seconds have passed between two of its steps goes through the rules for starting again, with the whole wait, and takes none of its keys for fresh.
+**Fix.** A validator that finds that over half a minute have passed between two of its steps goes through the rules for starting again, with the whole wait, and takes none of its keys for fresh.
 It is then as safe as one that was restored and booted.
 
-**What remains.** A snapshot that is under ten seconds old, or whose clock is set back with it until after the validator has signed, as a virtual machine's usually is. The validator is then in the very state in which it signed before, and gets the same messages.
+**What remains.** A snapshot that is under half a minute old, or whose clock is set back with it until after the validator has signed, as a virtual machine's usually is. The validator is then in the very state in which it signed before, and gets the same messages.
 The model has that as `restart/LeapIsIgnored`, and `nor_does_a_snapshot_of_the_memory` is still expected to fail. Two other signs were not built:
 
 - Links that reset. A Byzantine peer keeps its own link alive, and the vote goes there. The others need only be cut off, and a cut resets nothing.
@@ -17,4 +17,5 @@ The model has that as `restart/LeapIsIgnored`, and `nor_does_a_snapshot_of_the_m
 
 **Tests.** In `old_keys_disk.rs`, `a_snapshot_of_the_memory_does_not_undo_a_receipt_if_the_clock_shows_its_age` fails without the fix. `a_bare_quorum_commits_within_ten_seconds_of_a_long_pause` holds the cost down.
 
-**Cost.** A pause or a leap of the clock of over ten seconds costs what a restart does: two views that it sits out, and six seconds in a bare quorum. A lower limit would charge that for every hiccup of a busy machine.
+**Cost.** A pause or a leap of the clock of over half a minute costs what a restart does: two views that it sits out, and six seconds in a bare quorum.
+A limit of ten seconds was built first. It failed `a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage`, in which a bare quorum must commit soon after a pause of 18 s.

@@ -49,7 +49,7 @@ use crate::{
 /// A replica is woken more often than this, for its pings if for nothing else.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 /// After a pause or a leap of its clock of this length, a validator goes through the rules for starting again.
-const LONG_ABSENCE: Duration = Duration::from_secs(10);
+const LONG_ABSENCE: Duration = Duration::from_secs(30);
 
 /// What a replica is given, as opposed to what it finds on its disks.
 pub struct Setup {
