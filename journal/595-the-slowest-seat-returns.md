@@ -8,6 +8,7 @@ and not the 27 of [W7](380-a-validator-that-is-always-an-epoch-behind.md). Turns
 **Fix.** The slowest seat need not itself be in doubt. A return ends the doubt so that an attacker's claim cannot slow an honest validator that is back. If that validator is the slowest, the delay is its own.
 
 **What remains.** An attacker that claims to be slower still brings the old behaviour back. A return clears a seat only each time that the failures have doubled, so that costs time, and the log goes on.
+`nor_if_an_attacker_seems_slower_still` shows it: the transfer takes 32 minutes in place of 27. With an attacker whose link was slower by a thirtieth, or by a third, it took 47 and 43.
 
 **Tests.** That scenario, which is unchanged, and `the_return_of_the_slowest_seat_does_not_end_the_doubt`, in `ordering/doubts.rs`. With eight seeds the scenario takes 26 or 27 minutes.
 
