@@ -150,6 +150,9 @@ impl Network {
 
     pub fn evidence(&self) -> Evidence {
         let votes = [false, true].map(|last| self.vote(VoteData { last, ..self.vote_data() }));
-        Evidence { key: self.voting_keys[0].public(), equivocation: Equivocation::TwoVotes(Box::new(votes)) }
+        Evidence {
+            key: self.voting_keys[0].public(),
+            equivocation: Equivocation::TwoVotes(Box::new(votes), self.committee.checkpoint()),
+        }
     }
 }

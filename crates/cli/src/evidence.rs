@@ -47,7 +47,7 @@ pub fn save_conflict(conflict: &Conflict, folder: &Path) -> Result<PathBuf> {
 fn verify_equivocation(evidence: &Evidence, network: NetworkId, output: Output) -> Result<()> {
     evidence.verify(network)?;
     let equivocation = match evidence.equivocation {
-        Equivocation::TwoVotes(_) => "two votes",
+        Equivocation::TwoVotes(..) => "two votes",
         Equivocation::TwoBlocks(_) => "two blocks",
         Equivocation::TwoCheckpoints(..) => "two checkpoints",
     };

@@ -92,7 +92,8 @@ impl Certifiable for VoteData {
     type Certificate = Qc;
 
     fn message(&self, committee: &Committee) -> BlsMessage {
-        BlsMessage::new(committee.network(), SigningDomain::Vote, self)
+        // A forged checkpoint can seat the same keys for the same epoch, and what they sign under it must prove nothing here.
+        BlsMessage::new(committee.network(), SigningDomain::Vote, &(self, committee.checkpoint()))
     }
 
     fn certified_by(&self, quorum: QuorumSignature) -> Qc {

@@ -24,7 +24,8 @@ pub struct Evidence {
 pub enum Equivocation {
     /// Different votes at one height of one view. Both or neither must be confirmations, since an honest
     /// validator may confirm a certified block after voting for its rival.
-    TwoVotes(Box<[Vote; 2]>),
+    /// The digest is that of the checkpoint which began their epoch.
+    TwoVotes(Box<[Vote; 2]>, Hash),
     /// Different headers at one height of one view.
     TwoBlocks(Box<[Proposal; 2]>),
     /// Different checkpoint digests for one epoch.
@@ -35,7 +36,7 @@ impl Evidence {
     /// The epoch in which the messages were signed.
     pub fn epoch(&self) -> Epoch {
         match &self.equivocation {
-            Equivocation::TwoVotes(votes) => votes[0].vote_data.epoch,
+            Equivocation::TwoVotes(votes, _) => votes[0].vote_data.epoch,
             Equivocation::TwoBlocks(proposals) => proposals[0].header.epoch,
             Equivocation::TwoCheckpoints(epoch, _) => *epoch,
         }
@@ -45,13 +46,13 @@ impl Evidence {
     pub fn verify(&self, network: NetworkId) -> Result<(), Invalid> {
         const INNOCENT: Invalid = Invalid::Shape("an honest validator could have signed both");
         let signed = match &self.equivocation {
-            Equivocation::TwoVotes(votes) => {
+            Equivocation::TwoVotes(votes, checkpoint) => {
                 let [a, b] = [&votes[0].vote_data, &votes[1].vote_data];
                 let place =
                     |vote_data: &VoteData| (vote_data.epoch, vote_data.rank(), vote_data.is_confirmation());
                 require(a != b && place(a) == place(b), INNOCENT)?;
                 votes.iter().all(|vote| {
-                    BlsMessage::new(network, SigningDomain::Vote, &vote.vote_data)
+                    BlsMessage::new(network, SigningDomain::Vote, &(vote.vote_data, checkpoint))
                         .is_shared_by(&vote.share, &self.key.bls)
                 })
             }

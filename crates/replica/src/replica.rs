@@ -998,7 +998,9 @@ impl Replica {
         let (Some(seat), true) = (self.cx.committee.seat_of(&from), is_ours) else { return Ok(()) };
         match self.epoch.collector.count(&self.cx, &self.safety, seat, vote, &mut self.epoch.forgers) {
             Counted::Nothing => {}
-            Counted::Twice(votes) => self.accuse(seat, Equivocation::TwoVotes(votes))?,
+            Counted::Twice(votes) => {
+                self.accuse(seat, Equivocation::TwoVotes(votes, self.cx.committee.checkpoint()))?
+            }
             Counted::Certified(qc) => {
                 stage(
                     if qc.vote_data.is_confirmation() { "sealed" } else { "certified" },

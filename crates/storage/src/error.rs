@@ -34,7 +34,7 @@ pub enum StoreError {
     )]
     Gaps(String),
     /// A frame has this format number, which is unknown.
-    #[error("the data is in format {0}, which this version cannot read; run a newer `epochal`")]
+    #[error("the data is in format {0}, which this version cannot read; run the `epochal` that wrote it")]
     Format(u32),
     /// The named file passes its checksums but cannot be decoded. That is not treated as damage, because a mistake
     /// in an upgrade would then erase every validator's data at once.

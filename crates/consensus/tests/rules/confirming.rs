@@ -15,8 +15,10 @@ fn end_first_term(stage: &mut Stage) -> (BlockRef, Verified<Qc>) {
 fn convict(stage: &Stage, vote_data_list: [VoteData; 2]) -> bool {
     let votes = vote_data_list
         .map(|vote_data| Vote { vote_data, share: secret(0).share(&vote_data.message(&stage.committee)) });
-    let evidence =
-        Evidence { key: secret(0).public(), equivocation: Equivocation::TwoVotes(Box::new(votes)) };
+    let evidence = Evidence {
+        key: secret(0).public(),
+        equivocation: Equivocation::TwoVotes(Box::new(votes), stage.committee.checkpoint()),
+    };
     evidence.verify(stage.committee.network()).is_ok()
 }
 

@@ -135,6 +135,21 @@ fn certify_by<T: Certifiable>(
     certificate.unwrap().into_inner()
 }
 
+/// A vote that is signed under this checkpoint, whatever committee tallies it.
+struct Under<'a>(VoteData, &'a Checkpoint);
+
+impl Certifiable for Under<'_> {
+    type Certificate = Qc;
+
+    fn message(&self, _: &epochal_protocol::Committee) -> epochal_protocol::BlsMessage {
+        self.0.message(&self.1.next_committee().unwrap())
+    }
+
+    fn certified_by(&self, quorum: QuorumSignature) -> Qc {
+        self.0.certified_by(quorum)
+    }
+}
+
 fn commit(qc: Qc) -> CommitProof {
     CommitProof::Commit(Arc::new(qc))
 }
@@ -170,8 +185,9 @@ fn forged_commit_proofs(history: &mut History, genesis: &Checkpoint) -> Vec<Valu
     let first_votes = signed(VoteData { commits: None, ..confirmation }, genesis);
     let forgeries = [
         ("that passes votes off as confirmations", Qc { vote_data: confirmation, ..first_votes }),
-        ("confirmed by just two thirds", certify_by(confirmation, &reweighed, 5..9)),
-        ("signed by just two thirds", certify_by(vote_data, &reweighed, 5..9)),
+        ("confirmed by just two thirds", certify_by(Under(confirmation, genesis), &reweighed, 5..9)),
+        ("signed by just two thirds", certify_by(Under(vote_data, genesis), &reweighed, 5..9)),
+        ("signed by the same keys under another checkpoint", signed(vote_data, &reweighed)),
         ("signed for another network", signed(vote_data, &other_network)),
         ("signed in view 0", signed(VoteData { view: View(0), ..vote_data }, genesis)),
         ("whose ballot has another epoch", signed(VoteData { epoch: Epoch(2), ..vote_data }, genesis)),

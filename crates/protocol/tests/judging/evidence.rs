@@ -19,7 +19,7 @@ fn two_votes_convict_only_if_they_differ_in_one_place() {
             Vote { vote_data: first, share: office.share(0, &first) },
             Vote { vote_data, share: office.share(seat, &vote_data) },
         ];
-        convicts(&office, Equivocation::TwoVotes(Box::new(votes)))
+        convicts(&office, Equivocation::TwoVotes(Box::new(votes), office.committee.checkpoint()))
     };
     assert!(with(second, 0));
     assert!(!with(second, 2));
@@ -27,6 +27,21 @@ fn two_votes_convict_only_if_they_differ_in_one_place() {
     assert!(!with(VoteData { view: View(2), ..second }, 0));
     assert!(!with(VoteData { epoch: Epoch(2), ..second }, 0));
     assert!(!with(VoteData { block: BlockRef { height: Height(3), ..second.block }, ..second }, 0));
+}
+
+#[test]
+fn two_votes_convict_only_under_the_one_checkpoint_that_both_signed() {
+    let office = Office::founders(0);
+    let rival = Checkpoint { next_version: 2, ..office.checkpoint.checkpoint.clone() };
+    let committees = [&office.checkpoint.checkpoint, &rival].map(|each| each.next_committee().unwrap());
+    for [first, second, named] in (0..8).map(|bits| [0, 1, 2].map(|bit| bits >> bit & 1)) {
+        let votes = [(0, first), (1, second)].map(|(branch, under): (u8, usize)| {
+            let vote_data = office.vote_data(branch);
+            Vote { vote_data, share: office.keys[0].share(&vote_data.message(&committees[under])) }
+        });
+        let equivocation = Equivocation::TwoVotes(Box::new(votes), committees[named].checkpoint());
+        assert_eq!(convicts(&office, equivocation), first == named && second == named);
+    }
 }
 
 #[test]

@@ -13,7 +13,8 @@ use zeroize::Zeroizing;
 use crate::error::Result;
 use crate::{DiskFile, StoreError};
 
-const FORMAT: u32 = 1;
+/// The votes in format 1 signed no checkpoint, so none of its certificates would verify.
+const FORMAT: u32 = 2;
 /// The size of a frame's header.
 pub const HEADER_BYTES: usize = 32;
 /// Where the part of the header that the checksum covers begins.
@@ -244,13 +245,15 @@ mod tests {
     }
 
     #[test]
-    fn a_later_format_is_refused_rather_than_taken_for_damage() {
-        let file = FaultyDisk::new(0).create("log").unwrap();
-        let mut frame = Frames::secret(0, &7u8);
-        frame[28] = 2;
-        let checksum = checksum(&frame, Frames::at(0).marker, 0);
-        frame[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
-        file.write_at(0, &frame).unwrap();
-        assert!(matches!(Frame::read(&*file, 0), Err(StoreError::Format(2))));
+    fn another_format_is_refused_rather_than_taken_for_damage() {
+        for format in [FORMAT - 1, FORMAT + 1] {
+            let file = FaultyDisk::new(0).create("log").unwrap();
+            let mut frame = Frames::secret(0, &7u8);
+            frame[28] = format as u8;
+            let checksum = checksum(&frame, Frames::at(0).marker, 0);
+            frame[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
+            file.write_at(0, &frame).unwrap();
+            assert!(matches!(Frame::read(&*file, 0), Err(StoreError::Format(found)) if found == format));
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::archive::{archived, pruning};
 use crate::chain::{BLOCKS, CHAIN, voting_key};
 use crate::node::{Node, founded};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.bin");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2.bin");
 
 /// Each file's size, and its sectors that are not zeros.
 type Image = BTreeMap<String, (u64, BTreeMap<u64, Vec<u8>>)>;
@@ -76,4 +76,15 @@ fn the_pinned_format_is_what_is_written_and_can_be_read() {
     assert!(node.committed == BLOCKS && node.serves_all(BLOCKS));
     let (_, recovered) = Store::open(Arc::new(data), Arc::new(keys), pruning(&archive)).unwrap();
     assert!(recovered.signing.unwrap().0.public_keys().eq([voting_key(1).public()]));
+}
+
+/// Its votes signed no checkpoint.
+#[test]
+fn the_first_format_is_refused_and_left_as_it_is() {
+    let bytes = std::fs::read(FIXTURE.replace("format-2", "format-1")).unwrap();
+    let pinned: [Image; 3] = codec::decode(&bytes).unwrap();
+    let [data, keys, archive] = pinned.clone().map(disk);
+    let opened = Store::open(Arc::new(data.clone()), Arc::new(keys.clone()), pruning(&archive));
+    assert!(matches!(opened, Err(epochal_storage::StoreError::Format(1))));
+    assert!([data, keys, archive].map(|disk| image(&disk)) == pinned);
 }

@@ -101,7 +101,7 @@ class Committee:
 
     def __init__(self, seated_by: Checkpoint) -> None:
         self.network, self.epoch, self.seats = seated_by.network, seated_by.epoch + 1, seated_by.next
-        seats = self.seats
+        self._seated_by, seats = seated_by.digest, self.seats
         if not (
             1 <= len(seats) <= _MAX_SEATS
             and all(a.member < b.member for a, b in itertools.pairwise(seats))
@@ -119,7 +119,7 @@ class Committee:
     def verify_qc(self, qc: Qc) -> None:
         if qc.vote_data.epoch != self.epoch or qc.vote_data.view == 0:
             raise Invalid("the vote is not of a view in this committee's epoch")
-        self._verify("vote", encode(qc.vote_data), qc.quorum)
+        self._verify("vote", encode(qc.vote_data) + self._seated_by, qc.quorum)
 
     def verify_checkpoint(self, certified: CertifiedCheckpoint) -> None:
         checkpoint = certified.checkpoint

@@ -39,7 +39,11 @@ final class Committee {
 
     private record CheckpointVote(long epoch, @Fixed(32) Bytes digest) {}
 
+    private record Vote(
+            CommitProof.VoteData data, @Fixed(32) Bytes checkpoint) {}
+
     private final Bytes network;
+    private final Bytes checkpointDigest;
     private final long epoch;
     private final List<Seat> seats;
     private final List<BLS12_381G2Point> keys;
@@ -47,6 +51,7 @@ final class Committee {
 
     Committee(Checkpoint seatedBy) {
         network = seatedBy.network();
+        checkpointDigest = seatedBy.digest();
         epoch = seatedBy.epoch() + 1;
         seats = seatedBy.next();
         verifyThat(!seats.isEmpty() && seats.size() <= MAX_SEATS, "a committee has 1 to 1024 seats");
@@ -72,7 +77,7 @@ final class Committee {
     void verify(CommitProof.Qc qc) {
         CommitProof.VoteData vote = qc.voteData();
         verifyThat(vote.epoch() == epoch && vote.view() != 0, "the vote is not of a view in this committee's epoch");
-        verify("vote", vote, qc.quorum());
+        verify("vote", new Vote(vote, checkpointDigest), qc.quorum());
     }
 
     void verify(CertifiedCheckpoint certified) {
