@@ -102,7 +102,8 @@ def every_answer_is_certified_by_its_committee(_, seen):
             if head != known[head.epoch].value.head:
                 yield f"{head} is not that of its checkpoint"
         else:
-            is_signed = is_certified(known[head.epoch - 1].value, "vote", commit.vote.raw, commit.quorum)
+            began, raw = known[head.epoch - 1]
+            is_signed = is_certified(began, "vote", commit.vote.raw + digest("checkpoint", raw), commit.quorum)
             if not is_signed or commit.vote.value.epoch != head.epoch:
                 yield f"{head} is not certified"
 
