@@ -33,7 +33,7 @@ mod telemetry;
 
 pub use api::outcome_name;
 pub use error::{Error, Result};
-pub use home::Home;
+pub use home::{Home, HomeLock};
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};
 pub use home::data::StoppedNode;

@@ -17,7 +17,7 @@ use epochal_storage::{
 };
 use rand::Rng;
 
-use crate::home::chain;
+use crate::home::{HomeLock, chain};
 use crate::runtime::clock::Clock;
 use crate::{Config, Error, History, Home, Result};
 
@@ -61,7 +61,7 @@ pub struct StoppedNode {
     /// Its trust, which has been held against that.
     pub trust: Trust,
     /// The lock on the home.
-    pub lock: File,
+    pub lock: HomeLock,
 }
 
 impl Home {

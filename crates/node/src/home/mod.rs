@@ -17,6 +17,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use epochal_consensus::Keyring;
 use epochal_ledger::Genesis;
@@ -30,11 +31,24 @@ use crate::{Config, Error, Grant, Result, read_key, write_key};
 
 /// A folder in `data/`, for as long as the files there are being set aside.
 const MOVING: &str = "conflict.unfinished";
+/// How long the lock is waited for, if its holder is only looking whether a node runs.
+const PROBE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The path of a node's directory, with the operations on it.
 #[derive(Clone, Debug)]
 pub struct Home {
     path: PathBuf,
+}
+
+/// The exclusive lock on a home.
+#[derive(Debug)]
+pub struct HomeLock(File);
+
+/// Closing the file is not enough. A child that any thread has forked shares the lock until it calls `exec`.
+impl Drop for HomeLock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl Home {
@@ -176,15 +190,25 @@ impl Home {
         Ok(checkpoint)
     }
 
-    /// Takes an exclusive lock on the home. It lasts until the file is closed or the process ends.
-    pub(crate) fn lock(&self) -> Result<File> {
+    /// Takes an exclusive lock on the home. It lasts until it is dropped or the process ends.
+    pub(crate) fn lock(&self) -> Result<HomeLock> {
         let path = self.path.join("lock");
         let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
         let file = file.map_err(Error::file("create", &path))?;
-        match file.try_lock() {
-            Ok(()) => Ok(file),
-            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(self.path.clone())),
-            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
+        let began = Instant::now();
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(HomeLock(file)),
+                // A shared lock is that of `has_applied_config`, which only looks.
+                Err(TryLockError::WouldBlock)
+                    if began.elapsed() < PROBE_PATIENCE && file.try_lock_shared().is_ok() =>
+                {
+                    file.unlock().map_err(Error::file("lock", &path))?;
+                    std::thread::sleep(PROBE_PATIENCE / 1000);
+                }
+                Err(TryLockError::WouldBlock) => return Err(Error::HomeInUse(self.path.clone())),
+                Err(TryLockError::Error(error)) => return Err(Error::file("lock", &path)(error)),
+            }
         }
     }
 
@@ -277,4 +301,33 @@ pub(crate) fn replace(path: &Path, content: &[u8]) -> Result<()> {
         sync_folder_of(path)
     };
     write().map_err(Error::file("write", path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_when_it_is_dropped_though_a_forked_child_has_its_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::at(folder.path());
+        let lock = home.lock().unwrap();
+        let _inherited = lock.0.try_clone().unwrap();
+        assert!(matches!(home.lock(), Err(Error::HomeInUse(_))));
+        drop(lock);
+        home.lock().unwrap();
+    }
+
+    #[test]
+    fn a_command_that_looks_whether_a_node_runs_does_not_keep_one_from_starting() {
+        let folder = tempfile::tempdir().unwrap();
+        let probe = File::create(folder.path().join("lock")).unwrap();
+        probe.lock_shared().unwrap();
+        std::thread::scope(|scope| {
+            let start = scope.spawn(|| Home::at(folder.path()).lock());
+            std::thread::sleep(Duration::from_millis(300));
+            probe.unlock().unwrap();
+            start.join().unwrap().unwrap();
+        });
+    }
 }
