@@ -33,13 +33,13 @@ mod telemetry;
 
 pub use api::outcome_name;
 pub use error::{Error, Result};
-pub use home::{Home, HomeLock};
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};
 pub use home::data::StoppedNode;
 pub use home::import::Import;
 pub use home::key_file::{read_key, write_key};
 pub use home::renewal::Renewal;
+pub use home::{Home, HomeLock};
 pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};
 pub use run::{run, run_with};
 pub use runtime::driver::Machine;

@@ -19,6 +19,8 @@ pub const LINGER: Duration = Duration::from_secs(1);
 pub const RESERVED_DESCRIPTORS: usize = 6 << 10;
 /// Connections that the kernel queues for a port until they are accepted.
 pub const LISTEN_BACKLOG: u32 = 4096;
+/// Clients' connections that are accepted before the thread's other tasks, sockets and timers have a turn.
+pub const ACCEPTS_PER_TURN: usize = 16;
 /// The pause after `accept` fails, as it does when file descriptors run out.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 

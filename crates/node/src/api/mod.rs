@@ -83,8 +83,9 @@ impl Connection {
 pub async fn serve(listener: TcpListener, strangers: usize, auth: Arc<Auth>, dispatcher: Arc<Dispatcher>) {
     let api = Arc::new(Api { auth, dispatcher, routes: json::routes().merge(grpc::routes()).with_state(()) });
     let (mut pending, runtime) = (PendingConnections::new(strangers, limits::HANDSHAKE), Handle::current());
+    let mut listener = listen::Paced::new(listener);
     loop {
-        let (socket, from) = listen::accept(&listener, limits::CLIENT_KEEPALIVE).await;
+        let (socket, from) = listener.accept(limits::CLIENT_KEEPALIVE).await;
         // Where no credential is asked for, a connection is let in or closed at once.
         let Ok(session) = api.auth.anyone().map(|budgets| api.open_session(budgets)).transpose() else {
             continue;
