@@ -30,7 +30,7 @@ The member may lie, and so may validators. Each rule answers one lie:
 
 **Limits.** A roll call that the governors call early can still be missed by a newcomer that needs over a minute to catch up, if attackers have used up the rationed time. So can the first roll call of a node that has never
 reached the head. The next scheduled one is not. The rates are an estimate, and no model checks them. If Byzantine members hold most of the seats, few servers are honest, and the smallest newcomer's share of them can be under 3 MiB/s.
-It has run only in the simulator. [W30](710-an-honest-join-throttled-the-log.md) narrowed who may use the rationed time. [S52](892-a-tenth-of-an-epoch-is-too-short.md) shows a scheduled roll call that is missed after all.
+[909](909-the-throttle-on-real-processes.md) ran it on real processes. [W30](710-an-honest-join-throttled-the-log.md) narrowed who may use the rationed time. [S52](892-a-tenth-of-an-epoch-is-too-short.md) shows a scheduled roll call that is missed after all.
 
 **Tests.** In `sim/tests/scenarios/blinded_newcomers.rs`, `a_long_siege_with_the_largest_turns_keeps_no_bank_out`, which is unchanged, and `a_roll_call_waits_for_a_small_newcomer_that_has_been_outrun`.
 `throttling.rs` there has the lies, and `replica/src/ordering/throttle.rs` the rationing and the reserved time. The model is `throttle.rs`, with three planted twins.

@@ -473,3 +473,53 @@ fn a_node_with_a_backlog_keeps_within_its_allowance_through_an_outage() -> Verdi
     assert!(report.whole.max_ms < 22_000.0, "{report}");
     Ok(())
 }
+
+/// One client offers 60,000 transfers in a second, to four validators that share one core of this slowness.
+fn burst_on_one_core(cpu_percent: u16) -> Verdict<Report> {
+    one_client(&format!(
+        "--hosts 1 --cores 1 --cpu-percent {cpu_percent} --rate 200 --burst 1:1:60000 --seconds 12 --drain 120"
+    ))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn a_starved_host_saves_a_whole_burst_in_the_end_and_a_quick_one_in_time() -> Verdict {
+    let (starved, quick) = (burst_on_one_core(800)?, burst_on_one_core(100)?);
+    assert!(starved.utilisation[&Resource::Cores].mean > 0.95, "{starved}");
+    assert!(quick.whole.max_ms < 30_000.0, "{quick}");
+    Ok(())
+}
+
+/// The limit is that of `bench/outsider`.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O8")]
+fn a_starved_host_saves_a_burst_in_thirty_seconds() -> Verdict {
+    let report = burst_on_one_core(800)?;
+    assert!(report.whole.max_ms < 30_000.0, "{report}");
+    Ok(())
+}
+
+/// Five validators of seven share one core of this slowness, and one of them restarts.
+fn a_bare_quorum_stalls_for_under_ten_seconds(cpu_percent: u16) -> Verdict {
+    let host =
+        format!("--validators 7 --stakes 10 --hosts 1 --cores 1 --threads 2 --cpu-percent {cpu_percent}");
+    let events = "--event 1000,kill,5 --event 1000,kill,6 --event 5000,kill,1 --event 6500,start,1";
+    let load = "--clients 20 --accounts 10000 --warm-up 0 --rate 700 --seconds 20 --drain 120";
+    let report = Load::from_flags(&format!("{host} {load} {events}")).run()?;
+    assert!(report.unresolved() == 0 && report.longest_gap_ms < 10_000.0, "{report}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn one_restart_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
+    a_bare_quorum_stalls_for_under_ten_seconds(100)
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O11")]
+fn one_restart_stalls_a_starved_bare_quorum_for_under_ten_seconds() -> Verdict {
+    a_bare_quorum_stalls_for_under_ten_seconds(1600)
+}
