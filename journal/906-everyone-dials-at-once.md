@@ -1,5 +1,7 @@
 # 906. O9 and O30: after a start or a pause, handshakes held up every call
 
+Narrowed, and what remains is **open** under O8.
+
 **How they showed.** On a starved machine, answers took up to 7.7 s and a stream was silent for 3.8 ([790](790-waits-on-a-starved-machine.md), O9). Every case that those runs printed came just after a start,
 and the reloader's two timers of one second then took 4 to 5 s, as in [O4](552-rests-that-kept-sockets-unread.md). At fd2fe73b, `long-pauses` had 2,085 calls go unanswered for over 6 s after a pause (O30).
 
@@ -19,7 +21,8 @@ These are of one node, in a debug build, that shared its core with busy loops. T
 **Tried and dropped.** Beginning no handshake with a caller that has already hung up saved nothing that could be measured.
 
 **What remains.** The work is only spread, so a starved thread still takes seconds to get through it: up to 6.9 s for those 8,000 after a pause of 24 s. That is listed with [O8](907-a-burst-on-a-starved-host.md).
-`chaos-load` under starvation had two late answers with the fix, where the first run had 3,862, but under a different load, so that is no comparison. `power-loss` was not run again.
+`chaos-load` under starvation had two late answers with the fix, where the first run had 3,862, but under a different load, so that is no comparison. `long-pauses`, on a debug build beside compilers, **still failed**, with five answers of up to 6.1 s.
+`power-loss` was not run again.
 
 **Test.** `callers_that_dial_at_once_are_let_in_a_few_at_a_time`, in `node/src/runtime/listen.rs`.
 

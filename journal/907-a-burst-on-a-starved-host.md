@@ -18,4 +18,4 @@ The simulator also shows that a burst costs more than a level load: while the co
 
 **No fix was tried.** Less credit would move the queue to the client, where the checker does not count it, and no request would settle sooner. Any host is too slow for some burst.
 
-**Test.** `load::a_starved_host_saves_a_burst_in_thirty_seconds` is expected to fail, with about 60 s. The test before it shows that the cores are full meanwhile, that all is saved in the end, and that a quick host keeps the limit. Neither measures the wait to be read.
+**Test.** `load::a_starved_host_saves_a_burst_in_thirty_seconds` is expected to fail, with 52 s. The test before it shows that the cores are full meanwhile, that all is saved in the end, and that a quick host keeps the limit. Neither measures the wait to be read.
