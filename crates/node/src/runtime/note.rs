@@ -10,6 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The same for a service and for a node that is started by hand. `ProtectSystem=` and `PrivateDevices=` leave it writable.
@@ -32,7 +33,8 @@ impl Note {
     }
 
     fn open_in(folder: &Path, home: &Path, boot: u32) -> Option<Self> {
-        if !is_in_memory(folder) {
+        // A note that an earlier run has left could not be removed from a folder that is now read-only.
+        if !is_in_memory(folder) || accessat(CWD, folder, Access::WRITE_OK, AtFlags::EACCESS).is_err() {
             return None;
         }
         let name = xxh3_64(home.canonicalize().ok()?.as_os_str().as_bytes());
@@ -74,6 +76,8 @@ fn is_in_memory(_: &Path) -> bool {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     /// A folder in memory, which also stands for the home.
@@ -116,6 +120,24 @@ mod tests {
             fs::rename(backup, path).unwrap();
             assert_ne!(open(&folder, 1).unwrap().id(), id);
         }
+    }
+
+    #[test]
+    fn a_note_that_could_not_be_removed_is_not_used() {
+        let folder = folder();
+        let set_mode = |mode| fs::set_permissions(folder.path(), fs::Permissions::from_mode(mode)).unwrap();
+        set_mode(0o777);
+        let as_a_user = || {
+            // Root may write anywhere. This changes only the one thread, and fails for anyone else.
+            _ = rustix::thread::set_thread_res_uid(None, rustix::process::Uid::from_raw(65534), None);
+            open(&folder, 1).is_some()
+        };
+        let has_note = || std::thread::scope(|scope| scope.spawn(as_a_user).join().unwrap());
+        assert!(has_note());
+        set_mode(0o555);
+        let is_used = has_note();
+        set_mode(0o700);
+        assert!(!is_used);
     }
 
     #[test]
