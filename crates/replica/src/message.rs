@@ -58,7 +58,8 @@ pub enum Message {
     Challenge {
         /// The sender's epoch.
         epoch: Epoch,
-        /// A random number, by which the sender will know that the report is fresh.
+        /// The low half is random, so that the sender will know that the report is fresh. The high half is a view through which
+        /// it will sit out. In a reminder, which wants no report, the whole is that view.
         nonce: u64,
     },
     /// Answers a challenge.

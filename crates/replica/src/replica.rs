@@ -559,7 +559,7 @@ impl Replica {
             Message::Pong(number, status) => self.on_pong(from, number, status),
             Message::Challenge { nonce, .. } => {
                 self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
-                self.startup.on_challenged(&self.cx, &from);
+                self.startup.on_challenged(&self.cx, &from, nonce);
                 self.epoch.view_timer.on_reminder(&self.cx, &from, nonce);
             }
             Message::Report { nonce, certificates, has_timed_out, .. } => {

@@ -17,6 +17,8 @@ pub enum Flaw {
     NoHold,
     /// It times out there as soon as its timeout is all that a TC lacks, as it may in the next view.
     HoldEndsWhenNeeded,
+    /// It takes a challenge for a timeout although the sender was behind, and sits out only earlier views.
+    StaleChallengeCounts,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -25,6 +27,10 @@ struct Validator {
     has_qc: bool,
     /// For each view in which it has timed out, whether it reported the QC.
     timeouts: [Option<bool>; VIEWS],
+    /// If it has sent a challenge that counts: whether the QC went ahead of it.
+    challenge: Option<bool>,
+    /// It has started, and votes on nothing in view 0.
+    sits_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -72,14 +78,23 @@ impl Rules for Hold {
             if own.timeouts[own.view].is_some() {
                 continue;
             }
-            if index != FORGETFUL && own.view == 0 && own.has_qc {
+            if index != FORGETFUL && own.challenge.is_none() {
+                let challenge = Some(own.has_qc);
+                step("starts, and challenges", Validator { challenge, sits_out: true, ..own }, false);
+                if self.0 == Some(Flaw::StaleChallengeCounts) && own.view == 0 && !own.has_qc {
+                    step("challenges from an earlier view", Validator { challenge, ..own }, false);
+                }
+            }
+            if index != FORGETFUL && own.view == 0 && own.has_qc && !own.sits_out {
                 step("votes on the QC", own, true);
             }
             let mut after = own;
             if index == FORGETFUL && own.view == 0 {
-                let heard = Vec::from_iter(state.honest.iter().filter_map(|other| other.timeouts[0]));
+                let heard = Vec::from_iter(
+                    state.honest.iter().filter_map(|other| other.timeouts[0].or(other.challenge)),
+                );
                 let awaited = match self.0 {
-                    None => 2,
+                    None | Some(Flaw::StaleChallengeCounts) => 2,
                     Some(Flaw::HoldEndsWhenNeeded) => 1,
                     Some(Flaw::NoHold) => 0,
                 };

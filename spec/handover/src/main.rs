@@ -240,7 +240,7 @@ fn check_wait(cases: &mut Cases) {
 fn check_hold(cases: &mut Cases) {
     use hold::{BYPASSED, Flaw::*, Hold};
     cases.check("hold", Hold(None), None);
-    for flaw in [NoHold, HoldEndsWhenNeeded] {
+    for flaw in [NoHold, HoldEndsWhenNeeded, StaleChallengeCounts] {
         cases.check(&format!("hold/{flaw:?}"), Hold(Some(flaw)), Some(BYPASSED));
     }
 }

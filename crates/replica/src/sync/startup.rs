@@ -20,7 +20,7 @@
 //!          key for that epoch since it started
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochal_consensus::{Safety, Silence};
@@ -92,8 +92,8 @@ pub(crate) struct Startup {
     uptime: (Uptime, Time),
     /// The note or the boot to which it binds its silences.
     witness: u32,
-    /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing for now.
-    starting: BTreeSet<SeatIndex>,
+    /// The seats that have challenged us in this epoch. They are starting too, and so vote on nothing up to these views.
+    starting: BTreeMap<SeatIndex, View>,
     /// When [`WAIT_FOR_TIMEOUTS`] ends, unless more is heard.
     times_out_at: Time,
     /// When it ends whatever is heard, since an honest seat would have timed out by then.
@@ -163,7 +163,7 @@ impl Startup {
             silent_until: silent_for.map_or(Time(0), |span| now + span),
             uptime: (uptime, now),
             witness: uptime.note.filter(|_| keeps_notes).unwrap_or(uptime.boot),
-            starting: BTreeSet::new(),
+            starting: BTreeMap::new(),
             times_out_at: Time(0),
             times_out_by: Time(0),
             turn_ends: Time(0),
@@ -234,14 +234,17 @@ impl Startup {
     pub fn challenge(&self, cx: &Context, safety: &Safety, mut peers: Vec<PublicKey>, out: &mut Outbox) {
         if let Stage::Asking { nonce, reported, .. } = &self.stage {
             peers.retain(|peer| cx.committee.seat_of(peer).is_some_and(|seat| !reported.contains(&seat)));
-            send_challenge(cx, safety, peers, *nonce, out);
+            // It will find its quorum in this view or a later one.
+            let through = if is_first_view(cx, safety) { 1 } else { safety.view().next().0 };
+            let nonce = through.min(u32::MAX.into()) << 32 | u64::from(*nonce as u32);
+            send_challenge(cx, safety, peers, nonce, out);
         }
     }
 
     /// Counts a report whose certificates have been observed. The nonce shows that it was made after we started.
     pub fn on_report(&mut self, cx: &Context, from: &PublicKey, nonce: u64, has_timed_out: bool) {
         if let Stage::Asking { nonce: asked, reported, has_any_timed_out, .. } = &mut self.stage
-            && *asked == nonce
+            && *asked as u32 == nonce as u32
             && *from != cx.me
         {
             reported.extend(cx.committee.seat_of(from));
@@ -249,8 +252,12 @@ impl Startup {
         }
     }
 
-    pub fn on_challenged(&mut self, cx: &Context, from: &PublicKey) {
-        self.starting.extend(cx.committee.seat_of(from));
+    /// The nonce names a view through which the sender sits out: in its high half, or as a whole if it is a reminder's.
+    pub fn on_challenged(&mut self, cx: &Context, from: &PublicKey, nonce: u64) {
+        let through = View(if nonce >> 32 == 0 { nonce } else { nonce >> 32 });
+        if let Some(seat) = cx.committee.seat_of(from) {
+            self.starting.entry(seat).and_modify(|known| *known = through.max(*known)).or_insert(through);
+        }
     }
 
     /// Whether to keep back the timeout of a view that is sat out. `timed_out` are the seats whose own have been counted.
@@ -271,7 +278,9 @@ impl Startup {
         if !safety.is_sitting_out() || safety.has_timed_out() {
             return false;
         }
-        let done: BTreeSet<_> = timed_out.chain(self.starting.iter().copied()).collect();
+        // One that was behind may sit out only earlier views, and then catch up and vote on the forgotten QC.
+        let starting = self.starting.iter().filter(|(_, through)| !(1..self.found_in.0).contains(&through.0));
+        let done: BTreeSet<_> = timed_out.chain(starting.map(|(&seat, _)| seat)).collect();
         let awaited = (cx.committee.indices().filter(|seat| !done.contains(seat)))
             .map(|seat| cx.committee[seat].node_key)
             .filter(|peer| *peer != cx.me && !self.absent.contains(peer));
@@ -357,7 +366,7 @@ impl Startup {
             self.witness = self.uptime.0.boot;
             safety.end_silence();
             // Every founder sits out the first view, so only timeouts can open the second.
-            let is_founding = (cx.epoch(), safety.view()) == (Epoch(1), View(1)) && !*has_any_timed_out;
+            let is_founding = is_first_view(cx, safety) && !*has_any_timed_out;
             let sits_out_through = if is_founding { safety.view() } else { safety.view().next() };
             if !is_sure {
                 self.absent = missing().collect();
@@ -406,6 +415,10 @@ impl Startup {
     pub fn resolve_doubt(&mut self, committed: Height) -> bool {
         self.in_doubt.take_if(|height| *height <= committed).is_some()
     }
+}
+
+fn is_first_view(cx: &Context, safety: &Safety) -> bool {
+    (cx.epoch(), safety.view()) == (Epoch(1), View(1))
 }
 
 /// A peer that is starting too takes a challenge in place of our timeout. So the high QC, which that would report, goes first.
