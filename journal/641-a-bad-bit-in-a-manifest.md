@@ -12,4 +12,4 @@ Seven others made the key-value store panic as it was opened. A release build ab
 The 4,791 damages of a second run gave no wrong answer, and none that is never repaired.
 
 **Cost.** The check knows the layout of one of the library's files. If that changes, the test finds a sound index refused.
-The library's code for reading damaged files still runs in the node's process. It also panicked on a stray folder, which [is fixed](832-a-stray-folder-in-the-index.md). In a debug build, but not in a release, it panics on a bad length in a journal.
+The library's code for reading damaged files still runs in the node's process. It also panicked on a stray folder, which [is fixed](832-a-stray-folder-in-the-index.md). In a debug build, but not in a release, it panicked on a bad length in a journal, which [is fixed too](958-a-bad-length-in-a-journal.md).

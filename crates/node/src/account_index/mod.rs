@@ -13,3 +13,4 @@ mod store;
 
 pub use index::Index;
 pub use paging::{Page, Query};
+pub(crate) use store::delete_store;

@@ -120,17 +120,9 @@ impl IndexStore {
         Self::open_afresh(folder)
     }
 
-    /// Deletes whatever the folder holds, and creates the store.
+    /// Deletes the store, and creates it again.
     pub fn open_afresh(folder: &Path) -> Result<Self, IndexError> {
-        // The folder itself may be a mount point, and only root can enter its `lost+found`.
-        for found in std::fs::read_dir(folder).map_err(fjall::Error::from)? {
-            let path = found.map_err(fjall::Error::from)?.path();
-            if path.ends_with("lost+found") {
-                continue;
-            }
-            if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }
-                .map_err(fjall::Error::from)?;
-        }
+        delete_store(folder).map_err(fjall::Error::from)?;
         Self::open_as_found(folder)
     }
 
@@ -323,6 +315,22 @@ impl PageSource for IndexStore {
     }
 }
 
+/// Deletes what has the names that the key-value store uses, and follows no link in doing so. The folder may be a disk that holds
+/// other things too.
+pub fn delete_store(folder: &Path) -> std::io::Result<()> {
+    for found in std::fs::read_dir(folder)? {
+        let path = found?.path();
+        if is_journal(&path) || ["keyspaces", "lock", "version"].iter().any(|name| path.ends_with(name)) {
+            if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) }?;
+        }
+    }
+    Ok(())
+}
+
+fn is_journal(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it.eq_ignore_ascii_case("jnl"))
+}
+
 /// Refuses a folder or a link where the key-value store would panic on it: in the place of a journal or a table, or among the
 /// keyspaces under another name than a small number.
 fn check_layout(folder: &Path) -> Result<(), IndexError> {
@@ -331,13 +339,12 @@ fn check_layout(folder: &Path) -> Result<(), IndexError> {
         let found = std::fs::read_dir(folder).into_iter().flatten().flatten();
         found.filter(|found| !found.file_type().is_ok_and(|kind| kind.is_file())).map(|found| found.path())
     };
-    let is_journal = |path: PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("jnl"));
     let is_keyspace = |path: PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         name.parse::<u32>().is_ok_and(|number| number.to_string() == name)
             && all_but_files(path.clone()).flat_map(all_but_files).next().is_none()
     };
-    let is_known = !all_but_files(folder.into()).any(is_journal)
+    let is_known = !all_but_files(folder.into()).any(|path| is_journal(&path))
         && all_but_files(folder.join("keyspaces")).all(is_keyspace);
     if is_known { Ok(()) } else { Err(IndexError::Unreadable) }
 }
@@ -602,5 +609,47 @@ mod tests {
         fs::create_dir(folder.path().join("lost+found")).unwrap();
         IndexStore::open_afresh(folder.path()).unwrap();
         assert!(folder.path().join("lost+found").exists());
+    }
+
+    #[test]
+    fn a_rebuild_deletes_nothing_else_that_is_on_its_disk_or_behind_a_link() {
+        let (folder, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        open_account(&IndexStore::open(folder.path()).unwrap(), &mut List::default(), 1);
+        fs::create_dir(folder.path().join("archive")).unwrap();
+        let others = ["archive/log", "backup.tar"].map(|name| folder.path().join(name));
+        let others = Vec::from_iter(others.into_iter().chain([elsewhere.path().join("log")]));
+        others.iter().for_each(|path| fs::write(path, "kept").unwrap());
+        for link in ["keyspaces/old", "7.jnl"] {
+            std::os::unix::fs::symlink(&elsewhere, folder.path().join(link)).unwrap();
+        }
+        assert!(IndexStore::open(folder.path()).is_err_and(|error| error.may_be_damage()));
+        assert!(IndexStore::open_afresh(folder.path()).unwrap().tip().unwrap().is_none());
+        others.iter().for_each(|path| assert!(path.exists(), "{path:?}"));
+    }
+
+    #[test]
+    fn no_bad_bit_in_the_head_of_a_journal_ends_the_node_or_leaves_a_wrong_store() {
+        let folder = TempDir::new().unwrap();
+        open_account(&IndexStore::open(folder.path()).unwrap(), &mut List::default(), 1);
+        // A start cuts the journal to what it holds.
+        assert_eq!(accounts_after_a_start(folder.path()), Ok(1));
+        let (files, mut failures) = (files_in(folder.path()), Vec::new());
+        // The start of a batch, and the lengths of its first item.
+        for at in 0..34 {
+            let copy = TempDir::new().unwrap();
+            for (path, mut bytes) in files.clone() {
+                let to = copy.path().join(path.strip_prefix(folder.path()).unwrap());
+                fs::create_dir_all(to.parent().unwrap()).unwrap();
+                if path.ends_with("0.jnl") {
+                    bytes[at] ^= 2;
+                }
+                fs::write(to, bytes).unwrap();
+            }
+            // A release build aborts on a panic.
+            let outcome = std::panic::catch_unwind(|| accounts_after_a_start(copy.path()));
+            let failure = outcome.unwrap_or(Err("it ends the node".into())).err();
+            failures.extend(failure.map(|failure| format!("byte {at}: {failure}")));
+        }
+        assert!(failures.is_empty(), "{failures:#?}");
     }
 }

@@ -151,9 +151,8 @@ impl Home {
     fn set_data_aside(&self, folder: &Path) -> Result<PathBuf> {
         // The account index is built again from the log.
         let index = self.path().join("statements");
-        match fs::remove_dir_all(&index) {
-            // A mount point stays, empty.
-            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ResourceBusy) => {
+        match crate::account_index::delete_store(&index) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
                 return Err(Error::file("remove", &index)(error));
             }
             _ => {}
@@ -189,5 +188,19 @@ mod tests {
         fs::create_dir(disk.path().join(MOVING)).unwrap();
         assert_eq!(home.disks().unwrap().0.list().unwrap(), [""; 0]);
         assert!(disk.path().join("conflict-2/second").exists());
+    }
+
+    #[test]
+    fn only_the_index_is_deleted_from_a_disk_that_it_shares() {
+        let folder = tempfile::tempdir().unwrap();
+        let (home, disk) = (Home::at(folder.path()), folder.path().join("statements"));
+        for path in [home.data(), disk.join("keyspaces"), disk.join("lost+found"), disk.join("archive")] {
+            fs::create_dir_all(path).unwrap();
+        }
+        home.set_data_aside(&folder.path().join("conflict")).unwrap();
+        assert_eq!(
+            ["keyspaces", "lost+found", "archive"].map(|it| disk.join(it).exists()),
+            [false, true, true]
+        );
     }
 }
