@@ -221,6 +221,10 @@ impl Archive for Bucket {
         Ok(named.collect())
     }
 
+    fn location(&self) -> &str {
+        &self.location
+    }
+
     fn uncache(&self, name: &str) {
         let Some(marker) = self.marker.clone() else { return };
         let (folder, file) = (self.location.clone(), name.to_owned());

@@ -78,6 +78,10 @@ pub trait Archive: Debug + Send + Sync {
     fn objects(&self) -> io::Result<Vec<(String, u64)>>;
     /// Has the next reads of an object pass by this machine's page cache, where a good copy would hide rot. It is only advice.
     fn uncache(&self, _name: &str) {}
+    /// Where it is. What was read in one place says nothing of a copy in another.
+    fn location(&self) -> &str {
+        ""
+    }
 }
 
 /// Opens a file that ought to exist. A missing one is reported as damage.

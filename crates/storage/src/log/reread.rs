@@ -46,10 +46,11 @@ pub struct Reread {
 }
 
 impl Reread {
-    /// Finds what an earlier run [saved](save). If that is damaged, the pass begins anew.
+    /// Finds what an earlier run [saved](save). If that is damaged, or is of another archive, the pass begins anew.
     pub fn open(dir: &DataDir) -> Result<Self> {
         let saved = dir.disk().open(FILE)?.map(|file| frame::load(&*file, 0)).transpose()?.flatten();
-        Ok(Self { saved: saved.map(|(next, until)| next..until), ..Self::default() })
+        let saved = saved.filter(|(_, _, read_at): &(u64, u64, String)| read_at == archive_location(dir));
+        Ok(Self { saved: saved.map(|(next, until, _)| next..until), ..Self::default() })
     }
 
     /// Whether there is more that can be read at once.
@@ -187,8 +188,12 @@ fn read_local(dir: &DataDir, segment: &Segment, until: u64, offset: &mut u64, by
 /// Records what a pass has left to read. All the damage that it has met must have been durably repaired, or a restart would forget it.
 pub fn save(dir: &DataDir, left: &Range<u64>) -> Result<()> {
     let mut frames = Frames::at(0);
-    frames.push(&(left.start, left.end));
+    frames.push(&(left.start, left.end, archive_location(dir)));
     disk::write_whole(dir.disk(), FILE, |file| frames.write(file))
+}
+
+fn archive_location(dir: &DataDir) -> &str {
+    dir.options().archive.as_ref().map_or("", |archive| archive.location())
 }
 
 /// Deletes the record of a pass that has ended.

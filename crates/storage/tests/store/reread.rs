@@ -441,3 +441,82 @@ fn a_pass_is_not_taken_up_for_an_earlier_departure_nor_from_a_backup() {
     assert!(disk.corrupt(&segments(&disk)[0], 1_500_000));
     assert_eq!(start_and_step(&disk, Position(end.0 - 1)).unwrap().0.gaps().len(), 1);
 }
+
+/// An archive in a named place, which has no page cache.
+#[derive(Debug)]
+struct Placed(&'static str, FaultyDisk);
+
+impl Archive for Placed {
+    fn put(&self, name: &str, file: &dyn DiskFile) -> io::Result<()> {
+        self.1.put(name, file)
+    }
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.1.get(name, bytes)
+    }
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        self.1.size_of(name)
+    }
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.1.objects()
+    }
+    fn location(&self) -> &str {
+        self.0
+    }
+}
+
+#[test]
+fn a_pass_is_taken_up_only_in_the_archive_that_it_read() {
+    let ((disk, node, end), archive) = (long_log(), FaultyDisk::new(0));
+    drop(node);
+    let start = |disk: &FaultyDisk, archive| {
+        let options = Options { archive: Some(Arc::new(archive)), ..pruning(&FaultyDisk::new(0)) };
+        let options = Options { segment_bytes: 2 << 20, ..options };
+        let (store, _) = Store::open(Arc::new(disk.clone()), Arc::new(FaultyDisk::new(0)), options).unwrap();
+        while store.archive().unwrap() {}
+        store.run::<u64>(Lane::Background, vec![Task::Reread(end)], |_| ()).unwrap();
+        store
+    };
+    let store = start(&disk, Placed("first", archive.clone()));
+    assert!(store.reread().unwrap());
+    store.run::<u64>(Lane::Background, Vec::new(), |_| ()).unwrap();
+    drop(store);
+
+    assert!(archive.corrupt(&segments(&archive)[0], 1_500_000));
+    for (place, gaps) in [("first", 0), ("second", 1)] {
+        let store = start(&disk.copy(0), Placed(place, archive.copy(0)));
+        while store.reread().unwrap() {}
+        store.run::<u64>(Lane::Background, Vec::new(), |_| ()).unwrap();
+        assert_eq!(store.gaps().len(), gaps, "{place}");
+    }
+}
+
+/// The pass comes to such a segment at a leaf that is not its first.
+#[test]
+fn a_pass_finds_rot_beneath_the_page_cache_in_a_segment_that_overlaps_the_one_before() {
+    let (sound, filled) = (finished(), finished());
+    drop([&sound, &filled].map(|disk| Node::open(disk).unwrap()));
+    segments(&filled)[..5].iter().for_each(|name| filled.remove(name).unwrap());
+    let mut node = Node::open_with(&filled, Options { segment_bytes: 15_000, ..options() }).unwrap();
+    while node.backfill().unwrap() {}
+    drop(node);
+
+    let first_leaf = |index: &String| index.split('.').nth(1).unwrap().split('-').next().unwrap().to_owned();
+    let index = indexes(&filled).into_iter().filter(|name| name.starts_with("fill-")).nth(1).unwrap();
+    assert!(indexes(&sound).iter().all(|other| first_leaf(other) != first_leaf(&index)));
+    let name = index.split('.').next().unwrap();
+    for name in [name, &index] {
+        sound.put(name, &*filled.open(name).unwrap().unwrap()).unwrap();
+    }
+
+    let disk = sound.copy(0);
+    let file = |disk: &FaultyDisk| disk.open(name).unwrap().unwrap();
+    let cached = CachedFile { on_disk: file(&disk), in_memory: file(&sound), is_cached: true.into() };
+    let cached = Arc::new(Cached(disk.clone(), name.into(), Arc::new(cached)));
+    let mut node = Node::open_on(cached.clone(), options()).unwrap();
+    node.run(Lane::Background, Vec::new()).unwrap();
+    cached.2.is_cached.store(true, Relaxed);
+    let size = file(&disk).size().unwrap();
+    (1..20).for_each(|part| assert!(disk.corrupt(name, size * part / 20)));
+    assert!(node.gap.is_none());
+    assert!(!would_vouch(&mut node) && node.gap.is_some());
+}
