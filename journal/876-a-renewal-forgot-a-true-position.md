@@ -1,6 +1,6 @@
 # 876. V71, V75: `trust renew` forgot a true position
 
-V71 is fixed, and is in part a break of the fix for [V63](723-a-fence-outlasted-its-history.md). V75 is what remains, and is open.
+V71 is fixed, and is in part a break of the fix for [V63](723-a-fence-outlasted-its-history.md). V75 is what remained, and [is fixed too](955-a-renewal-refuses-to-forget.md).
 
 **How it showed.** A payment got position 2. The trust file was lost, and renewed from a true digest. The next read came from a stale endpoint, at position 1.
 Since V63, a renewal from a digest early enough to see an old fence cut the position back too, with the trust file intact.
@@ -13,5 +13,4 @@ Since V63, a renewal from a digest early enough to see an old fence cut the posi
 
 **Cost.** After a rival or a loss, a renewal can take ten seconds longer. Other programs with that trust file cannot save a position meanwhile. `SeenFile::renew` has a third argument.
 
-**What remains (V75).** If no endpoint proves the position in that time, it is still forgotten. Endpoints that are all behind give the same answers as true ones after a rival history, and to keep a rival's
-position would stop every read until the true log had come as far. `nor_is_it_if_no_endpoint_has_the_position_during_the_renewal` is expected to fail.
+**What remained (V75).** If no endpoint proved the position in that time, it was still forgotten.

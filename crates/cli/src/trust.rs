@@ -34,6 +34,10 @@ pub enum Command {
         /// Renew the trust of this node, which must be stopped, and not the trust file
         #[arg(long, value_name = "DIR")]
         home: Option<PathBuf>,
+        /// Renew even if no endpoint proves the position that was last seen, as after a rival history. If that position was
+        /// true, a later read can be older
+        #[arg(long, conflicts_with = "home")]
+        forget_position: bool,
         #[command(flatten)]
         network: NetworkArgs,
     },
@@ -49,7 +53,7 @@ impl Command {
                 };
                 network.session(refresh).await?
             }
-            Self::Renew { recent, home: Some(path), network } => {
+            Self::Renew { recent, home: Some(path), network, .. } => {
                 let home = Home::at(path);
                 home.config()?;
                 let profile = network.profile()?;
@@ -68,7 +72,7 @@ impl Command {
                 }
                 light_client
             }
-            Self::Renew { recent, home: None, network } => {
+            Self::Renew { recent, home: None, forget_position, network } => {
                 let profile = network.profile()?;
                 let path = profile
                     .trust_file
@@ -88,7 +92,8 @@ impl Command {
                 let client = Client::new(Network::new(light_client.clone()), endpoints, options);
                 let (file, new) = (SeenFile::beside(&path, client.network().id()), light_client.clone());
                 let find = move |position| epoch_at(&client, position, network.timeout, output);
-                tokio::task::spawn_blocking(move || file.renew(old.as_ref(), &new, find)).await??;
+                tokio::task::spawn_blocking(move || file.renew(old.as_ref(), &new, forget_position, find))
+                    .await??;
                 trust_file::save_replacing(profile.digest, &light_client, &path)
                     .with_context(|| format!("cannot write {}", path.display()))?;
                 light_client
@@ -102,9 +107,7 @@ impl Command {
 fn epoch_at(client: &Client, position: Position, timeout: Duration, output: Output) -> Option<Epoch> {
     let found = Handle::current().block_on(client.log(position, 1, timeout.min(FIND_TIMEOUT)));
     if found.is_err() {
-        output.remark(format_args!(
-            "No endpoint has position {position}, which was seen here. It is taken to be of another history, and forgotten."
-        ));
+        output.remark(format_args!("No endpoint proves position {position}, which was seen here."));
     }
     Some(found.ok()?.first()?.epoch)
 }

@@ -227,7 +227,8 @@ fn the_only_survivor_recovers_from_a_state_that_is_two_closes_behind_its_checkpo
     cluster.use_nodes([0]);
     cluster.start(0);
     cluster.await_role(0, Role::Voting);
-    cluster.succeeds(&format!("trust renew {digest}"));
+    cluster.fails(&format!("trust renew {digest}"), 1, "--forget-position");
+    cluster.succeeds(&format!("trust renew {digest} --forget-position"));
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_008);
     cluster.close_epoch();

@@ -337,7 +337,7 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     cluster.use_nodes([1]);
     cluster.start(1);
     cluster.await_role(1, Role::Voting);
-    cluster.succeeds(&format!("trust renew {digest}"));
+    cluster.succeeds(&format!("trust renew {digest} --forget-position"));
     cluster.succeeds("transfer --from 0 --to 1 --amount 1");
     assert_eq!(cluster.json("balance 1")["balance"], 1_000_001);
     cluster.close_epoch();

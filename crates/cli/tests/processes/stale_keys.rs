@@ -129,7 +129,8 @@ fn those_with_an_older_checkpoint_stop_and_go_on_with_a_recent_one(rival_epochs:
     truth.succeeds(&verify(
         &files.find(|path| path.extension().is_some_and(|end| end == "evidence")).unwrap(),
     ));
-    truth.succeeds(&format!("trust renew {recent} {}", client(&truth)));
+    let forget = if rival_epochs >= TRUE_EPOCHS { "--forget-position" } else { "" };
+    truth.succeeds(&format!("trust renew {recent} {} {forget}", client(&truth)));
     assert_eq!(truth.json(&format!("balance 1 {}", client(&truth)))["balance"], 1_000_007);
 
     // Nor can a newcomer, and a restart does not make it any surer.

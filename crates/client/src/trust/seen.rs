@@ -141,11 +141,13 @@ impl SeenFile {
     /// checkpoint too. It may have been part of a rival history, and no true node would ever reach it.
     ///
     /// But a position stays if `find` proves that the new history has an entry there, and gives that entry's epoch. The file
-    /// is locked meanwhile, so that nobody raises it.
+    /// is locked meanwhile, so that nobody raises it. If there is no proof, and the position is of an epoch that the new trust
+    /// has not seen close, the endpoints may only be behind. Then this fails and changes nothing, unless it `may_forget`.
     pub fn renew(
         &self,
         old: Option<&LightClient>,
         new: &LightClient,
+        may_forget: bool,
         find: impl FnOnce(Position) -> Option<Epoch>,
     ) -> Result<()> {
         let latest = new.latest();
@@ -160,11 +162,23 @@ impl SeenFile {
             return Ok(());
         }
         let close = Seen { epoch: latest.epoch(), position: latest.ledger_head.position };
-        self.update(|saved @ Seen { position, .. }, _| {
-            let found = (saved > close && position > close.position).then(|| find(position)).flatten();
-            let kept = found.map_or(saved.min(close), |epoch| Seen { epoch, position });
+        let mut outcome = Ok(());
+        self.update(|saved @ Seen { position, .. }, fence| {
+            let is_beyond = saved > close && position > close.position;
+            let kept = match is_beyond.then(|| find(position)).flatten() {
+                Some(epoch) => Seen { epoch, position },
+                None if is_beyond && saved.epoch > close.epoch && !may_forget => {
+                    outcome = Err(io::Error::other(format!(
+                        "nothing was renewed, so as not to forget position {position}; if the endpoints are behind, try again or \
+                         name others; if it is of a rival history, or a disaster recovery gave it up, add --forget-position"
+                    )));
+                    return Ok((saved, fence));
+                }
+                None => saved.min(close),
+            };
             Ok((kept, Some((close.epoch, latest.digest()))))
-        })
+        })?;
+        outcome
     }
 
     fn update(

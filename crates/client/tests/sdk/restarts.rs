@@ -103,7 +103,7 @@ async fn a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal() 
 
     let (file, renewed) =
         (file(&scene, folder.path()), LightClient::new(scene.history().latest().clone()).unwrap());
-    file.renew(Some(&scene.network.light_client()), &renewed, |_| None).unwrap();
+    file.renew(Some(&scene.network.light_client()), &renewed, true, |_| None).unwrap();
     let informed = alone(&Network::new(renewed), 0);
     let paid = informed.submit(&scene.request(), DEADLINE).await.unwrap().entry.position;
     let forged = misled.submit(&scene.request(), DEADLINE).await;
@@ -123,7 +123,7 @@ async fn nor_does_one_that_has_followed_it_for_a_trusting_period() {
     (0..3).for_each(|_| rival.close());
     let misled = LightClient::new(rival.latest().clone()).unwrap();
     scene.chain.lock().history.close();
-    file.renew(Some(&misled), &LightClient::new(scene.history().latest().clone()).unwrap(), |_| None)
+    file.renew(Some(&misled), &LightClient::new(scene.history().latest().clone()).unwrap(), false, |_| None)
         .unwrap();
 
     let renewed = file.read().unwrap();
@@ -141,14 +141,14 @@ async fn a_renewal_lifts_the_fence_of_a_history_that_was_given_up() {
     let (file, mut given_up) = (file(&scene, folder.path()), scene.history());
     given_up.commit([scene.request()]);
     given_up.close();
-    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), |_| None).unwrap();
+    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), false, |_| None).unwrap();
 
     scene.chain.lock().history.close();
     let client = start(&scene, 0, folder.path());
     client.refresh(DEADLINE).await.unwrap();
     let trust = scene.network.light_client();
     assert!(file.raise(Seen::default(), &trust).is_err());
-    file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap(), |_| None).unwrap();
+    file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap(), false, |_| None).unwrap();
     file.raise(Seen::default(), &trust).unwrap();
     client.submit(&scene.request(), DEADLINE).await.unwrap();
 }
@@ -160,7 +160,7 @@ async fn lifting_a_fence_keeps_a_position_that_the_true_log_has() {
     let (file, mut given_up) = (file(&scene, folder.path()), scene.history());
     given_up.commit([scene.request()]);
     given_up.close();
-    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), |_| None).unwrap();
+    file.renew(None, &LightClient::new(given_up.latest().clone()).unwrap(), false, |_| None).unwrap();
 
     (0..2).for_each(|_| scene.chain.lock().history.close());
     let trust = LightClient::new(scene.history().latest().clone()).unwrap();
@@ -170,6 +170,28 @@ async fn lifting_a_fence_keeps_a_position_that_the_true_log_has() {
 
     scene.client(0).refresh(DEADLINE).await.unwrap();
     let find = |position| Some(scene.history().receipt(position).entry.epoch);
-    file.renew(Some(&trust), &scene.network.light_client(), find).unwrap();
+    file.renew(Some(&trust), &scene.network.light_client(), false, find).unwrap();
     assert_eq!(file.read().unwrap().position, paid);
+}
+
+#[tokio::test]
+async fn an_unproved_position_is_forgotten_only_on_request_or_if_a_close_rules_it_out() {
+    let scene = Scene::new(1);
+    let mut history = scene.history();
+    history.close();
+    let trust = LightClient::new(history.latest().clone()).unwrap();
+    let close = Seen { epoch: trust.latest().epoch(), position: trust.latest().ledger_head.position };
+    for (epochs_later, may_forget) in [0, 1, 5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, mut seen) = (file(&scene, folder.path()), Seen { position: Position(1000), ..close });
+        seen.epoch.0 += epochs_later;
+        file.raise(seen, &trust).unwrap();
+        let before = std::fs::read(folder.path().join("epochal.seen")).unwrap();
+        if file.renew(None, &trust, may_forget, |_| None).is_ok() {
+            assert_eq!((file.read().unwrap(), may_forget || epochs_later == 0), (close, true));
+        } else {
+            assert!(!may_forget && epochs_later > 0);
+            assert_eq!(std::fs::read(folder.path().join("epochal.seen")).unwrap(), before);
+        }
+    }
 }
