@@ -6,7 +6,7 @@
 The validator reported only the steps of its own disk and executor, which were quick. So only the growth by failures was left, which needs seven hours without a reset for a wait of 25 s. The broken links reset it several times in each doubling.
 
 **Fix.** The time that a validator spends on replays and state syncs within one epoch is a step like any other, and is in its pings. Once every seat that can vote is in doubt, timeouts follow it.
-As with any step, the figure at most doubles each time, so one long catch-up after an outage changes nothing.
+As with any step, the figure at most doubles each time, so one long catch-up after an outage changes nothing. But an outage can leave several, which was [W50](945-one-outage-leaves-several-catch-ups.md).
 
 **Tests.** `slow_network::nor_do_links_that_keep_breaking_in_that_attack`, in which the transfer is now placed after five minutes, and one in `replica/src/ordering/timing/own_delay.rs`.
 

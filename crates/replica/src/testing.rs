@@ -234,8 +234,13 @@ impl Fixture {
 
 /// A certified child of `parent` that seats the same committee. Children of different `branch` are rivals.
 pub(crate) fn next_checkpoint(parent: &Checkpoint, branch: u8) -> CertifiedCheckpoint {
+    next_checkpoint_at(parent, branch, parent.ledger_head.time)
+}
+
+/// The same, for a close at this time.
+pub(crate) fn next_checkpoint_at(parent: &Checkpoint, branch: u8, time: Time) -> CertifiedCheckpoint {
     let ledger_head =
-        LedgerHead { epoch: parent.epoch().next(), log_root: Hash([branch; 32]), ..parent.ledger_head };
+        LedgerHead { epoch: parent.epoch().next(), time, log_root: Hash([branch; 32]), ..parent.ledger_head };
     let child = Checkpoint { ledger_head, previous: parent.digest(), ..parent.clone() };
     certify(&parent.next_committee().unwrap(), child).into_inner()
 }

@@ -156,7 +156,7 @@ mod tests {
 
     use super::*;
     use crate::peers::member;
-    use crate::testing::{Fixture, next_checkpoint, node};
+    use crate::testing::{Fixture, next_checkpoint, next_checkpoint_at, node};
 
     /// The certified checkpoints of epochs 0 to 2, and a node that has followed them from the first.
     fn history() -> (Fixture, Vec<Arc<CertifiedCheckpoint>>) {
@@ -288,6 +288,25 @@ mod tests {
         let verdict = trust.hear(&next_checkpoint(&chain[0].checkpoint, 1), fixture.cx.now);
         assert!(matches!(verdict, Err(TrustError::Conflict(_))), "{verdict:?}");
         assert!(Trust::decode(&trust.encode()).unwrap().conflict().is_some());
+    }
+
+    #[test]
+    fn a_node_that_only_hears_closes_saves_those_of_one_trusting_period() {
+        let (_, chain) = history();
+        let (mut trust, began) = (
+            Trust::new(CertifiedCheckpoint::clone(&chain[0])).unwrap(),
+            chain[0].checkpoint.ledger_head.time,
+        );
+        let epoch = Duration::from_secs(chain[0].checkpoint.trusting_seconds / 4);
+        let sizes = Vec::from_iter((1..20).map(|nth| {
+            let now = began + nth * epoch;
+            assert_eq!(trust.hear(&next_checkpoint_at(&trust.latest().checkpoint, 0, now), now), Ok(true));
+            trust.encode().len()
+        }));
+        assert!(
+            sizes[..5].is_sorted_by(|a, b| a < b) && sizes[5..].iter().all(|&size| size == sizes[4]),
+            "{sizes:?}"
+        );
     }
 
     #[test]

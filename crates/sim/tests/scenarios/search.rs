@@ -173,6 +173,16 @@ fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict 
     Ok(())
 }
 
+/// The views that fail meanwhile raise the ceiling on a turn, and with it the hold in the next epoch.
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
+#[epochal_known_bug::known_bug("Y12")]
+fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Verdict {
+    let stalls = stalls(include_str!("../open-strategies/one-restart-among-failing-views.toml"), 8)?;
+    assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
+    Ok(())
+}
+
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
 fn without_that_restart_its_attacker_does_not_stall_the_log_so_long() -> Verdict {

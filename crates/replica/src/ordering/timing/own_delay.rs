@@ -11,6 +11,9 @@ use epochal_protocol::{Epoch, Time};
 
 use super::pacer::LONGEST_ROUND;
 
+/// One outage leaves up to so many catch-ups in a row: to learn of a close, to reach that, and to reach the last commit.
+const CATCH_UPS_IN_AN_OUTAGE: u32 = 3;
+
 #[derive(Debug, Default)]
 pub(super) struct OwnDelay {
     /// Since the last view that ended in good order, and in the period before that.
@@ -20,6 +23,8 @@ pub(super) struct OwnDelay {
     rose_at: Time,
     /// The epoch that the node is catching up with, and since when.
     behind: Option<(Epoch, Time)>,
+    /// How many long catch-ups have been put down to an outage, since the last view that ended in good order.
+    excused: u32,
 }
 
 impl OwnDelay {
@@ -36,7 +41,12 @@ impl OwnDelay {
     /// The node is catching up with this epoch, or with none. A close ends the step, or one that closes keep behind would never end any.
     pub fn note_behind(&mut self, epoch: Option<Epoch>, now: Time) {
         if let Some((_, since)) = self.behind.take_if(|(behind, _)| Some(*behind) != epoch) {
-            self.note(since, now);
+            let is_first_sign = now - since > LONGEST_ROUND && self.get() <= LONGEST_ROUND;
+            if is_first_sign && self.excused < CATCH_UPS_IN_AN_OUTAGE {
+                self.excused += 1;
+            } else {
+                self.note(since, now);
+            }
         }
         self.behind = self.behind.or(epoch.map(|epoch| (epoch, now)));
     }
@@ -44,6 +54,7 @@ impl OwnDelay {
     /// A leader that may be honest has handed over. While those fail, nothing is forgotten.
     pub fn on_handed_over(&mut self) {
         self.earlier = std::mem::take(&mut self.present);
+        self.excused = 0;
     }
 
     pub fn get(&self) -> Duration {
@@ -66,13 +77,23 @@ mod tests {
 
     #[test]
     fn catching_up_counts_once_in_each_epoch() {
-        let mut delay = OwnDelay::default();
+        let mut delay = OwnDelay { excused: CATCH_UPS_IN_AN_OUTAGE, ..OwnDelay::default() };
         let after_each =
             [(0, Some(1)), (1, Some(1)), (2, Some(2)), (3, None), (4, None)].map(|(at, epoch)| {
                 delay.note_behind(epoch.map(Epoch), Time(0) + at * HOUR);
                 delay.get()
             });
         assert_eq!(after_each, [0, 0, 1, 2, 2].map(|rounds| rounds * LONGEST_ROUND));
+    }
+
+    #[test]
+    fn the_catch_ups_of_one_outage_count_for_nothing_and_later_ones_do() {
+        let mut delay = OwnDelay::default();
+        let after_each = [0, 1, 2, 3, 4, 5].map(|at| {
+            delay.note_behind(Some(Epoch(at.into())), Time(0) + at * HOUR);
+            delay.get()
+        });
+        assert_eq!(after_each, [0, 0, 0, 0, 1, 2].map(|rounds| rounds * LONGEST_ROUND));
     }
 
     #[test]
