@@ -13,3 +13,6 @@ All then serve every receipt. One node did sync five times in forty minutes: its
 **[Y12](802-a-timeout-held-in-the-second-view.md) can cost more than was known, and stays open.** A fresh search found a transfer that waited for over 16.5 s, at which the trial ends, after one restart in a roll call. It waited for the six seconds,
 for a turn of the attacker that failed views had made 4 s long, and for a hold of 5.7 s in the next epoch. Nothing new was tried, since a shorter hold has forked the log.
 `search::one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds` is expected to fail.
+
+Another search found that hold too, after a restart shortly before a close: a transfer that was sent to the restarted validator waited for over 15.4 s, and the log stood still for the last 8 s of those.
+Its test is `one_restart_shortly_before_a_close_holds_a_transfer_for_under_ten_seconds`. Two of three searches ended on Y12 within a few minutes, so they explored little else.

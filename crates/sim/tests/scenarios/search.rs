@@ -185,6 +185,15 @@ fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Ver
 
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
+#[epochal_known_bug::known_bug("Y12")]
+fn one_restart_shortly_before_a_close_holds_a_transfer_for_under_ten_seconds() -> Verdict {
+    let stalls = stalls(include_str!("../open-strategies/one-restart-before-a-close.toml"), 8)?;
+    assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "for toy signatures, with which it was found"]
 fn without_that_restart_its_attacker_does_not_stall_the_log_so_long() -> Verdict {
     let stall = stall_with_one_restart(|strategy| {
         strategy.replace("{ during = { from = 53, length = 1 }, power_loss = true, victim = 0 }", "")
