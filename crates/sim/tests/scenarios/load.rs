@@ -500,6 +500,32 @@ fn a_starved_host_saves_a_burst_in_thirty_seconds() -> Verdict {
     Ok(())
 }
 
+/// The same burst, to validators whose disks take 300 ms to sync, and whose caches have this size.
+fn burst_in_slow_rounds(cache_mib: usize) -> Verdict<Report> {
+    one_client(&format!(
+        "--sync-us 300000 --cache-mib {cache_mib} --rate 200 --burst 1:1:60000 --seconds 12 --drain 120"
+    ))
+}
+
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+fn slow_rounds_save_a_whole_burst_in_the_end_and_with_a_large_cache_in_time() -> Verdict {
+    let (small, large) = (burst_in_slow_rounds(4)?, burst_in_slow_rounds(256)?);
+    assert!(small.utilisation[&Resource::Cores].mean < 0.05, "{small}");
+    assert!(large.whole.max_ms < 30_000.0, "{large}");
+    Ok(())
+}
+
+/// The limit is that of `bench/audit`. The cache keeps each block to 825 transfers.
+#[test]
+#[ignore = "slow with real signatures; `variants/fast test` runs it"]
+#[epochal_known_bug::known_bug("O31")]
+fn slow_rounds_with_a_small_cache_save_a_burst_in_thirty_seconds() -> Verdict {
+    let report = burst_in_slow_rounds(4)?;
+    assert!(report.whole.max_ms < 30_000.0, "{report}");
+    Ok(())
+}
+
 /// Five validators of seven share one core of this slowness, and one of them restarts.
 fn a_bare_quorum_stalls_for_under_ten_seconds(cpu_percent: u16) -> Verdict {
     let host =
