@@ -200,6 +200,12 @@ fn the_two_newest_pinned_versions_are_spoken() {
     }
 }
 
+/// Votes signed no checkpoint until then, so each side would take the other's certificates for forgeries.
+#[test]
+fn version_5_is_not_spoken() {
+    assert!(WIRE_VERSIONS.iter().all(|version| version.number > 5));
+}
+
 #[test]
 fn no_kind_of_message_lacks_a_sample() {
     let sampled: BTreeSet<_> = samples().iter().map(|(_, message)| codec::encode(message)[0]).collect();

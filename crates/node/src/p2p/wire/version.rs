@@ -16,6 +16,7 @@ pub struct WireVersion {
     pub decode: fn(&[u8]) -> Result<Message, Malformed>,
 }
 
-/// [`Message`] as it is declared. The number must rise when a release changes the framing or any message.
+/// [`Message`] as it is declared. The number must rise when a release changes the framing or any message,
+/// or what a message signs.
 pub const CURRENT: WireVersion =
-    WireVersion { number: 5, encode: |message| Some(Frame::of(message)), decode: codec::decode };
+    WireVersion { number: 6, encode: |message| Some(Frame::of(message)), decode: codec::decode };
