@@ -11,3 +11,4 @@ So flatness, which takes the hour, has not been judged since 5024b9a.
 **`bench/overload` again gave no verdict.** With four validators on five cores and the clients on one, its ladder settled 97,000 a second, and was stopped before it had found the best rate.
 A run with `--best 97073 --seconds 4` was stopped while the checker worked. It would have failed: 217,000 of 1.8 million transfers were still waiting when the drain ended.
 The clients' one core may have been the limit, but that was not looked into.
+[Journal 985](985-an-overload-with-cores-to-spare.md) has the later runs.
