@@ -3,9 +3,13 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochal_node::{ApiTls, Config, Credential};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
 use crate::solo::{Solo, http_with};
 
@@ -113,6 +117,37 @@ fn a_stranger_gets_one_refusal_and_a_few_kilobytes() {
         stranger.send(&frame(PING, 0, 0, &[0; 8]).repeat(5000));
         assert!(std::iter::from_fn(|| stranger.next()).count() < 1000);
     }
+}
+
+/// Sends a ClientHello, and hangs up once it has checked the node's signature, or the node has hung up.
+fn is_signed_for(address: SocketAddr, config: &Arc<ClientConfig>) -> bool {
+    let mut tls = ClientConnection::new(config.clone(), "node".try_into().unwrap()).unwrap();
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    _ = tls.write_tls(&mut socket);
+    while tls.is_handshaking() && tls.read_tls(&mut socket).is_ok_and(|read| read > 0) {
+        tls.process_new_packets().unwrap();
+    }
+    !tls.is_handshaking()
+}
+
+/// This shows the cause, and not the delay. The spare dials cover any that a stalled machine lets time out.
+#[test]
+#[epochal_known_bug::known_bug("Z30")]
+fn an_address_that_abandons_every_handshake_is_not_signed_for_without_limit() {
+    const TOO_MANY: usize = 300;
+    let tls = ApiTls { certificate: "api.pem".into(), key: "api.pem".into() };
+    let (solo, mut roots) = (with_tokens(|config| config.api_tls = Some(tls)), RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(solo.home.path().join("api.pem")).unwrap()).unwrap();
+    let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = Arc::new(config.with_no_client_auth());
+    let (mut signed, mut dials) = (0, 0);
+    while signed < TOO_MANY && dials < 2 * TOO_MANY {
+        signed += usize::from(is_signed_for(solo.config.api_listen, &config));
+        dials += 1;
+    }
+    assert!(signed < TOO_MANY, "the node signed for {signed} of {dials} abandoned handshakes");
 }
 
 #[test]
