@@ -1812,11 +1812,10 @@ impl Replica {
     }
 
     /// An observer that cannot tell which history is true stops. A validator goes on and refuses reads, or else the keys
-    /// of a retired committee could stop the sitting one. So does one that has lost its key, and waits for another,
-    /// and a newcomer whose key a close that it has missed may have seated.
+    /// of a retired committee could stop the sitting one. So does one that has lost its key, and waits for another.
     fn stop_if_in_doubt(&mut self) {
         let Some(conflict) = self.trust.conflict().cloned() else { return };
-        if self.cx.committee.seat_of(&self.cx.me).is_none() && !self.safety.has_key() {
+        if self.cx.committee.seat_of(&self.cx.me).is_none() {
             self.halt(Action::Conflict(conflict));
         } else {
             tracing::error!("goes on voting, but serves no reads: {}", TrustError::Conflict(conflict));
