@@ -341,7 +341,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 346 | [T14: a huge `clock_drift_ms` made a validator panic](346-a-huge-clock-drift.md) | |
 | 347 | [Suspicions about trust and the handover that need no further fix](347-suspicions-that-are-settled.md) | |
 | 348 | [T15: without the overdue lists, only luck placed a transfer under a trickle of commits](348-a-siege-that-passed-by-luck.md) | |
-| 349 | [O3: each restart began a bare quorum's wait anew (narrowed, and open)](349-a-wait-that-began-anew.md) | A known issue |
+| 349 | [O3: each restart began a bare quorum's wait anew (narrowed, and open)](349-a-wait-that-began-anew.md) | |
 | 350 | [G11: a feed could skip a payment, and either of two endpoints could hold it up](350-a-feed-is-proved.md) | |
 | 351 | [G6: a false sequence from a client's only endpoint left a gap](351-a-window-is-proved.md) | |
 | 352 | [G16: an endpoint that served one entry at a time kept a feed behind](352-a-feed-that-is-kept-behind.md) | |
@@ -486,21 +486,82 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 732 | [BUG: K42, a node whose clock leaps overdraws its allowance](732-a-leaping-clock-overdraws.md) | |
 | 733 | [BUG: K20, useless blocks are read as fast as they come](733-useless-blocks-are-read-without-limit.md) | |
 | 740 | [What the adversary had not drawn](740-what-the-adversary-had-not-drawn.md) | |
-| 741 | [Y10: a node key that nobody knows yet stalls a bare quorum](741-a-node-key-that-nobody-knows-yet.md) | A known issue |
+| 741 | [Y10: a node key that nobody knows yet stalls a bare quorum](741-a-node-key-that-nobody-knows-yet.md) | |
 | 742 | [Y11: an answer with the old node key kept a roll call open for ever](742-an-answer-with-the-old-node-key.md) | |
-| 743 | [Y12: two restarts in a row, beside attackers that are heard but sign nothing](743-two-restarts-and-deaf-attackers.md) | A known issue |
+| 743 | [Y12: two restarts in a row, beside attackers that are heard but sign nothing](743-two-restarts-and-deaf-attackers.md) | |
 | 750 | [R20: a leaver was released although a checkpoint had already rotted at all its successors](750-a-checkpoint-that-rotted-before-a-departure.md) | |
 | 751 | [R21: a false checkpoint made a disaster plan drop commits that honest reports proved](751-a-checkpoint-that-is-not-at-a-close.md) | |
 | 752 | [R22: the reading before a claim did not reach the disk](752-rot-beneath-the-page-cache.md) | |
 | 753 | [O10: the waits of two validators of a bare quorum add up](753-two-waits-in-a-row.md) | A known issue |
-| 760 | [T50: an old doubt halts a bare quorum (fixed in part)](760-an-old-doubt-halts-a-bare-quorum.md) | A known issue |
+| 760 | [T50: an old doubt halts a bare quorum (fixed in part)](760-an-old-doubt-halts-a-bare-quorum.md) | |
 | 761 | [T51: a rival to a missed close halts a bare quorum (open)](761-a-rival-halts-a-bare-quorum.md) | A known issue |
 | 770 | [T52: a close that a validator had signed let a false next epoch in without a hearing](770-an-own-close-vouched-for-the-next-epoch.md) | |
 | 780 | [BUG: W33, an honest newcomer that was still syncing throttled the log](780-a-newcomer-that-is-still-syncing.md) | |
-| 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | A known issue |
-| 782 | [BUG: W35, short epochs keep a very slow executor behind](782-a-slow-executor-stays-behind.md) | A known issue |
-| 790 | [O8, O9 and O11: long waits on a machine that was starved](790-waits-on-a-starved-machine.md) | A known issue |
+| 781 | [BUG: W34, with links that keep breaking, one attacker keeps a transfer out of the log](781-broken-links-hold-a-transfer.md) | |
+| 782 | [BUG: W35, short epochs keep a very slow executor behind](782-a-slow-executor-stays-behind.md) | |
+| 790 | [O8, O9 and O11: long waits on a machine that was starved](790-waits-on-a-starved-machine.md) | |
+| 800 | [O3: a validator that was down as its wait ended began it anew (fixed, unless it reboots or is down for longer)](800-a-note-carries-the-wait.md) | A known issue |
+| 801 | [Y10: a node key that nobody knew yet stalled a bare quorum (fixed, unless another validator restarts too)](801-a-key-that-a-block-names.md) | A known issue |
+| 802 | [Y12: attackers that are heard but sign nothing prolong a restart (narrowed, and open)](802-a-timeout-held-in-the-second-view.md) | A known issue |
+| 815 | [T1: the node keys of a third led a validator away from another third (narrowed, and open)](815-a-third-against-a-third.md) | |
+| 816 | [N1: a validator that resumed from a snapshot of its memory signed again at once (narrowed, and open)](816-a-snapshot-of-the-memory.md) | |
+| 817 | [T50: a doubt lasted until a close, although a quorum had vouched for the validator (narrowed, and open)](817-a-quorum-ends-a-doubt.md) | A known issue |
+| 818 | [T60: a checkpoint that was named long ago let a false next epoch in without a hearing](818-an-old-word-of-a-checkpoint.md) | |
+| 819 | [T61: a hearing that began before a long pause vouched for the time after it](819-a-pause-within-a-hearing.md) | |
+| 820 | [T62: votes in a forged epoch proved a false commit under the true checkpoint](820-votes-that-name-no-checkpoint.md) | |
+| 830 | [U24: a successor vouched for segments that had already rotted in its own archive](830-rot-in-a-successors-archive.md) | |
+| 831 | [R30: the reading before a claim missed rot that later cost entries](831-rot-in-a-segments-first-frames.md) | |
+| 832 | [R32: a stray folder in the index ended the node at every start](832-a-stray-folder-in-the-index.md) | |
+| 833 | [R31: one wrong answer of an archive had an intact checkpoint replaced](833-one-wrong-answer-replaced-a-checkpoint.md) | |
+| 834 | [R33: `verify --archive` listed positions as both proved and unproved](834-proved-and-unproved.md) | |
+| 835 | [The seeds no longer wrote a shed page](835-seeds-that-shed-no-page.md) | |
+| 845 | [BUG: W34, timeouts did not follow the time that a validator needs to catch up](845-catching-up-is-a-step.md) | |
+| 846 | [BUG: W35, a very slow executor replayed for hours where a state sync takes seconds](846-a-slow-replay-gives-way.md) | |
+| 847 | [BUG: W40, a state sync never ended if every answer took over 30 s](847-a-sync-waited-thirty-seconds-at-most.md) | |
+| 848 | [W26's test no longer met its bug](848-a-test-that-no-longer-timed-out.md) | |
+| 849 | [BUG: W41, a validator whose links all broke forgot every doubt each time](849-every-seat-returned-at-once.md) | |
+| 850 | [W21: one handover that ends all doubt was built, and not kept](850-one-handover-ends-all-doubt.md) | |
+| 860 | [BUG: K20, an honest sender's votes are held up after its link has stood still](860-a-link-that-stood-still.md) | |
+| 861 | [BUG: K51, an overdrawn observer has its validator's requests dropped](861-an-observer-empties-its-members-queue.md) | |
+| 862 | [BUG: K52, repeats of a header refill a sender's bucket](862-a-header-that-counts-again.md) | |
+| 863 | [BUG: K50, a replay over a narrow link is sent each page many times](863-a-replay-over-a-narrow-link.md) | A known issue |
+| 864 | [BUG: K20, a bucket for all messages holds up honest relays](864-a-bucket-for-all-messages.md) | |
+| 865 | [BUG: K20, liars within their allowance, and a seat that a crowd keeps behind](865-what-the-allowance-left-untested.md) | |
+| 875 | [V70: `submit` called a payment failed that its idempotency key had made](875-a-file-called-its-key-failed.md) | |
+| 876 | [V71, V75: `trust renew` forgot a true position](876-a-renewal-forgot-a-true-position.md) | |
+| 877 | [V72: a liar could earn time to stall a reader, and deny it to an honest endpoint](877-time-is-earned-against-a-backlog.md) | |
+| 878 | [V73: a close let a page of one entry overtake a slow endpoint](878-a-close-wasted-a-trial.md) | |
+| 879 | [V74: a client cannot find its sequence while most of its endpoints are in doubt](879-most-endpoints-are-in-doubt.md) | A known issue |
+| 890 | [BUG: S50, without the governors a lost member holds the others up for ever](890-no-governors-after-a-disaster.md) | A known issue |
+| 891 | [BUG: S51, a newcomer that falls behind throttles the log](891-a-paused-newcomer-throttles-the-log.md) | A known issue |
+| 892 | [BUG: S52, a tenth of an epoch can be too short for a newcomer under siege](892-a-tenth-of-an-epoch-is-too-short.md) | A known issue |
+| 893 | [BUG: S53, readmitting a removed newcomer let in those that waited for it](893-a-readmission-ended-the-wait.md) | |
+| 894 | [BUG: S54, a program that was misled for a trusting period undoes a renewal](894-a-long-misled-program-undoes-a-renewal.md) | A known issue |
+| 895 | [What remains of V43 and V62 breaks no promise](895-a-slowed-reader-breaks-no-promise.md) | |
+| 905 | [O21: a home was said to be in use when nothing used it](905-a-lock-that-a-fork-kept.md) | |
+| 906 | [O9 and O30: after a start or a pause, handshakes held up every call](906-everyone-dials-at-once.md) | |
+| 907 | [O8: a burst on a starved host waits for over 30 s](907-a-burst-on-a-starved-host.md) | A known issue |
+| 908 | [O11: one restart stalls a starved bare quorum for over 10 s](908-a-restart-on-a-starved-host.md) | A known issue |
+| 909 | [The throttle on real processes](909-the-throttle-on-real-processes.md) | |
+| 910 | [The soak again, in part](910-a-short-soak.md) | |
 | 920 | [Y13: an answer that went stale while it was written kept a roll call open for ever](920-an-answer-that-went-stale.md) | |
+| 935 | [Y30: a challenge from an earlier view let a rolled-back validator bypass a block](935-a-challenge-from-an-earlier-view.md) | |
+| 936 | [Y31: a note in a folder that had become read-only kept a node from ever starting](936-a-note-in-a-read-only-folder.md) | |
+| 945 | [BUG: W50, a validator that had missed a close seemed slow, and Byzantine leaders had long turns](945-one-outage-leaves-several-catch-ups.md) | |
+| 946 | [Attacks on the fixes for W27, W32 and W35, and a longer case of Y12](946-attacks-on-the-fixes-for-progress.md) | |
+| 955 | [BUG: V75, `trust renew` forgot a position that its endpoints had not reached](955-a-renewal-refuses-to-forget.md) | |
+| 956 | [BUG: R40, a rebuild of the index deleted all that shared its disk](956-a-rebuild-deleted-too-much.md) | |
+| 957 | [BUG: R41, a reading that began in one archive vouched for another](957-a-reading-of-another-archive.md) | |
+| 958 | [BUG: R42, a bad length in the index's journal made a debug build panic](958-a-bad-length-in-a-journal.md) | |
+| 965 | [T70: a rival checkpoint stopped a newcomer that had missed the close which seats it](965-a-rival-stopped-a-newcomer.md) | A known issue |
+| 966 | [T71: nodes from before and after T62's fix linked, and took each other for forgers](966-old-and-new-nodes-linked.md) | |
+| 975 | [A second reading of the changed tests, and an attack on the allowance and the replay](975-a-second-reading.md) | |
+| 985 | [An overload with cores to spare](985-an-overload-with-cores-to-spare.md) | |
+| 990 | [BUG: O31, small blocks in slow rounds hold a backlog for over 30 s](990-small-blocks-in-slow-rounds.md) | A known issue |
+| 995 | [The last fixes, attacked](995-the-last-fixes-attacked.md) | |
+| 996 | [Two planted bugs went uncaught](996-two-planted-bugs-went-uncaught.md) | |
+| 997 | [BUG: Z30, a flood of handshakes from a few addresses makes new callers fail](997-a-flood-of-handshakes.md) | A known issue |
+| 998 | [BUG: T72, a newcomer in doubt followed the forgers](998-a-newcomer-followed-the-forgers.md) | |
 
 ## Where the replaced designs are
 
