@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use epochal_client::{Error, OutboxError, Rejection, SignError};
+use epochal_client::{Error, OutboxError, Rejection, SignError, StatementError};
 use epochal_protocol::TrustError;
 
 /// The exit status of a command line that cannot be parsed.
@@ -72,6 +72,8 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
     error.chain().find_map(|cause| {
         if let Some(error) = cause.downcast_ref::<Error>() {
             Some(reason_of_call(error))
+        } else if let Some(StatementError::Call(error)) = cause.downcast_ref() {
+            Some(reason_of_call(error))
         } else if let Some(error) = cause.downcast_ref::<OutboxError>() {
             Some(match error {
                 OutboxError::Call(error) => reason_of_call(error),
@@ -136,5 +138,22 @@ pub fn kept_request(error: &anyhow::Error) -> Option<&PathBuf> {
     match error.downcast_ref() {
         Some(Unsettled::Unknown(path)) => Some(path),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochal_client::Stage;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_times_out_has_the_same_reason_whatever_made_it() {
+        let call = || Error::Unknown { code: None, stage: Stage::NotSent, reason: String::new() };
+        let errors: [anyhow::Error; 3] =
+            [call().into(), OutboxError::Call(call()).into(), StatementError::Call(call()).into()];
+        for error in errors {
+            assert_eq!(reason(&error).as_deref(), Some("timed_out"));
+        }
     }
 }
