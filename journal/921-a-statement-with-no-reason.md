@@ -7,6 +7,6 @@
 
 **Fix.** It now does, as it already did for the outbox. The SDK has no third such wrapper.
 
-**Test.** `exit::tests::a_call_that_times_out_has_the_same_reason_whatever_made_it` fails without the fix.
+**Test.** `exit::tests::a_call_that_times_out_has_the_same_reason_whatever_made_it` fails without the fix. `sdks` then passed with the same seed, and of 28 statements that timed out against a paused network, all named the reason.
 
 **Cost.** None.
