@@ -546,6 +546,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 910 | [The soak again, in part](910-a-short-soak.md) | |
 | 920 | [Y13: an answer that went stale while it was written kept a roll call open for ever](920-an-answer-that-went-stale.md) | |
 | 921 | [O35: a statement that ran out of time gave no reason](921-a-statement-with-no-reason.md) | |
+| 922 | [O36: an expected failure in the Rust SDK broke `make dist`](922-a-test-that-broke-the-packages.md) | |
 | 935 | [Y30: a challenge from an earlier view let a rolled-back validator bypass a block](935-a-challenge-from-an-earlier-view.md) | |
 | 936 | [Y31: a note in a folder that had become read-only kept a node from ever starting](936-a-note-in-a-read-only-folder.md) | |
 | 945 | [BUG: W50, a validator that had missed a close seemed slow, and Byzantine leaders had long turns](945-one-outage-leaves-several-catch-ups.md) | |

@@ -56,3 +56,16 @@ fn every_dependency_is_used() {
         }
     }
 }
+
+/// `release/build` gives every sibling in the workspace's table a version, and Cargo then looks for it among what is published.
+#[test]
+fn the_sdks_crates_take_no_unpackaged_sibling_from_the_workspace() {
+    let packaged = ["protocol", "api", "client"];
+    for folder in packaged {
+        let manifest = std::fs::read_to_string(root().join(format!("crates/{folder}/Cargo.toml"))).unwrap();
+        let inherited = manifest.lines().filter(|line| line.contains("workspace = true"));
+        for sibling in inherited.filter_map(|line| line.strip_prefix("epochal-")?.split(['.', ' ']).next()) {
+            assert!(packaged.contains(&sibling), "{folder} must name {sibling} by its path");
+        }
+    }
+}
