@@ -1,4 +1,4 @@
-//! Expected failures: tests that show a bug which the README lists under "Known issues".
+//! Expected failures: tests that show a bug which `docs/known-issues.md` lists.
 
 use proc_macro::TokenStream;
 use quote::quote;

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows one of the README's known issues. It still runs, and fails once its body passes, so that a
+ * Marks a test that shows one of the known issues. It still runs, and fails once its body passes, so that a
  * fix must take the mark away. With {@code EPOCHAL_SHOW_BUGS} set, the mark has no effect.
  */
 @Target(ElementType.METHOD)
