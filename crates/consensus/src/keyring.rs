@@ -11,8 +11,7 @@ use std::ops::RangeBounds;
 
 use epochal_protocol::codec::{self, Malformed};
 use epochal_protocol::{
-    BlsSignature, CertifiedCheckpoint, Checkpoint, Epoch, NetworkId, PublicKey, QuorumSignature, Request,
-    SeededRng, VotingKey, VotingSecret,
+    BlsKey, CertifiedCheckpoint, Checkpoint, Epoch, QuorumSignature, Request, VotingKey, VotingSecret,
 };
 use zeroize::Zeroizing;
 
@@ -35,7 +34,7 @@ pub struct Keyring {
 #[derive(Clone, Debug)]
 pub struct Standby {
     /// The key that it offers for a recovery checkpoint. It signs nothing until a checkpoint names it.
-    secret: VotingSecret,
+    pub(crate) secret: VotingSecret,
     erased: Vec<VotingKey>,
 }
 
@@ -43,11 +42,6 @@ impl Standby {
     /// The key that is offered.
     pub fn key(&self) -> VotingKey {
         self.secret.public()
-    }
-
-    /// Proves possession of that key. The proof names the node, so no other can pass the offer off as its own.
-    pub fn prove_offer(&self, network: NetworkId, node_key: PublicKey) -> BlsSignature {
-        self.secret.prove_offer(network, node_key)
     }
 
     /// The keys that were erased on standing down. The signing record covers all that they ever signed.
@@ -84,12 +78,24 @@ impl Keyring {
         &self.checkpoint
     }
 
-    /// The public halves of the keys that are held.
+    /// The keys of which the node's halves are held.
     pub fn public_keys(&self) -> impl Iterator<Item = VotingKey> {
         self.keys.iter().map(|key| key.secret.public())
     }
 
-    /// Those of them that are retired, and have yet to be erased.
+    /// The node's half of every key, that of the standby key last. It is for storing them, and for tests of theft.
+    pub fn secrets(&self) -> impl Iterator<Item = &VotingSecret> {
+        self.keys.iter().map(|key| &key.secret).chain(self.standby.iter().map(|standby| &standby.secret))
+    }
+
+    /// Every key, with the first epoch that it could serve.
+    pub(crate) fn offers(&self) -> impl Iterator<Item = (VotingKey, Epoch)> {
+        let next = self.checkpoint.checkpoint.epoch().next().next();
+        let standby = self.standby.iter().map(move |standby| (standby.key(), next));
+        self.keys.iter().map(|key| (key.secret.public(), key.offered_for)).chain(standby)
+    }
+
+    /// The keys that are retired, and have yet to be erased.
     pub fn retired_keys(&self) -> impl Iterator<Item = VotingKey> {
         self.keys.iter().filter(|key| key.retired_by.is_some()).map(|key| key.secret.public())
     }
@@ -116,21 +122,29 @@ impl Keyring {
         self.standby.as_ref()
     }
 
-    /// Erases every key that could sign, those offered for the next epoch included. A second call keeps the standby key.
-    pub(crate) fn stand_down(&mut self, rng: &mut SeededRng) -> &Standby {
+    /// Erases every key that could sign, those offered for the next epoch included. It keeps `secret` as the standby key.
+    ///
+    /// `is_covered` says whether the record covers all that a key has signed, or `None` if the cosigner lacks its half.
+    /// That is so of a key that an earlier call erased.
+    pub(crate) fn stand_down(
+        &mut self,
+        secret: VotingSecret,
+        is_covered: impl Fn(VotingKey) -> Option<bool>,
+    ) -> &Standby {
         self.erase_retired(..);
-        let fresh = || Standby { secret: VotingSecret::generate(rng), erased: Vec::new() };
-        let standby = self.standby.get_or_insert_with(fresh);
-        standby.erased.extend(self.keys.iter().map(|key| key.secret.public()));
+        let mut erased = self.standby.take().map(|standby| standby.erased).unwrap_or_default();
+        erased.retain(|&key| is_covered(key) != Some(false));
+        erased.extend(self.public_keys().filter(|&key| is_covered(key) == Some(true)));
         self.keys.clear();
-        standby
+        self.standby.insert(Standby { secret, erased })
     }
 
     pub(crate) fn has_usable_key(&self) -> bool {
         self.keys.iter().any(|key| key.retired_by.is_none())
     }
 
-    pub(crate) fn disown_keys(&mut self) {
+    /// Drops the keys, because their record does not cover all that they have signed.
+    pub fn disown_keys(&mut self) {
         self.keys.clear();
     }
 
@@ -139,8 +153,10 @@ impl Keyring {
         usable.map(|key| &key.secret).find(|secret| secret.public() == *public)
     }
 
-    pub(crate) fn answer_for(&self, epoch: Epoch) -> Option<&Request> {
-        self.keys.iter().find(|key| key.offered_for == epoch)?.answer.as_ref()
+    /// The latest key that was offered for this epoch, and the answer that offered it.
+    pub(crate) fn answer_for(&self, epoch: Epoch) -> Option<(VotingKey, &Request)> {
+        let key = self.keys.iter().rfind(|key| key.offered_for == epoch)?;
+        Some((key.secret.public(), key.answer.as_ref()?))
     }
 
     pub(crate) fn offer(&mut self, secret: VotingSecret, offered_for: Epoch, answer: Request) {
@@ -186,20 +202,37 @@ impl Keyring {
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
         let public: Vec<_> =
             self.keys.iter().map(|key| (key.offered_for, &key.answer, key.retired_by)).collect();
-        let public = codec::encode(&(&self.checkpoint, public));
+        let halves = Vec::from_iter(self.secrets().map(VotingSecret::other_half));
+        let public = codec::encode(&(halves, &self.checkpoint, public));
         let erased = self.standby.as_ref().map(|standby| codec::encode(&standby.erased)).unwrap_or_default();
         // Sized once, since a vector that grows leaves copies of the secrets behind.
         let capacity = public.len() + 64 * (self.keys.len() + 1) + erased.len();
         let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
         bytes.extend(public);
-        self.keys.iter().for_each(|key| bytes.extend(key.secret.seed()));
-        self.standby.iter().for_each(|standby| bytes.extend(standby.secret.seed()));
+        self.secrets().for_each(|secret| bytes.extend(secret.seed()));
         bytes.extend(erased);
         bytes
     }
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let halves: Vec<Option<BlsKey>> = borsh::BorshDeserialize::deserialize(&mut bytes)?;
+        let mut keyring = Self::decode_format_2(bytes)?;
+        let mismatch = || Malformed("the keyring's halves do not match its keys".into());
+        if halves.len() != keyring.secrets().count() {
+            return Err(mismatch());
+        }
+        let standby = keyring.standby.iter_mut().map(|standby| &mut standby.secret);
+        for (secret, half) in keyring.keys.iter_mut().map(|key| &mut key.secret).chain(standby).zip(halves) {
+            if let Some(half) = half {
+                *secret = secret.with_half(half).ok_or_else(mismatch)?;
+            }
+        }
+        Ok(keyring)
+    }
+
+    /// Decodes a keyring of disk format 2, whose keys are whole. It is today's, without the list of halves in front.
+    pub fn decode_format_2(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let (checkpoint, public): (_, Vec<_>) = borsh::BorshDeserialize::deserialize(&mut bytes)?;
         let mismatch = || Malformed("the keyring's secrets do not match its keys".into());
         let (seeds, rest) = bytes.split_at_checked(64 * public.len()).ok_or_else(mismatch)?;

@@ -19,13 +19,11 @@
 //!    QC and have timed out neither in its view nor in a later one. A QC of confirmations commits it too.
 //! 4. **Time out** only in your own view, reporting the rank of your highest QC. Enter a view only on a
 //!    TC or a `last` QC of the view before, or on a QC of that view.
-//! 5. **Record first.** No signature leaves before the record of it is on disk. The record of a view's first
-//!    proposal stands for the rest, since a leader that restarts proposes no more in that view.
-//! 6. **Distrust the record after a start,** since the whole machine may have been rolled back. Sign only timeouts up to
-//!    one view beyond where a quorum reports to be. On meeting your own signature above the record, sign no timeouts
-//!    either, until you hold a QC of a view beyond those. Sign none of these during a [`Silence`] that the record holds.
+//! 5. **Record first.** No signature leaves before the record of it is on the node's disk and on its
+//!    [cosigner's](cosigning). The record of a view's first proposal stands for the rest, since a leader that restarts
+//!    proposes no more in that view.
 //!
-//! [`Safety`] is these rules, and the only owner of the voting key. The rest is about progress, and can
+//! [`Safety`] is these rules, and the only owner of the node's half of the voting key. The rest is about progress, and can
 //! cost time but never agreement.
 //!
 //! # Why a commit is final
@@ -54,6 +52,7 @@
 
 mod block_size_limit;
 mod block_tree;
+pub mod cosigning;
 mod keyring;
 mod pacemaker;
 mod pledge;
@@ -65,7 +64,7 @@ pub use block_size_limit::BlockSizeLimit;
 pub use block_tree::{BlockNode, BlockTree};
 pub use keyring::{Keyring, Standby};
 pub use pacemaker::{Pacemaker, Timeouts};
-pub use pledge::{Pledge, Signed};
-pub use safety::{Safety, SafetyError};
-pub use signing_record::{SigningRecord, Silence, ViewCertificate};
+pub use pledge::{Pledge, Recorded, Signed};
+pub use safety::{Progress, Safety, SafetyError};
+pub use signing_record::{SigningRecord, ViewCertificate};
 pub use votes::{Counted, Votes};

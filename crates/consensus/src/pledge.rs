@@ -1,8 +1,8 @@
 //! Write-ahead signing, enforced by type.
 //!
 //! A validator that sent a vote and crashed before recording it could vote for a rival block after
-//! restarting. So `Safety` returns its signatures inside a [`Pledge`], which releases them only once the
-//! record is durable.
+//! restarting. So `Safety` returns no signature from the call that makes it. It gives out a [`Pledge`], and releases the
+//! signature only on proof that the pledge was persisted, and that the cosigner has answered.
 
 use epochal_protocol::{Epoch, Hash, Proposal, Request, SignatureShare, Timeout, Vote};
 
@@ -28,15 +28,33 @@ pub enum Signed {
     },
     /// An answer to the roll call, whose key is now on disk.
     Answer(Request),
-    /// The record was saved without signing anything.
-    Nothing,
+    /// The record was saved. [`Safety::on_recorded`](crate::Safety::on_recorded) releases what waited for that.
+    Recorded(Recorded),
 }
 
-/// A signature that cannot be read until the record that covers it has been persisted.
+/// The proof that a pledge has been persisted, with all that were made before it. The default proves nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recorded(pub(crate) u64);
+
+impl Signed {
+    /// A vote promises that its block is on disk, for example, whereas a proposal or a confirmation promises nothing
+    /// about the log.
+    pub(crate) fn vouches_for_log(&self) -> bool {
+        match self {
+            Self::Proposal(_) => false,
+            Self::Vote(vote) => !vote.vote_data.is_confirmation(),
+            _ => true,
+        }
+    }
+}
+
+/// A record for the node's own disk, and what cannot be read until that has been persisted.
+#[must_use]
 pub struct Pledge {
     pub(crate) keyring: Option<Box<Keyring>>,
     pub(crate) record: Box<SigningRecord>,
     pub(crate) signed: Signed,
+    pub(crate) vouches_for_log: bool,
 }
 
 impl Pledge {
@@ -45,15 +63,9 @@ impl Pledge {
         &self.record
     }
 
-    /// Whether the block log must be synced first. A vote promises that its block is on disk, for example,
-    /// whereas a proposal or a confirmation promises nothing about the log.
+    /// Whether the block log must be synced first.
     pub fn vouches_for_log(&self) -> bool {
-        self.keyring.is_some()
-            || match &self.signed {
-                Signed::Proposal(_) => false,
-                Signed::Vote(vote) => !vote.vote_data.is_confirmation(),
-                _ => true,
-            }
+        self.keyring.is_some() || self.vouches_for_log
     }
 
     /// Persists a batch of pledges with one write, and releases one [`Signed`] for each. The pledges must be

@@ -1,10 +1,10 @@
 //! The consensus state that a validator persists before each signature leaves it.
 
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use epochal_protocol::{Epoch, Hash, Qc, Rank, Tc, Time, Timeout, View, VoteData};
+use epochal_protocol::codec::Malformed;
+use epochal_protocol::{Checkpoint, Epoch, Hash, Height, Qc, Rank, Tc, Timeout, View, VoteData, VotingKey};
 
 /// What a validator must remember across a crash in order not to equivocate or to forget a QC that it voted
 /// on.
@@ -14,33 +14,31 @@ pub struct SigningRecord {
     /// The certificate that entered the view, the highest commit certificate and the highest QC.
     pub(crate) certificates: Vec<ViewCertificate>,
     pub(crate) last_signed: LastSigned,
-    /// With the latest view that was signed in, since a silent validator records certificates of later ones.
-    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
-    pub(crate) silence: Option<(Silence, View)>,
+    /// The digest of the checkpoint that began the epoch.
+    pub(crate) began: Hash,
+    /// The key whose signatures in the epoch it covers, once that has signed.
+    pub(crate) signer: Option<VotingKey>,
+    pub(crate) stamp: Stamp,
+    /// The highest life number that the node has used. No start may use one again.
+    pub(crate) life: u64,
 }
 
-/// An undertaking to sign no vote, proposal or timeout before a time (rule 6).
-///
-/// It is all that an old record can prove. Whoever starts from it before that time has had no life since that signed anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Silence {
-    /// When it ends, counted from the machine's boot. The time of day may be rolled back with the record.
-    pub until: Time,
-    /// How many milliseconds the validator had yet to wait for the others' reports.
-    pub wait_left_ms: u32,
-    /// Identifies that boot, or a note in the machine's memory that is removed before the next signature.
-    pub witness: u32,
+/// A record's place in the line that the [cosigner](crate::cosigning) keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// Rises whenever a node opens a session with its cosigner.
+    pub life: u64,
+    /// Counts the saves of that session.
+    pub count: u64,
 }
 
-/// The record's last field takes no room if it is absent.
-fn write_if_any(field: &Option<(Silence, View)>, writer: &mut impl io::Write) -> io::Result<()> {
-    field.iter().try_for_each(|field| field.serialize(writer))
-}
+impl Stamp {
+    /// The stamp of a record from before there were cosigners.
+    pub const ENROLLED: Self = Self { life: 1, count: 0 };
 
-fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<(Silence, View)>> {
-    let mut rest = Vec::new();
-    reader.read_to_end(&mut rest)?;
-    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
+    pub(crate) fn next(self) -> Self {
+        Self { count: self.count + 1, ..self }
+    }
 }
 
 /// The last signature of each kind in the record's epoch.
@@ -50,13 +48,49 @@ pub(crate) struct LastSigned {
     pub proposal: Option<Rank>,
     pub timeout: Option<Timeout>,
     pub checkpoint: Option<Hash>,
-    /// A later signature has come to light, so these are not the last after all.
-    pub is_rolled_back: bool,
 }
 
 impl SigningRecord {
     pub(crate) fn before_any_epoch() -> Self {
-        Self { epoch: Epoch(0), certificates: Vec::new(), last_signed: LastSigned::default(), silence: None }
+        Self {
+            epoch: Epoch(0),
+            certificates: Vec::new(),
+            last_signed: LastSigned::default(),
+            began: Hash::ZERO,
+            signer: None,
+            stamp: Stamp::default(),
+            life: 0,
+        }
+    }
+
+    /// Decodes a record of disk format 2, whose keyring was at `checkpoint` and held `keys`. It also returns whether the
+    /// validator had found that the record was rolled back. The wait that may follow that flag is of no use any more.
+    pub fn decode_format_2(
+        mut bytes: &[u8],
+        checkpoint: &Checkpoint,
+        mut keys: impl Iterator<Item = VotingKey>,
+    ) -> Result<(Self, bool), Malformed> {
+        let (epoch, certificates, last_signed, is_rolled_back) = BorshDeserialize::deserialize(&mut bytes)?;
+        let mut record = Self { epoch, certificates, last_signed, ..Self::before_any_epoch() };
+        if checkpoint.epoch().next() == epoch {
+            record.began = checkpoint.digest();
+            record.signer = keys.find(|key| checkpoint.next.iter().any(|seat| seat.voting_key == *key));
+        }
+        Ok((record, is_rolled_back))
+    }
+
+    /// Whether all that it covers is a timeout with no QC to report. That is the same in any history of its epoch.
+    pub(crate) fn is_unused(&self) -> bool {
+        let LastSigned { vote, proposal, checkpoint, .. } = self.last_signed;
+        let is_at_root = self.certificates.iter().all(|certificate| {
+            matches!(certificate, ViewCertificate::Qc(qc) if qc.vote_data.block.height == Height(0))
+        });
+        is_at_root && vote.is_none() && proposal.is_none() && checkpoint.is_none()
+    }
+
+    /// Its place in the line of records.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
     }
 
     /// The epoch in which the record was written.

@@ -24,6 +24,9 @@ pub enum Error {
          give --recover-again if the members have agreed that the recovery is unworkable"
     )]
     JustSeated,
+    /// The cosigner could not be used.
+    #[error("cannot stand down without the cosigner: {0}")]
+    Cosigner(String),
     /// The node has adopted a plan, and has since lost the key of its seat there.
     #[error(
         "this node has adopted the plan, but no longer has the voting key of its seat; it votes again after the next \

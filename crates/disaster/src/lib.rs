@@ -40,5 +40,5 @@ pub use approval::Approval;
 pub use branch::Loss;
 pub use error::Error;
 pub use recovery::{Approved, Plan, Recovery, Survivor};
-pub use report::{Report, ReportOptions, SignedReport, stand_down};
+pub use report::{CosignerLink, Report, ReportOptions, SignedReport, stand_down};
 pub use tally::Tally;

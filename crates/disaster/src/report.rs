@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use epochal_consensus::cosigning::{self, Answer, Pairing, Request};
 use epochal_consensus::{Keyring, Safety};
 use epochal_protocol::{
     Block, BlsSignature, CertifiedCheckpoint, CommitProof, Domain, Entry, Epoch, Invalid, NetworkId,
@@ -100,7 +101,15 @@ impl SignedReport {
     }
 }
 
-/// Erases a stopped node's voting keys, durably, and then reports. `trusted` is the node's trust anchor.
+/// A stopped node's way to its cosigner.
+pub struct CosignerLink<'a> {
+    /// What the node knows of the cosigner.
+    pub pairing: Pairing,
+    /// Sends a request, and waits for its answer. An error says why there was none.
+    pub exchange: &'a mut dyn FnMut(&Request) -> Result<Answer, String>,
+}
+
+/// Erases both halves of a stopped node's voting keys, durably, and then reports. `trusted` is the node's trust anchor.
 ///
 /// Until a plan is adopted it can be repeated, after a crash or for a lost file, and offers the same key each time. A node with no keys or no
 /// data reports too, in order to keep its seat.
@@ -108,7 +117,7 @@ pub fn stand_down(
     store: &Store,
     Recovered { signing, state, checkpoints, .. }: Recovered,
     trusted: &CertifiedCheckpoint,
-    node_key: &SecretKey,
+    (node_key, cosigner): (&SecretKey, CosignerLink),
     options: ReportOptions,
     now: Time,
     rng: &mut SeededRng,
@@ -118,7 +127,6 @@ pub fn stand_down(
     let known = [kept, recorded, Some(trusted)].into_iter().flatten();
     let checkpoint = known.max_by_key(|known| known.checkpoint.epoch()).unwrap_or(trusted).clone();
     let committee = Arc::new(checkpoint.checkpoint.next_committee()?);
-    let network = committee.network();
 
     let (length, commit_proof, blocks) = store.log_head().unwrap_or_default();
     let holds = |key: VotingKey| signing.as_ref().is_some_and(|(keyring, _)| holds_key(keyring, key));
@@ -130,9 +138,15 @@ pub fn stand_down(
         return Err(Error::JustSeated);
     }
 
-    let mut safety = Safety::resume(checkpoint.clone(), committee, node_key.public(), signing);
-    let (pledge, standby) = safety.stand_down(rng);
-    store.run::<u64>(Lane::Log, vec![Task::Pledge(pledge)], drop)?;
+    let mut safety =
+        Safety::resume(checkpoint.clone(), committee, node_key.public(), signing, Some(cosigner.pairing));
+    let exchange = |request: &Request| (cosigner.exchange)(request).map_err(Error::Cosigner);
+    let (standby, possession) = safety
+        .stand_down(rng, exchange, |pledge| Ok(store.persist(pledge)?))
+        .map_err(|error| match error {
+            cosigning::Error::Io(error) => error,
+            error => Error::Cosigner(error.to_string()),
+        })?;
 
     let mut report = Report {
         node_key: node_key.public(),
@@ -145,7 +159,7 @@ pub fn stand_down(
         earlier: Vec::new(),
         erased: standby.erased().to_vec(),
         offer: standby.key(),
-        possession: standby.prove_offer(network, node_key.public()),
+        possession,
     };
     // The data can be a commit or two ahead of the signing record.
     if let Some(CommitProof::Commit(qc)) = &commit_proof {

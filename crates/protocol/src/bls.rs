@@ -27,7 +27,7 @@ fn tag(signing_domain: SigningDomain) -> &'static [u8] {
 }
 
 /// A message to sign with BLS, bound to one network and one signing domain.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct BlsMessage {
     signing_domain: SigningDomain,
     framed: Vec<u8>,
@@ -80,6 +80,11 @@ impl BlsSignature {
 }
 
 impl SignatureShare {
+    /// Adds the signatures of a key's two halves. Returns `None` if either is no point of the curve.
+    pub fn plus(&self, other: &Self) -> Option<Self> {
+        sum_shares([self.point()?, other.point()?].iter()).map(|sum| Self(sum.serialize()))
+    }
+
     pub(crate) fn point(&self) -> Option<min_sig::Signature> {
         min_sig::Signature::deserialize(&self.0).ok()
     }

@@ -47,6 +47,10 @@ impl Domain {
     pub const COLLECTOR: Self = Self::named("epochal collector");
     /// A voting key, for the ledger's record of past committees.
     pub const VOTING_KEY: Self = Self::named("epochal voting key");
+    /// A node's request to its cosigner.
+    pub const COSIGNER_REQUEST: Self = Self::named("epochal cosigner request");
+    /// A node's secret and its signing record, which give the MAC on the cosigner's copy.
+    pub const RECORD_MAC: Self = Self::named("epochal record mac");
 
     /// The key is the name, padded with zeros.
     const fn named(name: &str) -> Self {

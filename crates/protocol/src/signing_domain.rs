@@ -7,7 +7,7 @@ byte_string! {
 }
 
 /// What a signature is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum SigningDomain {
     /// A request to the ledger.
     Request,
@@ -29,6 +29,8 @@ pub enum SigningDomain {
     Recovery,
     /// The node key that stands in for a seat, by that seat's voting key.
     StandIn,
+    /// A cosigner's answer to its own node. No other party sees it.
+    Cosigner,
 }
 
 impl SigningDomain {
@@ -45,6 +47,7 @@ impl SigningDomain {
             Self::Report => b"epochal/report/",
             Self::Recovery => b"epochal/recovery/",
             Self::StandIn => b"epochal/stand-in/",
+            Self::Cosigner => b"epochal/cosigner/",
         };
         [label, &network.0].concat()
     }

@@ -1,4 +1,7 @@
 //! The key that signs for a seat. It is random, normally serves for one epoch, and is then erased.
+//!
+//! A validator's BLS key is the sum of two halves, of which its node makes one and its cosigner the other. Their signatures
+//! add up to an ordinary one, so no verifier can tell, and the two secrets never meet.
 
 use std::sync::Arc;
 
@@ -7,13 +10,14 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::bls::{sum_keys, sum_shares};
 use crate::curves::min_sig;
 use crate::{
     BlsKey, BlsMessage, BlsSignature, Epoch, MemberId, NetworkId, PublicKey, SecretKey, SeededRng, Signature,
     SignatureShare, SigningDomain,
 };
 
-/// The public half of a voting key: a pair that is made and erased together.
+/// The public part of a voting key: a pair that is made and erased together.
 #[derive(
     Clone,
     Copy,
@@ -35,7 +39,39 @@ pub struct VotingKey {
     pub ed25519: PublicKey,
 }
 
+/// What a proof of possession offers a voting key for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Offer {
+    /// A member's answer to the roll call of an epoch. See [`VotingKey::is_possessed`].
+    RollCall(NetworkId, MemberId, Epoch),
+    /// The seat of the node with this key in a recovery checkpoint. See [`VotingKey::is_offered_by`].
+    Recovery(NetworkId, PublicKey),
+}
+
+impl Offer {
+    /// A founder's seat. Its network and its number are not known yet.
+    pub const FOUNDING: Self = Self::RollCall(NetworkId::ZERO, MemberId(0), Epoch(0));
+
+    /// A recovery's message is the longer, so neither proof can stand for the other.
+    fn message(self, key: &VotingKey) -> BlsMessage {
+        match self {
+            Self::RollCall(network, member, epoch) => {
+                BlsMessage::new(network, SigningDomain::Possession, &(key, member, epoch))
+            }
+            Self::Recovery(network, node_key) => {
+                BlsMessage::new(network, SigningDomain::Possession, &(key, node_key))
+            }
+        }
+    }
+}
+
 impl VotingKey {
+    /// Adds another half to the BLS key. Returns `None` if either is no valid key.
+    pub fn plus(self, half: BlsKey) -> Option<Self> {
+        let sum = sum_keys([self.bls.checked_point()?, half.checked_point()?].iter())?;
+        Some(Self { bls: BlsKey(sum.compress()), ..self })
+    }
+
     /// Whether `proof` shows that the key's holder offers it for this member's roll call in `epoch`.
     /// Founders prove theirs for [`NetworkId::ZERO`], member 0 and epoch 0, since none of those is known yet.
     pub fn is_possessed(
@@ -45,12 +81,12 @@ impl VotingKey {
         member: MemberId,
         epoch: Epoch,
     ) -> bool {
-        self.has_signed(&self.possession(network, member, epoch), proof)
+        self.has_signed(&Offer::RollCall(network, member, epoch).message(self), proof)
     }
 
     /// Whether `proof` shows that the key's holder offers it for this node's seat in a recovery checkpoint.
     pub fn is_offered_by(&self, proof: &BlsSignature, network: NetworkId, node_key: PublicKey) -> bool {
-        self.has_signed(&self.offer(network, node_key), proof)
+        self.has_signed(&Offer::Recovery(network, node_key).message(self), proof)
     }
 
     fn has_signed(&self, message: &BlsMessage, proof: &BlsSignature) -> bool {
@@ -60,22 +96,13 @@ impl VotingKey {
                 .zip(self.bls.checked_point())
                 .is_some_and(|(proof, key)| message.is_signed(&proof, &key))
     }
-
-    fn possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsMessage {
-        BlsMessage::new(network, SigningDomain::Possession, &(self, member, epoch))
-    }
-
-    /// It is longer than the message of an answer to a roll call, so neither proof can stand for the other.
-    fn offer(&self, network: NetworkId, node_key: PublicKey) -> BlsMessage {
-        BlsMessage::new(network, SigningDomain::Possession, &(self, node_key))
-    }
 }
 
 /// Adds randomness that no earlier state of the process determines, by overwriting the bytes. A node takes it from the
 /// operating system. A simulation, which must be repeatable, leaves them alone.
 pub type Entropy = fn(&mut [u8]);
 
-/// The secret half of a voting key. It prints as its public half.
+/// The secret of a voting key, or one machine's half of it. It prints as the public key.
 ///
 /// An erased key must leave no copy in memory. So clones and moves share one allocation, which is wiped when the last is
 /// dropped, and whatever computes with the secret wipes the stack afterwards.
@@ -86,7 +113,16 @@ struct Secrets {
     seed: Zeroizing<[u8; 64]>,
     bls: min_sig::SecretKey,
     ed25519: SecretKey,
+    /// The key that the seed alone gives.
+    own: VotingKey,
+    /// That key plus the other half, if there is one.
     public: VotingKey,
+    other: Option<OtherHalf>,
+}
+
+enum OtherHalf {
+    Elsewhere(BlsKey),
+    Joined(VotingSecret),
 }
 
 /// Runs `work`, and then overwrites the stack that it used, where moves and arithmetic leave copies of a secret.
@@ -131,12 +167,58 @@ impl VotingSecret {
 
     /// Derives the BLS key from the first half of the seed, and the Ed25519 key from the second.
     pub fn from_seed(seed: &[u8; 64]) -> Self {
+        Self::derive(seed, None).expect("there is nothing to add")
+    }
+
+    fn derive(seed: &[u8; 64], other: Option<OtherHalf>) -> Option<Self> {
         wiping_stack(|| {
             let bls = min_sig::SecretKey::key_gen(&seed[..32], &[]).expect("32 bytes are enough");
             let ed25519 = SecretKey::from_seed(seed.last_chunk().expect("64 bytes hold 32"));
-            let public = VotingKey { bls: BlsKey(bls.sk_to_pk().compress()), ed25519: ed25519.public() };
-            Self(Arc::new(Secrets { seed: Zeroizing::new(*seed), bls, ed25519, public }))
+            let own = VotingKey { bls: BlsKey(bls.sk_to_pk().compress()), ed25519: ed25519.public() };
+            let public = other.as_ref().map_or(Some(own), |other| own.plus(other.key()))?;
+            Some(Self(Arc::new(Secrets { seed: Zeroizing::new(*seed), bls, ed25519, own, public, other })))
         })
+    }
+
+    /// Makes this secret one half of a key, whose other half is kept elsewhere. Returns `None` if that is no valid key.
+    ///
+    /// This is for a half that was [accepted](Self::accept_half) before it was stored.
+    pub fn with_half(&self, half: BlsKey) -> Option<Self> {
+        Self::derive(self.seed(), Some(OtherHalf::Elsewhere(half)))
+    }
+
+    /// Like [`Self::with_half`], and returns the proof of possession of the sum too. The other half must have
+    /// [proved](Self::prove_half) itself, since a rogue key could cancel this one, and leave its maker with the whole.
+    pub fn accept_half(
+        &self,
+        half: BlsKey,
+        proof: &SignatureShare,
+        offer: Offer,
+    ) -> Option<(Self, BlsSignature)> {
+        let split = self.with_half(half)?;
+        let message = offer.message(&split.public());
+        let sum = sum_shares([split.sign_bls(&message), proof.point()?].iter())?;
+        message.is_shared_by(proof, &half).then(|| (split, BlsSignature(sum.compress())))
+    }
+
+    /// This half's part of the proof of possession of `whole`.
+    pub fn prove_half(&self, whole: VotingKey, offer: Offer) -> SignatureShare {
+        self.share(&offer.message(&whole))
+    }
+
+    /// The whole key, as someone has it who holds both machines. No validator does this; tests of attacks do.
+    pub fn joined(&self, half: &Self) -> Self {
+        Self::derive(self.seed(), Some(OtherHalf::Joined(half.clone()))).expect("both halves are valid")
+    }
+
+    /// The public key of the other half, unless this key is whole.
+    pub fn other_half(&self) -> Option<BlsKey> {
+        self.0.other.as_ref().map(OtherHalf::key)
+    }
+
+    /// The public key without the other half.
+    pub fn own_half(&self) -> VotingKey {
+        self.0.own
     }
 
     /// The secret from which both keys derive, for storing them.
@@ -144,19 +226,21 @@ impl VotingSecret {
         &self.0.seed
     }
 
-    /// The public key.
+    /// The public key, of both halves together.
     pub fn public(&self) -> VotingKey {
         self.0.public
     }
 
     /// Makes the proof that [`VotingKey::is_possessed`] verifies.
     pub fn prove_possession(&self, network: NetworkId, member: MemberId, epoch: Epoch) -> BlsSignature {
-        BlsSignature(self.sign_bls(&self.0.public.possession(network, member, epoch)).compress())
+        BlsSignature(
+            self.sign_bls(&Offer::RollCall(network, member, epoch).message(&self.0.public)).compress(),
+        )
     }
 
     /// Makes the proof that [`VotingKey::is_offered_by`] verifies.
     pub fn prove_offer(&self, network: NetworkId, node_key: PublicKey) -> BlsSignature {
-        BlsSignature(self.sign_bls(&self.0.public.offer(network, node_key)).compress())
+        BlsSignature(self.sign_bls(&Offer::Recovery(network, node_key).message(&self.0.public)).compress())
     }
 
     /// Signs the message of a [`VoteData`](crate::VoteData) or a [`Checkpoint`](crate::Checkpoint).
@@ -165,10 +249,14 @@ impl VotingSecret {
     }
 
     fn sign_bls(&self, message: &BlsMessage) -> min_sig::Signature {
-        wiping_stack(|| message.sign(&self.0.bls))
+        let own = wiping_stack(|| message.sign(&self.0.bls));
+        match &self.0.other {
+            Some(OtherHalf::Joined(half)) => sum_shares([own, half.sign_bls(message)].iter()).expect("two"),
+            _ => own,
+        }
     }
 
-    /// Signs with the Ed25519 half.
+    /// Signs with the Ed25519 key, which the node has whole.
     pub(crate) fn sign(
         &self,
         network: NetworkId,
@@ -176,6 +264,15 @@ impl VotingSecret {
         message: &[u8],
     ) -> Signature {
         wiping_stack(|| self.0.ed25519.sign(network, signing_domain, message))
+    }
+}
+
+impl OtherHalf {
+    fn key(&self) -> BlsKey {
+        match self {
+            Self::Elsewhere(key) => *key,
+            Self::Joined(secret) => secret.own_half().bls,
+        }
     }
 }
 

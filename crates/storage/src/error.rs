@@ -43,6 +43,9 @@ pub enum StoreError {
     /// The folder was expected to be empty.
     #[error("the folder is already in use; choose an empty one")]
     NotEmpty,
+    /// The voting keys are from before there were cosigners.
+    #[error("the voting keys have no cosigner yet; set one up, and run `epochal migrate` on this home")]
+    Unmigrated,
     /// The genesis is invalid.
     #[error(transparent)]
     Genesis(#[from] BadGenesis),

@@ -43,6 +43,7 @@ pub use disk::faulty::FaultyDisk;
 pub use disk::fs::FsDisk;
 pub use disk::{Advice, Archive, Disk, DiskFile};
 pub use error::StoreError;
+pub use signing::CosignerFolder;
 pub use store::Store;
 pub use task::{
     ArchiveReport, Committed, EffectsMark, EffectsRun, Lane, Recovered, RecoveredState, StateSyncResult,

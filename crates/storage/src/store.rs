@@ -12,7 +12,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochal_consensus::{Keyring, Pledge, SigningRecord};
+use epochal_consensus::{Keyring, Pledge, Signed, SigningRecord};
 use epochal_ledger::{Genesis, HistoryPolicy, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
@@ -146,7 +146,27 @@ impl Store {
 
     /// Overwrites the voting keys, and then their record.
     pub fn erase_keys(keys: &dyn Disk) -> Result<(), StoreError> {
-        SigningFolder::open(keys)?.0.erase()
+        SigningFolder::erase(keys)
+    }
+
+    /// Brings a folder of format 2 that has voting keys to today's format, once `enrol` has given them to a cosigner. It
+    /// returns whether the folder needed that. After a crash it can be repeated.
+    pub fn migrate_keys<E: From<StoreError>>(
+        keys: &dyn Disk,
+        enrol: impl FnOnce(&(Keyring, SigningRecord)) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        SigningFolder::migrate(keys, enrol)
+    }
+
+    /// Persists a pledge of a node that is stopped, and returns what that releases.
+    pub fn persist(&self, pledge: Pledge) -> Result<Vec<Signed>, StoreError> {
+        let mut released = Vec::new();
+        self.run::<u64>(Lane::Log, vec![Task::Pledge(pledge)], |result| {
+            if let TaskResult::Signed(signed) = result {
+                released = signed;
+            }
+        })?;
+        Ok(released)
     }
 
     /// Opens the data and key folders, recovering from any crash or power loss. Either folder may be empty.

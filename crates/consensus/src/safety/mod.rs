@@ -1,18 +1,23 @@
 //! The safety rules, and the only code that signs with a voting key. The crate's documentation numbers them.
 
+mod cosigned;
+
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use epochal_protocol::{
-    Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash, Header, Height,
-    MemberId, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex, SecretKey, SeededRng,
-    Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey, VotingSecret,
+    BlsSignature, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Entropy, Epoch, Hash,
+    Header, Height, MemberId, Offer, Operation, Proposal, PublicKey, Qc, Rank, Request, RequestId, SeatIndex,
+    SecretKey, SeededRng, Sender, Sequence, StandIn, Tc, Timeout, Verified, View, Vote, VoteData, VotingKey,
+    VotingSecret,
 };
 
+pub use self::cosigned::Progress;
+use self::cosigned::{Clearance, Settled};
+use crate::cosigning::client::Client;
+use crate::cosigning::{Pairing, Session};
 use crate::signing_record::LastSigned;
-use crate::{
-    BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, Silence, Standby, ViewCertificate,
-};
+use crate::{BlockNode, BlockTree, Keyring, Pledge, Signed, SigningRecord, ViewCertificate};
 
 /// Why the safety rules refused to sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,9 +31,9 @@ pub enum SafetyError {
     /// This validator has timed out. A later vote could complete a commit that its timeout did not report.
     #[error("already timed out in this view")]
     TimedOut,
-    /// An earlier life of this validator may have signed in this view, and lost the record of it (rule 6).
-    #[error("too soon after a start")]
-    SittingOut,
+    /// The node and its cosigner have yet to agree on the record, so this node may be an old copy.
+    #[error("no session with the cosigner")]
+    NoSession,
     /// The block's justify outranks every QC that was verified here, or certifies no ancestor of the block.
     #[error("the justify is unverified, or certifies no ancestor")]
     StrayJustify,
@@ -70,12 +75,29 @@ pub struct Safety {
     last_signed: LastSigned,
     /// QCs up to this rank must not be confirmed, because one was, or may have been before a restart.
     confirmed: Rank,
-    /// The latest view in which this key has signed, for all that the record and this life know.
-    signed_through: View,
-    /// Up to this view, it signs nothing but timeouts (rule 6).
-    sits_out_through: View,
-    /// While there is one, it signs no timeouts either, in any epoch (rule 6).
-    silence: Option<Silence>,
+    /// The key whose signatures `last_signed` covers, once it has signed in this epoch.
+    signer: Option<VotingKey>,
+    /// The latest proposal that has been released in this session.
+    released_proposal: Option<Rank>,
+    /// Whether this session has signed the checkpoint that ends the epoch.
+    has_signed_checkpoint: bool,
+    answering: Option<Answering>,
+
+    client: Client,
+    clearance: Option<Clearance>,
+    settled: Settled,
+    /// How many pledges have been made, and which was the last to carry the keyring.
+    pledges: u64,
+    keyring_pledge: u64,
+}
+
+/// The steps of an answer to the roll call.
+enum Answering {
+    Called(MemberId),
+    /// The cosigner has been asked for the other half of this key.
+    Splitting(MemberId, VotingSecret),
+    /// The key, and its proof of possession.
+    Split(MemberId, VotingSecret, BlsSignature),
 }
 
 impl Safety {
@@ -83,12 +105,13 @@ impl Safety {
     /// keyring's.
     ///
     /// `saved` is what was last persisted. If it is missing or inconsistent, the node starts with no keys,
-    /// and so cannot contradict whatever it signed before.
+    /// and so cannot contradict whatever it signed before. It signs nothing until it has heard from its cosigner.
     pub fn resume(
         checkpoint: CertifiedCheckpoint,
         committee: Arc<Committee>,
         node_key: PublicKey,
         saved: Option<(Keyring, SigningRecord)>,
+        pairing: Option<Pairing>,
     ) -> Self {
         // A record that is ahead of its keyring has overwritten what was signed with that keyring's keys.
         let usable = |(keyring, record): &(Keyring, SigningRecord)| {
@@ -99,18 +122,8 @@ impl Safety {
         let blank = || (Keyring::empty(checkpoint.clone()), SigningRecord::before_any_epoch());
         let (mut keyring, record) = saved.filter(usable).unwrap_or_else(blank);
         keyring.move_to(checkpoint);
-        let mut safety = Self::begin(committee, node_key, keyring);
-        safety.silence = record.silence.map(|(silence, _)| silence);
-        if record.epoch == safety.committee.epoch() {
-            safety.last_signed = record.last_signed;
-            // Only a view's first proposal is sure to be on disk, so assume that every height was signed.
-            safety.last_signed.proposal.iter_mut().for_each(|rank| rank.height = Height(u64::MAX));
-            for certificate in record.certificates {
-                safety.observe_recorded(certificate);
-            }
-            safety.confirmed = safety.high_qc.rank();
-            safety.signed_through = record.silence.map_or(safety.view(), |(_, view)| view);
-        }
+        let mut safety = Self::begin(committee, node_key, keyring, Client::new(pairing, &record));
+        safety.take_up(record);
         safety
     }
 
@@ -119,7 +132,16 @@ impl Safety {
     pub fn begin_epoch(&mut self, checkpoint: CertifiedCheckpoint, committee: Arc<Committee>) {
         assert!(committee.epoch() > self.committee.epoch(), "the record never moves back");
         self.keyring.move_to(checkpoint);
-        *self = Self { silence: self.silence, ..Self::begin(committee, self.node_key, self.keyring.clone()) };
+        self.client.end_epoch();
+        let client =
+            std::mem::replace(&mut self.client, Client::new(None, &SigningRecord::before_any_epoch()));
+        *self = Self {
+            clearance: self.clearance.take(),
+            settled: std::mem::take(&mut self.settled),
+            pledges: self.pledges,
+            ..Self::begin(committee, self.node_key, self.keyring.clone(), client)
+        };
+        self.reach_record();
     }
 
     /// Takes this for the node key by which the committee knows this node. The record is of the voting key, and stays.
@@ -127,9 +149,11 @@ impl Safety {
         self.node_key = node_key;
     }
 
-    /// Erases the keys that the checkpoints of these epochs have retired. The next pledge persists it.
-    pub fn erase_retired_keys(&mut self, by: impl RangeBounds<Epoch>) {
+    /// Erases the keys that the checkpoints of these epochs have retired. The next pledge persists it, and the cosigner then
+    /// erases its halves too. `settled` is the latest checkpoint that is beyond doubt.
+    pub fn erase_retired_keys(&mut self, by: impl RangeBounds<Epoch>, settled: &Checkpoint) {
         self.keyring_changed |= self.keyring.erase_retired(by);
+        self.settled = Settled::by(settled);
     }
 
     /// Leaves a history that an operator's digest has ruled out, for `checkpoint`, which seated `committee`.
@@ -142,21 +166,15 @@ impl Safety {
         node_key: PublicKey,
         (mut keyring, record): (Keyring, SigningRecord),
     ) -> Pledge {
-        let LastSigned { vote, proposal, timeout, checkpoint: signed, .. } = record.last_signed;
         let is_same_epoch = record.epoch == committee.epoch();
-        // A timeout in the epoch's first view, with no QC to report, is the same in both histories.
-        let is_at_root = record.certificates.iter().all(|certificate| {
-            matches!(certificate, ViewCertificate::Qc(qc) if qc.vote_data.block.height == Height(0))
-        });
-        let is_unused = is_at_root && vote.is_none() && proposal.is_none() && signed.is_none();
-        keyring.overrule(checkpoint, record.epoch > committee.epoch() || (is_same_epoch && !is_unused));
-        let mut safety = Self::begin(committee, node_key, keyring);
-        safety.silence = record.silence.map(|(silence, _)| silence);
-        safety.last_signed.timeout = timeout.filter(|_| is_same_epoch && is_unused);
+        keyring
+            .overrule(checkpoint, record.epoch > committee.epoch() || (is_same_epoch && !record.is_unused()));
+        let mut safety = Self::begin(committee, node_key, keyring, Client::new(None, &record));
+        safety.take_up(record);
         safety.save()
     }
 
-    fn begin(committee: Arc<Committee>, node_key: PublicKey, keyring: Keyring) -> Self {
+    fn begin(committee: Arc<Committee>, node_key: PublicKey, keyring: Keyring, client: Client) -> Self {
         let high_qc = Qc::root(&committee);
         let view_certificate = ViewCertificate::Qc(Arc::new(Qc::clone(&high_qc)));
         let last_signed = LastSigned::default();
@@ -171,17 +189,15 @@ impl Safety {
             floor: None,
             last_signed,
             confirmed: Rank::default(),
-            signed_through: View(0),
-            sits_out_through: View(0),
-            silence: None,
-        }
-    }
-
-    fn observe_recorded(&mut self, certificate: ViewCertificate) {
-        const OURS: &str = "only verified certificates are recorded";
-        match certificate {
-            ViewCertificate::Qc(qc) => self.observe_qc(&Qc::clone(&qc).verify(&self.committee).expect(OURS)),
-            ViewCertificate::Tc(tc) => self.observe_tc(Tc::clone(&tc).verify(&self.committee).expect(OURS)),
+            signer: None,
+            released_proposal: None,
+            has_signed_checkpoint: false,
+            answering: None,
+            client,
+            clearance: None,
+            settled: Settled::default(),
+            pledges: 0,
+            keyring_pledge: 0,
         }
     }
 
@@ -217,50 +233,9 @@ impl Safety {
         }
     }
 
-    /// Signs nothing but timeouts up to `view` (rule 6). It must go on signing those, or no view could end after a third
-    /// of the stake had restarted.
-    pub fn sit_out_through(&mut self, view: View) {
-        self.sits_out_through = self.sits_out_through.max(view);
-    }
-
-    /// Signs no vote, proposal or timeout until [`Self::end_silence`], and records that.
-    pub fn keep_silent(&mut self, silence: Silence) -> Pledge {
-        self.silence = Some(silence);
-        self.save()
-    }
-
-    /// The caller must have seen the silence's time pass.
-    pub fn end_silence(&mut self) {
-        self.silence = None;
-    }
-
-    /// Takes note of verified signatures of `view`. If one is this validator's, and the record knows of none so late,
-    /// then the record has been rolled back, and may lack a QC that every timeout must report. So it signs nothing more in
-    /// any view, timeouts included, until [`Self::end_roll_back`] (rule 6). The pledge makes that outlast a restart.
-    ///
-    /// A signature in an earlier view shows nothing, since the record holds only the last of each kind.
-    pub fn detect_roll_back(
-        &mut self,
-        view: View,
-        mut signers: impl Iterator<Item = SeatIndex>,
-    ) -> Option<Pledge> {
-        // The others can never go on without a blocking stake, so its silence would halt the network for good.
-        let ours = self.seat().filter(|&seat| self.committee.weigh([seat]) < self.committee.blocking())?;
-        if self.is_rolled_back() || view <= self.signed_through || !signers.any(|seat| seat == ours) {
-            return None;
-        }
-        self.last_signed.is_rolled_back = true;
-        Some(self.save())
-    }
-
-    /// Signs again. The high QC must be of a view that no earlier life reached, so that it outranks all that was forgotten.
-    pub fn end_roll_back(&mut self) {
-        (self.last_signed.is_rolled_back, self.signed_through) = (false, self.view());
-    }
-
     /// Votes for a block, if rules 1 and 2 allow it. By rule 3, the vote also commits the justified block if
     /// that is of the same view.
-    pub fn vote(&mut self, block_tree: &BlockTree, node: &BlockNode) -> Result<Pledge, SafetyError> {
+    pub fn vote(&mut self, block_tree: &BlockTree, node: &BlockNode) -> Result<(), SafetyError> {
         let header = node.header();
         let justified = header.justify.vote_data.block;
         self.is_open(header)?;
@@ -284,9 +259,9 @@ impl Safety {
 
         let vote_data =
             VoteData { epoch: header.epoch, view: header.view, block: node.at, last: header.last, commits };
-        let share = self.key()?.1.share(&vote_data.message(&self.committee));
+        self.sign_vote(vote_data)?;
         self.last_signed.vote = Some(vote_data);
-        Ok(self.pledge(Signed::Vote(Vote { vote_data, share })))
+        Ok(())
     }
 
     /// Confirms the block of the high QC (rule 3), which commits it without waiting for a child block.
@@ -296,17 +271,22 @@ impl Safety {
     /// could be part of a TC that lets the next leader bypass the block, while its confirmation helped to
     /// commit that block. With the check, every such timeout follows the confirmation, and reports this QC or
     /// a higher one.
-    pub fn confirm(&mut self, block_tree: &BlockTree) -> Result<Pledge, SafetyError> {
+    pub fn confirm(&mut self, block_tree: &BlockTree) -> Result<(), SafetyError> {
         let VoteData { view, block, .. } = self.high_qc.vote_data;
         unless(self.high_qc.rank() > self.confirmed, SafetyError::AlreadySigned)?;
         unless(self.last_signed.timeout.is_none_or(|timeout| timeout.view < view), SafetyError::TimedOut)?;
-        unless(view > self.sits_out_through && !self.is_silent(), SafetyError::SittingOut)?;
         let ledger_head = block_tree.ledger_head(block).ok_or(SafetyError::NotExecuted)?;
 
         let vote_data = VoteData { commits: Some(Commit { block, ledger_head }), ..self.high_qc.vote_data };
-        let share = self.key()?.1.share(&vote_data.message(&self.committee));
+        self.sign_vote(vote_data)?;
         self.confirmed = vote_data.rank();
-        Ok(self.pledge(Signed::Vote(Vote { vote_data, share })))
+        Ok(())
+    }
+
+    fn sign_vote(&mut self, vote_data: VoteData) -> Result<(), SafetyError> {
+        let (key, message) = (self.signing_key()?.1, vote_data.message(&self.committee));
+        self.draft(key.public(), Signed::Vote(Vote { vote_data, share: key.share(&message) }), Some(message));
+        Ok(())
     }
 
     /// Whether the block descends from a first block of this view that meets rule 2. If an ancestor is
@@ -325,135 +305,144 @@ impl Safety {
         })
     }
 
-    /// Signs a block as leader. A leader signs at most one block at each height of its view.
-    pub fn propose(&mut self, header: Header) -> Result<Pledge, SafetyError> {
-        let proposal = self.sign_block(header)?;
-        Ok(self.pledge(Signed::Proposal(proposal)))
-    }
-
-    /// Signs a further block in the view of `persisted`, without waiting for the disk (rule 5). This is safe
-    /// because, after a restart, the record of that earlier proposal forbids proposing in the whole view.
-    pub fn propose_after(&mut self, persisted: &Proposal, header: Header) -> Result<Proposal, SafetyError> {
-        let term = |header: &Header| (header.epoch, header.view);
-        unless(term(&persisted.header) == term(&header), SafetyError::OtherView)?;
-        unless(
-            self.last_signed.proposal.is_some_and(|rank| rank.view == header.view),
-            SafetyError::OtherView,
-        )?;
-        self.sign_block(header)
-    }
-
-    fn sign_block(&mut self, header: Header) -> Result<Proposal, SafetyError> {
+    /// Signs a block as leader. A leader signs at most one block at each height of its view, and each only when the one
+    /// before has been released.
+    ///
+    /// Only the first waits for the disks (rule 5). After a restart, its record forbids proposing in the whole view.
+    pub fn propose(&mut self, header: Header) -> Result<(), SafetyError> {
         self.is_open(&header)?;
         unless(self.last_signed.proposal < Some(header.rank()), SafetyError::AlreadySigned)?;
-        let proposal = Proposal::sign(self.committee.network(), header, self.key()?.1);
-        self.last_signed.proposal = Some(proposal.header.rank());
-        Ok(proposal)
+        let before = self.last_signed.proposal.filter(|rank| rank.view == header.view);
+        unless(before.is_none() || before == self.released_proposal, SafetyError::AlreadySigned)?;
+        let key = self.signing_key()?.1;
+        self.last_signed.proposal = Some(header.rank());
+        let proposal = Proposal::sign(self.committee.network(), header, &key);
+        match before {
+            None => self.draft(key.public(), Signed::Proposal(proposal), None),
+            Some(_) => self.client.fence(proposal),
+        }
+        Ok(())
     }
 
-    /// Times out in the current view (rule 4). A second call in the same view returns the same timeout.
-    pub fn time_out(&mut self) -> Result<Pledge, SafetyError> {
-        unless(!self.is_silent(), SafetyError::SittingOut)?;
-        let (seat, key) = self.key()?;
-        let sign = || Timeout::sign(&self.committee, seat, key, self.view(), self.high_qc.rank());
+    /// Times out in the current view (rule 4). A second call in the same view releases the same timeout.
+    pub fn time_out(&mut self) -> Result<(), SafetyError> {
+        let (seat, key) = self.signing_key()?;
+        let sign = || Timeout::sign(&self.committee, seat, &key, self.view(), self.high_qc.rank());
         let timeout = self.timeout().unwrap_or_else(sign);
         self.last_signed.timeout = Some(timeout);
-        Ok(self.pledge(Signed::Timeout(timeout)))
+        self.draft(key.public(), Signed::Timeout(timeout), None);
+        Ok(())
     }
 
-    /// Signs the checkpoint that ends this epoch, and refuses a different one afterwards. The caller must
+    /// Signs the checkpoint that ends this epoch, once in each session, and refuses a different one afterwards. The caller must
     /// have seen the closing entry committed.
-    pub fn sign_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<Pledge, SafetyError> {
+    pub fn sign_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), SafetyError> {
+        unless(!self.has_signed_checkpoint, SafetyError::AlreadySigned)?;
+        let key = self.signing_key()?.1;
         let (epoch, digest) = (checkpoint.epoch(), checkpoint.digest());
         unless(epoch == self.committee.epoch(), SafetyError::OtherView)?;
         unless(
             self.last_signed.checkpoint.is_none_or(|signed| signed == digest),
             SafetyError::AlreadySigned,
         )?;
-        let share = self.key()?.1.share(&checkpoint.message(&self.committee));
-        self.last_signed.checkpoint = Some(digest);
-        Ok(self.pledge(Signed::Checkpoint { epoch, digest, share }))
+        let message = checkpoint.message(&self.committee);
+        (self.last_signed.checkpoint, self.has_signed_checkpoint) = (Some(digest), true);
+        self.draft(
+            key.public(),
+            Signed::Checkpoint { epoch, digest, share: key.share(&message) },
+            Some(message),
+        );
+        Ok(())
     }
 
-    /// Answers this epoch's roll call. The first call generates a voting key for the next epoch, and also
-    /// returns it. Later calls repeat that answer, since only a member's first answer on the log counts. They sign it
-    /// anew, since the node key may have been replaced.
-    pub fn answer(
+    /// Sets out to answer this epoch's roll call. [`Self::poll_answer`] makes the answer.
+    pub fn answer(&mut self, member: MemberId) {
+        self.answering.get_or_insert(Answering::Called(member));
+    }
+
+    /// Returns the answer to the roll call, once it can be made. The first has a new key for the next epoch, for whose other
+    /// half it asks the cosigner. Later ones repeat that key, since only a member's first answer on the log counts. They
+    /// are signed anew, since the node key may have been replaced.
+    pub fn poll_answer(
         &mut self,
-        member: MemberId,
         node_key: &SecretKey,
         rng: &mut SeededRng,
         entropy: Entropy,
-    ) -> (Pledge, Option<VotingKey>) {
+    ) -> Option<Pledge> {
+        let is_open = self.session() == Session::Open;
         let (network, epoch) = (self.committee.network(), self.committee.epoch());
-        let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
-        let sign = |operation| Request::sign(network, node_key, id, &operation).expect("a node may answer");
-        if let Some(answer) = self.keyring.answer_for(epoch.next()) {
-            return (self.pledge(Signed::Answer(sign(answer.operation()))), None);
-        }
-        let secret = VotingSecret::generate_with(rng, entropy);
-        let (key, possession) = (secret.public(), secret.prove_possession(network, member, epoch));
-        let operation =
-            Operation::Answer { epoch, key, possession, newest_version: epochal_protocol::VERSION };
-        let answer = sign(operation);
-        self.keyring.offer(secret, epoch.next(), answer.clone());
-        self.keyring_changed = true;
-        (self.pledge(Signed::Answer(answer)), Some(key))
-    }
-
-    /// Stops voting for good, after a disaster: erases every voting key, and makes one for a recovery checkpoint to
-    /// name. Nothing about it may be reported until the pledge has been persisted.
-    pub fn stand_down(&mut self, rng: &mut SeededRng) -> (Pledge, Standby) {
-        // A record that was rolled back does not cover what its keys signed, so they must not make this node a witness.
-        if self.is_rolled_back() {
-            self.keyring.disown_keys();
-        }
-        let standby = self.keyring.stand_down(rng).clone();
-        self.keyring_changed = true;
-        (self.pledge(Signed::Nothing), standby)
-    }
-
-    /// Saves the record without signing anything.
-    pub fn save(&mut self) -> Pledge {
-        self.pledge(Signed::Nothing)
-    }
-
-    /// Binds a signature to the record that must be persisted before it is sent (rule 5).
-    fn pledge(&mut self, signed: Signed) -> Pledge {
-        if matches!(signed, Signed::Vote(_) | Signed::Proposal(_) | Signed::Timeout(_)) {
-            self.signed_through = self.view();
-        }
-        let keyring = std::mem::take(&mut self.keyring_changed).then(|| Box::new(self.keyring.clone()));
-        let record = SigningRecord {
-            epoch: self.committee.epoch(),
-            certificates: self.certificates(),
-            last_signed: self.last_signed.clone(),
-            silence: self.silence.map(|silence| (silence, self.signed_through)),
+        let sign = |member, operation| {
+            let id = RequestId { sender: Sender::Node(member), sequence: Sequence(0) };
+            Request::sign(network, node_key, id, &operation).expect("a node may answer")
         };
-        Pledge { keyring, record: Box::new(record), signed }
+        let answer =
+            match self.answering.take_if(|step| is_open && !matches!(step, Answering::Splitting(..)))? {
+                Answering::Split(member, secret, possession) => {
+                    let (key, newest_version) = (secret.public(), epochal_protocol::VERSION);
+                    let answer = sign(member, Operation::Answer { epoch, key, possession, newest_version });
+                    self.keyring.offer(secret, epoch.next(), answer.clone());
+                    self.keyring_changed = true;
+                    answer
+                }
+                Answering::Called(member) | Answering::Splitting(member, _) => {
+                    let offered = self.keyring.answer_for(epoch.next());
+                    let Some((_, answer)) = offered.filter(|(key, _)| self.is_covered(*key).is_some()) else {
+                        let secret = VotingSecret::generate_with(rng, entropy);
+                        self.client.make_half(secret.own_half(), epoch.next(), self.offer(member));
+                        self.answering = Some(Answering::Splitting(member, secret));
+                        return None;
+                    };
+                    sign(member, answer.operation())
+                }
+            };
+        Some(Pledge { signed: Signed::Answer(answer), ..self.save() })
+    }
+
+    fn offer(&self, member: MemberId) -> Offer {
+        Offer::RollCall(self.committee.network(), member, self.committee.epoch())
     }
 
     fn is_open(&self, header: &Header) -> Result<(), SafetyError> {
         unless((header.epoch, header.view) == (self.committee.epoch(), self.view()), SafetyError::OtherView)?;
-        unless(self.timeout().is_none(), SafetyError::TimedOut)?;
-        unless(!self.is_sitting_out() && !self.is_silent(), SafetyError::SittingOut)
+        unless(self.timeout().is_none(), SafetyError::TimedOut)
     }
 
-    fn is_silent(&self) -> bool {
-        self.is_rolled_back() || self.silence.is_some()
+    fn signing_key(&self) -> Result<(SeatIndex, VotingSecret), SafetyError> {
+        let (seat, key) = self.key()?;
+        unless(self.session() == Session::Open, SafetyError::NoSession)?;
+        Ok((seat, key.clone()))
     }
 
     fn key(&self) -> Result<(SeatIndex, &VotingSecret), SafetyError> {
         let seat = self.committee.seat_of(&self.node_key).ok_or(SafetyError::NoKey)?;
-        Ok((seat, self.keyring.secret(&self.committee[seat].voting_key).ok_or(SafetyError::NoKey)?))
+        let key = self.committee[seat].voting_key;
+        Ok((seat, self.keyring.secret(&key).filter(|_| !self.is_barred(key)).ok_or(SafetyError::NoKey)?))
     }
 }
 
 /// Queries, which change nothing.
 impl Safety {
-    /// The seat for which this node holds the key.
+    /// The seat for which this node holds the key, unless its cosigner has shown that key to be of no use.
     pub fn seat(&self) -> Option<SeatIndex> {
         self.key().ok().map(|(seat, _)| seat)
+    }
+
+    /// Whether it can sign for that seat now.
+    pub fn can_sign(&self) -> bool {
+        self.session() == Session::Open && self.key().is_ok()
+    }
+
+    /// Whether the node holds a half of its seat's key, and cannot show that its record is the latest. What it would report
+    /// of its certificates may then be old.
+    pub fn may_be_a_copy(&self) -> bool {
+        let seat = self.committee.seat_of(&self.node_key);
+        seat.is_some_and(|seat| self.keyring.secret(&self.committee[seat].voting_key).is_some())
+            && !self.can_sign()
+    }
+
+    /// Whether the seat's key is from before there were cosigners, so that a backup of this node may hold all of it.
+    pub fn has_whole_key(&self) -> bool {
+        self.key().is_ok_and(|(_, key)| key.other_half().is_none())
     }
 
     /// Whether this node holds the voting key of the member's seat, whatever its node key.
@@ -534,24 +523,9 @@ impl Safety {
         self.last_signed.vote.filter(|vote_data| vote_data.view == self.view())
     }
 
-    /// Whether the record is known to have been rolled back. See [`Self::detect_roll_back`].
-    pub fn is_rolled_back(&self) -> bool {
-        self.last_signed.is_rolled_back
-    }
-
-    /// The silence that has not been ended. See [`Self::keep_silent`].
-    pub fn silence(&self) -> Option<Silence> {
-        self.silence
-    }
-
-    /// Whether only a timeout may be signed in the current view. See [`Self::sit_out_through`].
-    pub fn is_sitting_out(&self) -> bool {
-        self.sits_out(self.view())
-    }
-
-    /// Whether only a timeout may be signed in this view.
-    pub fn sits_out(&self, view: View) -> bool {
-        view <= self.sits_out_through
+    /// Whether this leader may propose no more in the current view, because it or its cosigner has restarted.
+    pub fn has_lost_term(&self) -> bool {
+        self.last_signed.proposal == Some(Rank { view: self.view(), height: Height(u64::MAX) })
     }
 
     /// Whether this validator has timed out in the current view.
