@@ -5,8 +5,10 @@
 mod closing;
 mod disaster;
 mod explore;
+mod fences;
 mod gains;
 mod given_up;
+mod halves;
 mod hearing;
 mod history;
 mod hold;
@@ -16,6 +18,7 @@ mod node_keys;
 mod restart;
 mod roll_call;
 mod seating;
+mod stamps;
 mod summons;
 mod throttle;
 mod trust;
@@ -39,6 +42,9 @@ fn main() -> ExitCode {
     check_restart(&mut cases);
     check_wait(&mut cases);
     check_hold(&mut cases);
+    check_stamps(&mut cases);
+    check_halves(&mut cases);
+    check_fences(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_given_up(&mut cases);
@@ -242,6 +248,77 @@ fn check_hold(cases: &mut Cases) {
     cases.check("hold", Hold(None), None);
     for flaw in [NoHold, HoldEndsWhenNeeded, StaleChallengeCounts] {
         cases.check(&format!("hold/{flaw:?}"), Hold(Some(flaw)), Some(BYPASSED));
+    }
+}
+
+fn check_stamps(cases: &mut Cases) {
+    use stamps::{FORK, Flaw::*, GoesBack, Stamps};
+    const NODE: Stamps = Stamps { goes_back: GoesBack::Node, requests: 4, flaw: None };
+    const COSIGNER: Stamps = Stamps { goes_back: GoesBack::Cosigner, requests: 5, flaw: None };
+    cases.check("stamps, the node goes back", NODE, None);
+    cases.check("stamps, the cosigner goes back", COSIGNER, None);
+    // The limit. No state is left that knows of the first vote.
+    cases.check("stamps, both go back", Stamps { goes_back: GoesBack::Both, ..NODE }, Some(FORK));
+    for (flaw, rules) in [
+        (NoCompare, NODE),
+        (AskedOnlyAtStart, NODE),
+        (OwnDiskIsNotAwaited, COSIGNER),
+        (TwoInFlight, NODE),
+        (RetryByStamp, NODE),
+        (AnswerByStamp, NODE),
+        (ReadBeforeSync, NODE),
+        (StartFromOwnDisk, NODE),
+        (StartFromCosigner, COSIGNER),
+        (TieToOwnDisk, NODE),
+        (FollowsOwnStamp, NODE),
+        (LifeNotSynced, COSIGNER),
+        (LocalSaveUnderNewLife, NODE),
+    ] {
+        cases.check(&format!("stamps/{flaw:?}"), Stamps { flaw: Some(flaw), ..rules }, Some(FORK));
+    }
+}
+
+fn check_halves(cases: &mut Cases) {
+    use halves::{DISCARDED, Flaw::*, Halves, KEY_LOST, LINGERS, SHUT_OUT, SIGNED_TWICE};
+    use stamps::GoesBack;
+    const NODE: Halves =
+        Halves { goes_back: GoesBack::Node, seats_offer: true, overrules: false, flaw: None };
+    const OVERRULED: Halves = Halves { overrules: true, ..NODE };
+    const COSIGNER: Halves = Halves { goes_back: GoesBack::Cosigner, ..NODE };
+    for (name, rules) in [("node", NODE), ("node, with a digest", OVERRULED), ("cosigner", COSIGNER)] {
+        cases.check(&format!("halves, one key, an old {name}"), Halves { seats_offer: false, ..rules }, None);
+        cases.check(&format!("halves, two keys, an old {name}"), rules, None);
+    }
+    for (flaw, rules, failure) in [
+        (CloseBlanksRecord, NODE, Some(SIGNED_TWICE)),
+        (BlankBeforeAdopting, COSIGNER, Some(SIGNED_TWICE)),
+        (KeylessBlanksRecord, COSIGNER, Some(SIGNED_TWICE)),
+        (LostKeyIsNamed, OVERRULED, Some(SIGNED_TWICE)),
+        (SignedInIsIgnored, OVERRULED, Some(SIGNED_TWICE)),
+        (SignsBehindRecord, NODE, Some(KEY_LOST)),
+        (StartNeedsHalf, NODE, Some(SHUT_OUT)),
+        (EraseFromKeyring, NODE, Some(LINGERS)),
+        (EraseAllOthers, NODE, Some(DISCARDED)),
+        (EarlierEpochIsSigned, Halves { seats_offer: false, ..OVERRULED }, None),
+    ] {
+        cases.check(&format!("halves/{flaw:?}"), Halves { flaw: Some(flaw), ..rules }, failure);
+    }
+}
+
+fn check_fences(cases: &mut Cases) {
+    use fences::{EQUIVOCATION, Fences, Flaw::*};
+    cases.check("fences", Fences(None), None);
+    cases.check("fences/NewLifeKeepsTerm", Fences(Some(NewLifeKeepsTerm)), None);
+    for flaw in [
+        Unfenced,
+        LaterProposalIsSaved,
+        RetryOpensTerm,
+        FenceOpensTerm,
+        AnyTermWillDo,
+        RetryByHeight,
+        NewLifeProposesAgain,
+    ] {
+        cases.check(&format!("fences/{flaw:?}"), Fences(Some(flaw)), Some(EQUIVOCATION));
     }
 }
 
