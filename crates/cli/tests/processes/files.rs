@@ -184,6 +184,22 @@ fn given_away() -> Option<Cluster> {
     Some(cluster)
 }
 
+/// Root acts as the home's owner, whom these modes bind as a read-only mount would.
+#[test]
+fn verify_works_in_a_home_that_cannot_be_written_with_or_without_its_lock_file() {
+    fn forbid_writes(path: &Path) {
+        fs::read_dir(path).into_iter().flatten().for_each(|file| forbid_writes(&file.unwrap().path()));
+        fs::set_permissions(path, fs::Permissions::from_mode(0o500)).unwrap();
+    }
+    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let home = cluster.path().join("node-0");
+    forbid_writes(&home);
+    cluster.succeeds("verify --home node-0");
+    fs::remove_file(home.join("lock")).unwrap();
+    cluster.succeeds("verify --home node-0");
+    assert!(!home.join("lock").exists());
+}
+
 #[test]
 fn a_profile_cannot_have_a_file_that_root_names_sent_as_its_token() {
     let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };

@@ -177,7 +177,7 @@ impl Home {
     /// Checks the stored log and state against what is trusted. The node must be stopped.
     pub fn verify(&self, trusted: Trusted) -> Result<Verdict> {
         self.config()?;
-        let _lock = self.lock()?;
+        let _lock = self.lock_to_read()?;
         Ok(verify_data(&existing(&self.data())?, trusted)?)
     }
 

@@ -212,6 +212,24 @@ impl Home {
         }
     }
 
+    /// Keeps a node from starting, for a command that only reads, and so must work on a read-only disk. It gives no lock if
+    /// the file is missing and cannot be made, since no node is running then.
+    pub(crate) fn lock_to_read(&self) -> Result<Option<HomeLock>> {
+        let path = self.path.join("lock");
+        let file = match File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => match self.lock() {
+                Err(error @ Error::HomeInUse(_)) => return Err(error),
+                lock => return Ok(lock.ok()),
+            },
+            file => file.map_err(Error::file("open", &path))?,
+        };
+        match file.try_lock_shared() {
+            Ok(()) => Ok(Some(HomeLock(file))),
+            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(self.path.clone())),
+            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
+        }
+    }
+
     /// Opens `data/` and `keys/`, in that order. Either is created empty if it has been lost.
     pub(crate) fn disks(&self) -> Result<(Arc<dyn Disk>, Arc<dyn Disk>)> {
         let (data, keys) = self.folders()?;
