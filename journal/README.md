@@ -100,6 +100,7 @@ a transfer's. The files and types that they name may have moved.
 | 068 | [A state sync that keeps its work](068-a-sync-that-keeps-its-work.md) | |
 | 069 | [History by range](069-history-by-range.md) | |
 | 094 | [Four faults around the archives, and two tests that had gone slack](094-archives-and-slack-tests.md) | |
+| 1030 | [After a failed sync, a start writes again what it cannot show to be durable](1030-a-sync-that-failed.md) | |
 
 ## Clients, overload and fair shares
 

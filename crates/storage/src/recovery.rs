@@ -9,6 +9,7 @@ use epochal_ledger::Ledger;
 use epochal_protocol::{Block, Position};
 
 use crate::data_dir::{DataDir, SegmentFile};
+use crate::disk::{self, frame};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
 use crate::log::catalog::{Segment, Stage};
@@ -81,6 +82,9 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
                 // Wrong bytes at the end of the log would pass for a torn tail, and what was promised would be forgotten.
                 let open = if may_hold_head { DataDir::open_strictly } else { DataDir::open };
                 let segment = SegmentFile { name, file: open(dir, &name.to_string())? };
+                // The last run may have ended on a failed sync.
+                let synced = frame::synced_length(&*segment.file, name.marker)?;
+                disk::write_again(&*dir.open_strictly(&name.to_string())?, synced)?;
                 let scan = maintenance::adopt(dir, &segment, reached.unwrap_or(0))?;
                 if let Some(leaves) = uploaded(MANIFEST).filter(|_| scan.damaged) {
                     dir.catalog().insert(Segment { name, leaves, stage: Stage::Pruned });

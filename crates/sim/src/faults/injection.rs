@@ -76,6 +76,15 @@ impl World {
         machine.crash_on_disk_error = Some(how);
     }
 
+    /// Fails one of the next few syncs, which stops the machine, and leaves some of what it covered in the page cache alone.
+    pub fn fail_sync(&mut self, id: MachineId) {
+        self.note(id, "a sync is to fail");
+        let machine = &mut self.machines[id];
+        let disk = if self.rng.percent(30) { &machine.keys } else { &machine.data };
+        disk.fail_sync_after(self.rng.within(0..=4));
+        machine.crash_on_disk_error = Some(Crash::Kill);
+    }
+
     /// Makes every write to the machine's data disk fail, which stops it.
     pub fn fill_disk(&mut self, id: MachineId) {
         self.note(id, "disk filled");

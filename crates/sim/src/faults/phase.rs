@@ -23,6 +23,7 @@ enum Fault {
     CrashEveryone,
     Stop,
     FullDisk,
+    FailedSync,
     CorruptKeys,
     Burst,
     Pause,
@@ -46,11 +47,11 @@ enum Fault {
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 25] = {
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
         Crash, CrashInMidWrite, CrashAtMilestone, CrashEveryone, Stop, FullDisk, Pause, SlowDown, SkewClock,
-        BadLinks, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose,
+        BadLinks, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose, FailedSync,
         Wipe, Restore, LoseKeys, Corrupt, Twin, Lie, Attack,
     ]
 };
@@ -227,6 +228,7 @@ impl FaultPhase {
             (Fault::CrashEveryone, _) => world.crash_everyone(how),
             (Fault::Stop, _) => world.stop(anyone),
             (Fault::FullDisk, _) => world.fill_disk(anyone),
+            (Fault::FailedSync, _) => world.fail_sync(anyone),
             (Fault::CorruptKeys, _) => world.corrupt_keys(anyone),
             (Fault::Burst, _) => world.burst(anyone),
             (Fault::Pause, _) => world.pause(anyone, rng.up_to(ms(600))),

@@ -12,11 +12,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Advice, Disk, DiskFile};
+use super::{Advice, Disk, DiskFile, SECTOR_BYTES, is_eio};
 use crate::file_names::{INDEX, Kind, SegmentName, UNFINISHED};
 
-/// The kernel reads whole pages, so one bad sector costs this much.
-const SECTOR_BYTES: u64 = 4096;
 const ATTEMPTS: usize = 3;
 /// How many segments are tried to see whether the disk works. The newest few may be empty.
 const WITNESSES: usize = 4;
@@ -24,8 +22,6 @@ const WITNESSES: usize = 4;
 const MAX_LOST_SECTORS: usize = 64;
 /// Zeros would pass for space that was never written.
 const WRONG_BYTE: u8 = 0xa5;
-/// The number of `EIO` on every Unix.
-const EIO: i32 = 5;
 
 /// A data folder whose bad sectors read as damage.
 #[derive(Clone)]
@@ -49,11 +45,6 @@ impl BadSectors {
     fn wrap(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
         Arc::new(File { file, name: name.into(), folder: self.clone() })
     }
-}
-
-fn is_eio(error: &io::Error) -> bool {
-    let cause = error.get_ref().and_then(|named| named.source()?.downcast_ref::<io::Error>());
-    cause.unwrap_or(error).raw_os_error() == Some(EIO)
 }
 
 /// Whether the disk itself gives a sector. The kernel answers without it for an empty file, and for one that is cached.
@@ -190,6 +181,7 @@ mod tests {
 
     use super::*;
     use crate::FaultyDisk;
+    use crate::disk::EIO;
 
     const SECTORS: u64 = 256;
 

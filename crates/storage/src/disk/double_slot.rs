@@ -9,7 +9,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use crate::disk::frame::{Frame, Frames};
 use crate::error::Result;
-use crate::{Disk, DiskFile, StoreError};
+use crate::{Disk, DiskFile, StoreError, disk};
 
 /// Slots are this far apart, in a sparse file. A keyring with the largest committee's checkpoint fits.
 const SLOT_BYTES: u64 = 1 << 20;
@@ -27,15 +27,22 @@ pub struct DoubleSlot {
 }
 
 impl DoubleSlot {
-    /// Opens or makes the file, and returns its newest value. That may not yet have been synced, or may
-    /// have only one good copy, so save it again before relying on it.
+    /// Opens or makes the file, and returns its newest value, which is durable. That may have only one good
+    /// copy, so save it again before relying on it.
     pub fn open(disk: &dyn Disk, name: &str) -> Result<(Self, Option<Zeroizing<Vec<u8>>>)> {
         let file = match disk.open(name)? {
             Some(file) => file,
             None => disk.create(name)?,
         };
         disk.sync_dir()?;
-        // Otherwise the next version could tear while the one before was still unsynced.
+        // An erasure whose sync failed would otherwise look done.
+        disk::sync_and_evict(&*file)?;
+        // A version that is still in the page cache alone must not be taken for durable.
+        for offset in (0..4).map(|slot| slot * SLOT_BYTES) {
+            if let Some(frame) = Frame::read(&*file, offset)? {
+                file.write_at(offset, &Zeroizing::new(frame.bytes))?;
+            }
+        }
         file.sync()?;
         let (version, value) = Self::newest(&*file)?.unzip();
         let is_cut_short = (1..MIN_FILE_BYTES).contains(&file.size()?);
@@ -118,4 +125,46 @@ impl DoubleSlot {
 
 fn pair(version: u64) -> [u64; 2] {
     [0, 2].map(|slot| (slot + version % 2) * SLOT_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FaultyDisk;
+
+    fn value(disk: &FaultyDisk) -> Option<Vec<u8>> {
+        DoubleSlot::open(disk, "record").unwrap().1.map(|value| value.to_vec())
+    }
+
+    #[test]
+    fn the_value_that_a_start_finds_after_a_failed_sync_survives_a_power_loss() {
+        for seed in 0..40 {
+            let disk = FaultyDisk::new(seed);
+            if seed % 2 == 0 {
+                disk.ignore_advice();
+            }
+            let mut slots = DoubleSlot::open(&disk, "record").unwrap().0;
+            slots.save(&[1; 2000]).unwrap();
+            disk.fail_sync_after(0);
+            slots.save(&[2; 2000]).unwrap_err();
+            disk.mend();
+            let found = value(&disk);
+            disk.lose_power();
+            assert!(found.is_some() && value(&disk) == found, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn an_erasure_whose_sync_failed_is_done_again() {
+        for seed in 0..10 {
+            let disk = FaultyDisk::new(seed);
+            let mut slots = DoubleSlot::open(&disk, "record").unwrap().0;
+            [[1; 2000], [2; 2000]].iter().for_each(|value| slots.save(value).unwrap());
+            disk.fail_sync_after(0);
+            slots.erase_earlier().unwrap_err();
+            disk.mend();
+            DoubleSlot::open(&disk, "record").unwrap().0.erase_earlier().unwrap();
+            assert!(!disk.synced_copy().holds(&[1; 16]), "seed {seed}");
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! A disk in memory that breaks as real ones do, the same way for the same seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Archive, Disk, DiskFile};
+use crate::{Advice, Archive, Disk, DiskFile};
 
 /// The unit that a disk writes whole or not at all.
 const SECTOR: usize = 512;
@@ -26,7 +26,10 @@ struct Machine {
     unsynced_names: Vec<NameChange>,
     /// How many more changes succeed.
     fuse: Option<u64>,
+    /// How many more syncs of a file with unsynced writes succeed.
+    sync_fuse: Option<u64>,
     full: bool,
+    ignores_advice: bool,
     changes: u64,
     syncs: u64,
     bytes_moved: u64,
@@ -45,6 +48,8 @@ struct Inode {
     current: Content,
     synced: Content,
     unsynced: Vec<Write>,
+    /// The sectors that a failed sync left in the page cache alone. No later sync writes them.
+    cached_only: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -68,7 +73,9 @@ impl FaultyDisk {
             synced_names: Names::new(),
             unsynced_names: Vec::new(),
             fuse: None,
+            sync_fuse: None,
             full: false,
+            ignores_advice: false,
             changes: 0,
             syncs: 0,
             bytes_moved: 0,
@@ -81,6 +88,23 @@ impl FaultyDisk {
         self.0.lock().fuse = Some(changes);
     }
 
+    /// Lets this many more syncs that have something to write succeed, and fails the next as Linux does: some of its sectors
+    /// are marked clean without having been written. They can be read until an eviction or a power loss. All later changes
+    /// fail, as after [`Self::fail_after`].
+    pub fn fail_sync_after(&self, syncs: u64) {
+        self.0.lock().sync_fuse = Some(syncs);
+    }
+
+    /// Drops the clean sectors of every file from the page cache, as a shortage of memory does.
+    pub fn evict(&self) {
+        self.0.lock().names.values().for_each(|inode| inode.lock().evict());
+    }
+
+    /// Has [`Advice::Done`] evict nothing, which a system is free to do.
+    pub fn ignore_advice(&self) {
+        self.0.lock().ignores_advice = true;
+    }
+
     /// Makes every write fail for want of space, until [`Self::mend`].
     pub fn fill(&self) {
         self.0.lock().full = true;
@@ -89,13 +113,13 @@ impl FaultyDisk {
     /// Works again with nothing lost, as after a killed process.
     pub fn mend(&self) {
         let mut machine = self.0.lock();
-        (machine.fuse, machine.full) = (None, false);
+        (machine.fuse, machine.sync_fuse, machine.full) = (None, None, false);
     }
 
     /// Keeps a random subset of the sectors and names that were not synced, then works again.
     pub fn lose_power(&self) {
         let machine = &mut *self.0.lock();
-        machine.fuse = None;
+        (machine.fuse, machine.sync_fuse) = (None, None);
         let odds = [0.0, 0.3, 0.7, 0.95, 1.0];
         let kept = odds[machine.rng.random_range(0..odds.len())];
         for change in machine.unsynced_names.drain(..) {
@@ -113,6 +137,7 @@ impl FaultyDisk {
                 }
             }
             inode.current = inode.synced.clone();
+            inode.cached_only.clear();
         }
     }
 
@@ -151,7 +176,7 @@ impl FaultyDisk {
     pub fn copy(&self, seed: u64) -> Self {
         let copy = |inode: &Mutex<Inode>| {
             let current = inode.lock().current.clone();
-            Arc::new(Mutex::new(Inode { synced: current.clone(), current, unsynced: Vec::new() }))
+            Arc::new(Mutex::new(Inode { synced: current.clone(), current, ..Inode::default() }))
         };
         let names: Names =
             self.0.lock().names.iter().map(|(name, inode)| (name.clone(), copy(inode))).collect();
@@ -166,7 +191,7 @@ impl FaultyDisk {
         let disk = Self::new(0);
         for (name, inode) in &self.0.lock().synced_names {
             let synced = inode.lock().synced.clone();
-            let inode = Arc::new(Mutex::new(Inode { current: synced.clone(), synced, unsynced: Vec::new() }));
+            let inode = Arc::new(Mutex::new(Inode { current: synced.clone(), synced, ..Inode::default() }));
             let copy = &mut *disk.0.lock();
             copy.names.insert(name.clone(), inode.clone());
             copy.synced_names.insert(name.clone(), inode);
@@ -248,8 +273,33 @@ impl Content {
 
 impl Inode {
     fn write(&mut self, write: Write) {
+        match write {
+            Write::Sector { index, .. } => _ = self.cached_only.remove(&index),
+            Write::Size(size) => _ = self.cached_only.split_off(&size.div_ceil(SECTOR as u64)),
+        }
         self.current.apply(&write);
         self.unsynced.push(write);
+    }
+
+    /// Writes each sector with these odds, and forgets that the others are dirty. The file's length is written.
+    fn fail_sync(&mut self, rng: &mut ChaCha8Rng, odds: f64) {
+        for write in self.unsynced.drain(..) {
+            match write {
+                Write::Sector { index, end, .. } if !rng.random_bool(odds) => {
+                    self.cached_only.insert(index);
+                    self.synced.size = self.synced.size.max(end);
+                }
+                _ => self.synced.apply(&write),
+            }
+        }
+    }
+
+    fn evict(&mut self) {
+        for index in std::mem::take(&mut self.cached_only) {
+            let sectors = Arc::make_mut(&mut self.current.sectors);
+            sectors.remove(&index);
+            sectors.extend(self.synced.sectors.get(&index).map(|sector| (index, sector.clone())));
+        }
     }
 }
 
@@ -378,11 +428,29 @@ impl DiskFile for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.change()?.syncs += 1;
+        let machine = &mut *self.disk.change()?;
         let inode = &mut *self.inode.lock();
+        match &mut machine.sync_fuse {
+            _ if inode.unsynced.is_empty() => {}
+            Some(0) => {
+                (machine.sync_fuse, machine.fuse) = (None, Some(0));
+                let odds = [0.0, 0.5, 0.9][machine.rng.random_range(0..3)];
+                inode.fail_sync(&mut machine.rng, odds);
+                return Err(io::Error::other("the sync has failed"));
+            }
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        machine.syncs += 1;
         for write in inode.unsynced.drain(..) {
             inode.synced.apply(&write);
         }
         Ok(())
+    }
+
+    fn advise(&self, advice: Advice) {
+        if advice == Advice::Done && !self.disk.0.lock().ignores_advice {
+            self.inode.lock().evict();
+        }
     }
 }

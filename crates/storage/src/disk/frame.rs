@@ -188,6 +188,21 @@ pub fn scan(file: &dyn DiskFile, marker: u64, mut visit: impl FnMut(Frame) -> Re
     Ok(damaged)
 }
 
+/// How much of a file its last intact frame says had been synced. It reads only the end of the file.
+pub fn synced_length(file: &dyn DiskFile, marker: u64) -> Result<u64> {
+    let (size, mut tail) = (file.size()?, 64 << 10);
+    loop {
+        let (mut offset, mut synced) = (size.saturating_sub(tail), None);
+        while let Some(frame) = next_frame(file, marker, offset, size)? {
+            (offset, synced) = (frame.end(), Some(frame.synced));
+        }
+        if synced.is_some() || tail >= size {
+            return Ok(synced.unwrap_or(0));
+        }
+        tail *= 4;
+    }
+}
+
 /// The first whole frame at or after `offset`. A client cannot plant one in a request, as it does not
 /// know the marker.
 fn next_frame(file: &dyn DiskFile, marker: u64, mut offset: u64, size: u64) -> Result<Option<Frame>> {

@@ -21,6 +21,11 @@ use std::sync::Arc;
 use crate::error::{Result, StoreError};
 use crate::file_names::UNFINISHED;
 
+/// The kernel reads whole pages, so one bad sector costs this much.
+const SECTOR_BYTES: u64 = 4096;
+/// The number of `EIO` on every Unix.
+const EIO: i32 = 5;
+
 /// One flat folder. Its names survive a power loss only once [`Disk::sync_dir`] has returned.
 pub trait Disk: Send + Sync {
     /// Makes an empty file that only its owner can read, in place of any that had the name.
@@ -48,7 +53,9 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Truncates the file, or extends it with zeros.
     fn set_size(&self, size: u64) -> io::Result<()>;
-    /// Makes all earlier writes durable.
+    /// Makes all earlier writes durable, but for those that a failed sync covered. Linux marks such pages clean, and serves
+    /// them from its cache until it evicts them. So a start must write again, or drop from the cache, whatever it cannot
+    /// show to have been synced.
     fn sync(&self) -> io::Result<()>;
     /// Passes a hint to the operating system. It affects only how long other calls take.
     fn advise(&self, _advice: Advice) {}
@@ -87,6 +94,34 @@ pub trait Archive: Debug + Send + Sync {
 /// Opens a file that ought to exist. A missing one is reported as damage.
 pub(crate) fn existing(disk: &dyn Disk, name: &str) -> Result<Arc<dyn DiskFile>> {
     disk.open(name)?.ok_or_else(|| StoreError::Damaged(name.to_owned()))
+}
+
+/// Syncs a file and drops it from the page cache, so that what is read next is what the disk holds. The system may ignore
+/// that, so whatever a signature rests on is written again as well.
+pub(crate) fn sync_and_evict(file: &dyn DiskFile) -> Result<()> {
+    file.sync()?;
+    file.advise(Advice::Done);
+    Ok(())
+}
+
+/// Writes a file's bytes again from an offset on, so that the next sync covers all of them that can be read.
+pub(crate) fn write_again(file: &dyn DiskFile, from: u64) -> Result<()> {
+    let size = file.size()?;
+    for start in (from - from % SECTOR_BYTES..size).step_by(SECTOR_BYTES as usize) {
+        let sector = &mut [0; SECTOR_BYTES as usize][..SECTOR_BYTES.min(size - start) as usize];
+        match file.read_at(start, sector) {
+            // It is not in the cache, then.
+            Err(error) if is_eio(&error) => {}
+            read => read.and_then(|()| file.write_at(start, sector))?,
+        }
+    }
+    Ok(())
+}
+
+/// Whether an error says that a sector cannot be read.
+fn is_eio(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|named| named.source()?.downcast_ref::<io::Error>());
+    cause.unwrap_or(error).raw_os_error() == Some(EIO)
 }
 
 /// Makes a file that has its name only once it is whole and synced. The name itself is not synced.

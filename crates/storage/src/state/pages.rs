@@ -16,7 +16,7 @@ use epochal_protocol::Hash;
 use crate::error::Result;
 use crate::state::dirty_words::{DirtyWords, Word};
 use crate::state::watermarks::BANDS;
-use crate::{Advice, DiskFile};
+use crate::{Advice, DiskFile, disk};
 
 const REGIONS: [(&str, PageIndex); 2] = [("ledger", PageIndex(0)), ("accounts", PageIndex::FIRST_ACCOUNT)];
 const HASH_BYTES: usize = size_of::<Hash>();
@@ -306,6 +306,12 @@ impl Pages {
     /// Syncs the pages but not the hashes, whose blocks are likely to change again before they are needed.
     pub fn sync_contents(&self) -> Result<()> {
         Ok(self.regions.iter().try_for_each(|region| region.pages.sync())?)
+    }
+
+    /// Has the next reads of the pages and the hashes show what the disk holds.
+    pub fn sync_and_evict(&self) -> Result<()> {
+        let mut files = self.regions.iter().flat_map(|region| [&region.pages, &region.hashes]);
+        files.try_for_each(|file| disk::sync_and_evict(&**file))
     }
 
     /// Syncs the pages and the hashes.

@@ -6,7 +6,7 @@ use epochal_storage::{Disk, Lane, StoreError, Task};
 use crate::chain::BLOCKS;
 use crate::node::{Node, founded};
 
-fn assert_kept(node: &mut Node, (committed, appended, epoch): (usize, usize, u64), case: &str) {
+pub fn assert_kept(node: &mut Node, (committed, appended, epoch): (usize, usize, u64), case: &str) {
     assert!(node.ledger.is_some() && node.gap.is_none(), "{case}: taken for corruption");
     assert!(node.committed >= committed && node.appended >= appended, "{case}: lost what was synced");
     assert!(node.checkpoints.is_some_and(|run| run.0 >= Epoch(epoch) && run.1 == Epoch(0)), "{case}");

@@ -265,3 +265,41 @@ fn no_order_of_starts_flushes_syncs_repairs_prunings_backups_and_crashes_loses_t
         assert!(world.synced > 100 * PER_BLOCK, "the run is too short to mean much");
     }
 }
+
+#[test]
+fn no_failed_sync_of_the_state_or_its_journals_leaves_pages_that_only_the_cache_holds() {
+    for seed in 0..4 {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        for life in 0..40 {
+            let most = world.one_of([10, 30, 100]);
+            world.disk.fail_sync_after(world.rng.random_range(0..most));
+            let outcome = world.live();
+            assert!(matches!(outcome, Ok(()) | Err(StoreError::Io(_))), "{outcome:?}");
+            world.disk.mend();
+            if life % 3 == 2 {
+                world.disk.evict();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_state_sync_that_goes_on_after_a_failed_sync_ends_with_a_state_that_is_on_the_disk() {
+    for (syncs, seed) in (0..30).flat_map(|syncs| (0..2).map(move |seed| (syncs, seed))) {
+        println!("sync {syncs}, seed {seed}");
+        let mut world = World::new(seed);
+        let open = |world: &mut World| {
+            Store::open(Arc::new(world.disk.clone()), Arc::new(FaultyDisk::new(0)), world.options()).unwrap()
+        };
+        let (store, _) = open(&mut world);
+        (0..20).for_each(|_| world.peer.commit());
+        world.disk.fail_sync_after(syncs);
+        _ = world.sync(&store, SyncStart::Afresh);
+        world.disk.mend();
+        let (store, _) = open(&mut world);
+        world.sync(&store, SyncStart::Resume).unwrap();
+        world.disk.lose_power();
+        assert_whole(&mut open(&mut world).1.state.expect("the state was taken for damaged").ledger);
+    }
+}

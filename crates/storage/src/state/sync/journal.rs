@@ -13,7 +13,7 @@ use crate::disk::frame::{self, Frame, Frames};
 use crate::error::Result;
 use crate::state::file::JOURNAL_FILE as FILE;
 use crate::task::SyncProgress;
-use crate::{Disk, DiskFile, StoreError};
+use crate::{Disk, DiskFile, StoreError, disk};
 
 /// Chunks, each with a position up to which its pages hold every effect.
 pub type HeldChunks = Vec<(ChunkIndex, Position)>;
@@ -57,6 +57,7 @@ impl Journal {
     /// Opens the journal, and cuts off what follows its last intact record of progress.
     pub fn open(disk: &dyn Disk) -> Result<Option<(Self, Vec<Recorded>)>> {
         let Some(file) = disk.open(FILE)? else { return Ok(None) };
+        disk::sync_and_evict(&*file)?;
         let (mut records, mut runs, mut offset, mut kept) = (Vec::new(), Vec::new(), 0, 0);
         while let Some(frame) = Frame::read(&*file, offset)? {
             offset += frame.bytes.len() as u64;

@@ -76,6 +76,10 @@ impl StateSync {
         start: SyncStart,
         log_end: EffectsMark,
     ) -> Result<(Self, SyncBegun)> {
+        if state.marks().is_none() {
+            // A page that looks right is not fetched again, and no redo will rewrite one that a failed sync left in the cache.
+            state.pages.sync_and_evict()?;
+        }
         let resumed = match (start, state.marks()) {
             (SyncStart::Resume, None) => Self::resume(disk)?,
             _ => None,
