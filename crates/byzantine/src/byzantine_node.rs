@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use epochal_consensus::cosigning::Halves;
 use epochal_consensus::{Keyring, Signed};
 use epochal_protocol::{
     Checkpoint, Committee, Epoch, Height, PublicKey, Qc, SecretKey, Time, View, VotingSecret,
@@ -102,15 +103,15 @@ impl ByzantineNode {
         self.told
     }
 
-    /// Returns true when the caller should read the replica's keyring and pass it to [`Self::steal`], before the
+    /// Returns true when the caller should read the replica's keyring and its cosigner's halves, and pass them to [`Self::steal`], before the
     /// next advance.
     pub fn wants_keys(&mut self) -> bool {
         std::mem::take(&mut self.wants_keys)
     }
 
-    /// Keeps a copy of the keyring's voting keys, which the replica will later erase.
-    pub fn steal(&mut self, keyring: &Keyring) {
-        self.retired_keys.steal(keyring);
+    /// Keeps a copy of both halves of the voting keys, which the replica will later erase.
+    pub fn steal(&mut self, keyring: &Keyring, halves: &Halves) {
+        self.retired_keys.steal(keyring, halves);
         self.note_checkpoint(&keyring.checkpoint().checkpoint);
     }
 

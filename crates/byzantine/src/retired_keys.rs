@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochal_consensus::Keyring;
+use epochal_consensus::cosigning::Halves;
 use epochal_protocol::log_tree::RangeProof;
 use epochal_protocol::{
     BlockId, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, CommitProof, Committee, Entry,
@@ -16,11 +17,14 @@ use epochal_protocol::{
 pub struct RetiredKeys(BTreeMap<VotingKey, VotingSecret>);
 
 impl RetiredKeys {
-    /// Copies a keyring's secrets. A keyring does not give them out, so they are read from the end of its encoding.
-    pub fn steal(&mut self, keyring: &Keyring) {
-        let bytes = keyring.encode();
-        let seeds = bytes.as_rchunks().1.iter().rev().take(keyring.public_keys().count());
-        self.0.extend(seeds.map(VotingSecret::from_seed).map(|secret| (secret.public(), secret)));
+    /// Copies a keyring's secrets, each with its other half if the cosigner's `halves` have that.
+    pub fn steal(&mut self, keyring: &Keyring, halves: &Halves) {
+        for secret in keyring.secrets() {
+            // A whole key that was stolen earlier is worth more than the half that is left of it.
+            if halves.secret(secret.public()).is_some() || !self.0.contains_key(&secret.public()) {
+                self.0.insert(secret.public(), halves.join(secret));
+            }
+        }
     }
 
     /// Every key that has been kept.

@@ -77,7 +77,7 @@ impl ByzantineNode {
         let audience = self.signers.audience(self.other_seats());
         self.outbox.push_front((self.now, (audience, Message::Answer(answer.clone()))));
         self.told += 1;
-        *signed = Signed::Nothing;
+        *signed = Signed::Recorded(Default::default());
     }
 
     fn vote(&self, vote_data: VoteData) -> Option<Message> {

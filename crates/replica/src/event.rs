@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochal_consensus::{Signed, cosigning};
 use epochal_protocol::{Conflict, Epoch, MemberId, Position, PublicKey, View};
 
 use crate::{
@@ -45,6 +46,10 @@ pub enum Event {
     TaskDone(TaskResult),
     /// The executor's reports, in the order in which it made them.
     Report(Report),
+    /// The link to the cosigner has come up, or has gone down.
+    CosignerLink(bool),
+    /// The cosigner has answered an [`Action::Cosign`]. Nothing of the answer has been verified.
+    Cosigned(cosigning::Answer),
     /// The process is about to stop, so a leader should hand over to the next.
     Resign,
 }
@@ -86,8 +91,10 @@ pub enum Action {
     Trust(Box<Trust>),
     /// Whether to accept connections from a few nodes that are not among the [peers](Action::Peers).
     HearStrangers(bool),
-    /// Remove the [note](crate::Uptime::note), before any [`Action::Store`] that follows is run. If that fails, stop.
-    RemoveNote,
+    /// Send this to the cosigner, after all earlier ones. It is dropped if the link is down.
+    Cosign(cosigning::Request),
+    /// A signature has been released, and the messages that carry it follow. The node need not act on it.
+    Released(Signed),
 }
 
 /// A node that may be connected.
@@ -149,6 +156,6 @@ pub enum Milestone {
     FoundEvidence,
     /// Backfill has ended, and the node holds every entry and checkpoint since genesis.
     HistoryComplete,
-    /// The validator has met a signature of its own that is newer than its signing record, and has fallen silent.
-    FoundRollBack,
+    /// The cosigner has confirmed the signing record, so the validator may sign.
+    CosignerOpened,
 }

@@ -44,6 +44,7 @@ mod watermarks;
 
 // The parts.
 mod blocks;
+mod cosigner_link;
 mod epoch;
 mod execution;
 mod mempool;
@@ -63,7 +64,6 @@ pub use message::*;
 pub use peers::Activity;
 pub use replica::{Replica, Setup};
 pub use status::*;
-pub use sync::Uptime;
 pub use sync::state::{StateSyncAnswer, StateSyncMessage, StateSyncProgress, StateSyncTuning, Want};
 pub use task::*;
 pub use trust::{Trust, is_off_chain, is_past_close};

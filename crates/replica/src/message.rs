@@ -58,8 +58,7 @@ pub enum Message {
     Challenge {
         /// The sender's epoch.
         epoch: Epoch,
-        /// The low half is random, so that the sender will know that the report is fresh. The high half is a view through which
-        /// it will sit out. In a reminder, which wants no report, the whole is that view.
+        /// Random, so that the sender will know that the report is fresh.
         nonce: u64,
     },
     /// Answers a challenge.
@@ -70,8 +69,6 @@ pub enum Message {
         nonce: u64,
         /// The certificates of the sender's view, high QC and highest commit.
         certificates: Vec<ViewCertificate>,
-        /// Whether the sender has timed out in its view.
-        has_timed_out: bool,
     },
 
     /// Asks for a block and its ancestors, `count` in all, newest first.

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_consensus::{Counted, Safety, Signed, ViewCertificate};
+use epochal_consensus::cosigning::{self, Pairing};
+use epochal_consensus::{Counted, Progress, Safety, Signed, ViewCertificate};
 use epochal_ledger::{Contact, Damage, Skip};
 use epochal_protocol::{
     Block, BlockRef, CertifiedCheckpoint, Checkpoint, CommitProof, Entropy, Epoch, Equivocation, Hash,
@@ -18,6 +19,7 @@ use rand::Rng;
 
 use crate::blocks::{self, BlockBody, BlockRequest, BlockServer, Shard, Slot, SmallShardEngine, Verdict};
 use crate::context::Context;
+use crate::cosigner_link::CosignerLink;
 use crate::epoch::{self, CheckpointFetcher, EpochState, Heard, Hearing, Wait};
 use crate::execution::{ExecutorHandle, Fatal, Lag, ReceiptBatch};
 use crate::job::{Checker, Finding, Work};
@@ -43,7 +45,7 @@ use crate::sync::{
 use crate::{
     Action, CallError, CallId, Command, Committed, ConnectionId, Event, JobResult, Message, Milestone, Peer,
     PeerStatus, Recovered, RecoveredState, Report, Requester, Response, StateSyncAnswer, StateSyncMessage,
-    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, Uptime, limits,
+    StateSyncProgress, StateSyncResult, Status, Task, TaskResult, Trust, Tuning, limits,
 };
 
 /// A replica is woken more often than this, for its pings if for nothing else.
@@ -65,8 +67,8 @@ pub struct Setup {
     pub rng: SeededRng,
     /// What each voting key takes besides, so that nothing in memory leads back to an erased one.
     pub entropy: Entropy,
-    /// The machine's, at the start.
-    pub uptime: Uptime,
+    /// The cosigner that this node names. Without one it only observes.
+    pub pairing: Option<Pairing>,
 }
 
 /// One validator or observer. Give it each event with [`Self::handle`], then carry out what [`Self::advance`] returns.
@@ -76,6 +78,7 @@ pub struct Replica {
     out: Outbox,
     mode: Mode,
     safety: Safety,
+    cosigner: CosignerLink,
     trust: Trust,
     epoch: EpochState,
     startup: Startup,
@@ -124,7 +127,7 @@ impl Replica {
     /// Resumes from what the disks hold. Fails if the trusted checkpoint rules that out.
     pub fn new(setup: Setup, recovered: Recovered, now: Time) -> Result<Self, Invalid> {
         SmallShardEngine::prepare();
-        let Setup { node_key, trust, seeds, tuning, mut rng, entropy, uptime } = setup;
+        let Setup { node_key, trust, seeds, tuning, mut rng, entropy, pairing } = setup;
         let trust = epoch::starting_trust(trust, &recovered)?;
         let latest = trust.latest().clone();
         let Recovered { mut signing, state, checkpoints, gaps } = recovered;
@@ -132,7 +135,8 @@ impl Replica {
             trust.vouched_for().for_each(|checkpoint| keyring.retire_by(checkpoint));
         }
         let (me, committee) = (node_key.public(), trust.light_client().committee().clone());
-        let safety = Safety::resume(CertifiedCheckpoint::clone(&latest), committee.clone(), me, signing);
+        let safety =
+            Safety::resume(CertifiedCheckpoint::clone(&latest), committee.clone(), me, signing, pairing);
         let cx = Context {
             now,
             node_key,
@@ -145,8 +149,7 @@ impl Replica {
         };
 
         let logged = state.as_ref().map(|state| state.ledger.tip().ledger_head.position).unwrap_or_default();
-        let (startup, mempool) =
-            (Startup::new(safety.silence(), uptime, now, &mut rng), Mempool::new(rng.next_u64()));
+        let (startup, mempool) = (Startup::new(now, &mut rng), Mempool::new(rng.next_u64()));
         let mut out = Outbox::new(cx.committee.network(), rng, logged, now);
         let (mut mode, mut blocks) = (Mode::StateSync(None), Vec::new());
         if let Some(state) = state {
@@ -159,6 +162,7 @@ impl Replica {
         let mut replica = Self {
             entropy,
             startup,
+            cosigner: CosignerLink::default(),
             hearing: Hearing::new(now),
             out,
             epoch: EpochState::new(&cx, &safety, last_commit.as_ref()),
@@ -232,6 +236,8 @@ impl Replica {
             Event::JobDone(result) => self.on_job_done(result),
             Event::TaskDone(result) => self.on_task_done(result),
             Event::Report(report) => self.on_executor_report(report),
+            Event::CosignerLink(is_up) => self.cosigner.on_link(is_up, &mut self.safety),
+            Event::Cosigned(answer) => self.on_cosigned(answer),
             Event::Resign => {
                 self.has_resigned = true;
                 self.epoch.proposer.resign(now);
@@ -248,6 +254,9 @@ impl Replica {
             && let Err(fatal) = self.take_steps()
         {
             self.on_fatal(fatal);
+        }
+        if !self.has_halted {
+            self.cosigner.poll(now, &mut self.safety, &mut self.out);
         }
         let mut actions = self.out.take_actions();
         actions.iter_mut().for_each(|action| self.stand_ins.address(action));
@@ -298,7 +307,6 @@ impl Replica {
     fn set_time(&mut self, now: Time) {
         let lost = (now - self.cx.now).saturating_sub(LONGEST_SLEEP);
         if !lost.is_zero() {
-            self.startup.postpone(lost);
             self.hearing.postpone(lost);
             self.strangers.postpone(lost);
             self.may_send.postpone(lost);
@@ -309,7 +317,7 @@ impl Replica {
             self.strangers.begin_anew(now);
         }
         if lost >= LONG_ABSENCE && self.safety.has_key() {
-            self.startup.begin_anew(now, &mut self.out.rng);
+            self.startup.ask_again(now, &mut self.out.rng);
         }
         self.cx.now = now;
     }
@@ -438,7 +446,6 @@ impl Replica {
 
     fn receive(&mut self, from: PublicKey, message: Message) {
         self.peers.on_message(&from, self.cx.now);
-        self.startup.on_message(&from);
         match message.epoch() {
             // Told where we are, the peer will ask for the checkpoint if it needs it.
             Some(epoch) if epoch < self.cx.epoch() => {
@@ -559,14 +566,12 @@ impl Replica {
             Message::Pong(number, status) => self.on_pong(from, number, status),
             Message::Challenge { nonce, .. } => {
                 self.block_server.ask(flow(), from, BlockRequest::Report { nonce });
-                self.startup.on_challenged(&self.cx, &from, nonce);
-                self.epoch.view_timer.on_reminder(&self.cx, &from, nonce);
             }
-            Message::Report { nonce, certificates, has_timed_out, .. } => {
+            Message::Report { nonce, certificates, .. } => {
                 certificates
                     .into_iter()
                     .try_for_each(|certificate| self.on_certificate(None, certificate))?;
-                self.startup.on_report(&self.cx, &from, nonce, has_timed_out);
+                self.startup.on_report(&self.cx, &from, nonce);
             }
 
             Message::FetchBlocks { newest, count, .. } => {
@@ -701,8 +706,46 @@ impl Replica {
         }
     }
 
-    /// The signing record is on disk, so the signature may leave, unless its epoch has passed meanwhile.
+    fn on_cosigned(&mut self, answer: cosigning::Answer) {
+        let (progress, asked_at) = self.cosigner.on_answer(self.cx.now, answer, &mut self.safety);
+        if let Some(asked_at) = asked_at {
+            self.timing.on_delay(asked_at, self.cx.now);
+            self.timing.on_step(asked_at, self.cx.now);
+        }
+        if self.peers.set_displaced(self.cosigner.is_displaced()) {
+            self.choose_peers();
+        }
+        self.on_progress(progress);
+    }
+
+    fn on_progress(&mut self, Progress { released, has_opened }: Progress) {
+        if has_opened {
+            self.on_record_taken_up();
+            // A refusal has shown that another copy of this node has run.
+            if self.cosigner.note_opened() {
+                self.startup.ask_again(self.cx.now, &mut self.out.rng);
+            }
+            self.out.reached(Milestone::CosignerOpened);
+        }
+        released.into_iter().for_each(|signed| self.on_signed(signed));
+    }
+
+    /// The record may be the cosigner's, and know of more than this node's own did.
+    fn on_record_taken_up(&mut self) {
+        self.vote_before_start = self.safety.last_vote().or(self.vote_before_start);
+        for qc in self.safety.commit_qc().into_iter().chain([self.safety.high_qc()]) {
+            self.epoch.voter.observe(qc.clone(), self.epoch.tree.root().height);
+        }
+        self.follow_view();
+    }
+
+    /// The signing record is on both disks, so the signature may leave, unless its epoch has passed meanwhile.
     fn on_signed(&mut self, signed: Signed) {
+        if let Signed::Recorded(recorded) = signed {
+            let progress = self.safety.on_recorded(recorded);
+            return self.on_progress(progress);
+        }
+        self.out.push(Action::Released(signed.clone()));
         let epoch = self.cx.epoch();
         match signed {
             Signed::Vote(vote) if vote.vote_data.epoch == epoch => self.send_vote(vote),
@@ -876,6 +919,9 @@ impl Replica {
         if !may_lead || self.epoch.handover.is_closing() {
             return;
         }
+        if self.safety.has_lost_term() {
+            return self.time_out();
+        }
         // The first block builds on the high QC's, so that has to be fetched first.
         let has_base = self.epoch.tree.holds(self.safety.high_qc().vote_data.block);
         if !self.epoch.proposer.has_term() && has_base && !self.declines_to_lead() {
@@ -969,15 +1015,12 @@ impl Replica {
             false => self.epoch.carryover.holds(body.hash).then_some(HandoverBlock::Carried),
         };
         let content = Content { body, left: self.supply(), handover };
-        let proposed =
-            self.epoch.proposer.propose(&self.cx, &mut self.safety, &self.timing, content, &mut self.out);
+        let proposed = self.epoch.proposer.propose(&self.cx, &mut self.safety, &self.timing, content);
         if proposed.is_last {
             self.proposal_queue.clear();
         }
-        match proposed.signed {
-            Ok(Some(proposal)) => self.publish(proposal),
-            Ok(None) => {}
-            Err(_) => self.time_out(),
+        if proposed.signed.is_err() {
+            self.time_out();
         }
     }
 
@@ -1079,7 +1122,6 @@ impl Replica {
             proposal.header.justify = Qc::clone(known);
         }
         let proposal = proposal.verify(&self.cx.committee)?;
-        self.look_for_earlier_life(header.view, std::iter::once(leader));
         self.verify_qc(&header.justify)?;
         self.timing.on_header(at, header, self.safety.view(), self.cx.now);
         self.epoch.view_timer.on_header(header, self.cx.now);
@@ -1156,7 +1198,7 @@ impl Replica {
 
     fn confirm(&mut self) {
         if self.can_vote() && self.epoch.voter.take_confirmation(&self.safety, &self.epoch.tree) {
-            Voter::confirm(&mut self.safety, &self.epoch.tree, &mut self.out);
+            Voter::confirm(&mut self.safety, &self.epoch.tree);
         }
     }
 
@@ -1219,7 +1261,6 @@ impl Replica {
     }
 
     fn observe_qc(&mut self, qc: Verified<Qc>, source: Source) {
-        self.look_for_earlier_life(qc.vote_data.view, qc.quorum.signers());
         if Voter::is_news(&self.safety, &qc) {
             self.announce(&qc, source);
             self.election.on_qc(&self.cx, source, &self.peers);
@@ -1241,7 +1282,6 @@ impl Replica {
     }
 
     fn observe_tc(&mut self, tc: Verified<Tc>) {
-        self.look_for_earlier_life(tc.view, tc.timeouts.iter().map(|&(seat, ..)| seat));
         self.observe_qc(tc.high_qc(), Source::Carried);
         self.safety.observe_tc(tc);
         self.follow_view();
@@ -1280,12 +1320,7 @@ impl Replica {
     }
 
     fn check_view_timeout(&mut self) {
-        if self.readiness() == Readiness::Asking
-            || self.safety.seat().is_none()
-            || self.safety.is_rolled_back()
-            || self.epoch.handover.is_closing()
-            || self.holds_timeout()
-        {
+        if self.readiness() == Readiness::Asking || !self.can_sign() || self.epoch.handover.is_closing() {
             return;
         }
         let leader = self.cx.leader(self.safety.view());
@@ -1311,11 +1346,9 @@ impl Replica {
     }
 
     fn time_out(&mut self) {
-        if self.holds_timeout() {
+        if self.safety.time_out().is_err() {
             return;
         }
-        let Ok(pledge) = self.safety.time_out() else { return };
-        self.out.pledge(pledge);
         if self.epoch.view_timer.on_timed_out(&self.cx, &self.timing, &mut self.out) {
             let view = self.safety.view();
             let declined = match self.cx.leader(view) {
@@ -1514,7 +1547,6 @@ impl Replica {
             && self.safety.holds_key_of(self.cx.committee[seat].member)
         {
             self.go_by(seat_key);
-            self.startup.ask_again(&mut self.out.rng);
             self.claim_seat(self.peers.connected());
         }
     }
@@ -1586,9 +1618,9 @@ impl Replica {
         };
         let is_called = is_ready && roll_call.take_call(member);
         if is_called || (self.startup.is_awake() && roll_call.take_summons(&self.cx, is_near)) {
-            let (pledge, fresh_key) =
-                self.safety.answer(member, &self.cx.node_key, &mut self.out.rng, self.entropy);
-            self.startup.on_answered(fresh_key);
+            self.safety.answer(member);
+        }
+        if let Some(pledge) = self.safety.poll_answer(&self.cx.node_key, &mut self.out.rng, self.entropy) {
             self.out.pledge(pledge);
             self.out.reached(Milestone::Answered);
         }
@@ -1611,7 +1643,7 @@ impl Replica {
         {
             self.backfill.reread(through, &mut self.out);
         }
-        if self.safety.seat().is_none() || self.cx.stands_in() {
+        if self.safety.needs_new_key() || self.cx.stands_in() {
             own_requests.ask_for_rekeying(&self.cx, &self.safety, directory.committed(), &mut self.out);
         }
         roll_call.work_towards_close(
@@ -1660,16 +1692,16 @@ impl Replica {
             && let Some((checkpoint, commit_qc)) = executor.committed_close(&self.cx)
         {
             self.out.reached(Milestone::CloseCommitted);
-            // The pledge syncs the log first, so whoever signs a checkpoint can serve all that leads to it.
-            if let Ok(pledge) = self.safety.sign_checkpoint(&checkpoint) {
-                self.out.pledge(pledge);
-            }
-            if self.safety.seat().is_none() && self.trust.on_close(checkpoint.digest(), self.cx.now) {
+            if !self.can_sign() && self.trust.on_close(checkpoint.digest(), self.cx.now) {
                 self.save_trust();
             }
             self.epoch.handover.on_close(checkpoint, commit_qc, self.cx.now);
             // From here on the queue gathers requests for the next epoch.
             self.end_term();
+        }
+        // Its pledge syncs the log first, so whoever signs a checkpoint can serve all that leads to it.
+        if let Some(checkpoint) = self.epoch.handover.checkpoint().filter(|_| self.can_sign()) {
+            _ = self.safety.sign_checkpoint(checkpoint);
         }
         let EpochState { handover, forgers, .. } = &mut self.epoch;
         if let Some(certified) = handover.poll(&self.cx, &self.peers, forgers, &mut self.out)
@@ -1853,7 +1885,8 @@ impl Replica {
         self.mode.settle(&self.cx);
         self.record_epoch();
         self.election.begin_epoch(&self.cx, &self.peers);
-        self.startup.begin_epoch(&self.cx, &self.safety, &mut self.out.rng);
+        self.startup.begin_epoch(self.cx.now, &mut self.out.rng);
+        self.vote_before_start = self.safety.last_vote().or(self.vote_before_start);
         self.on_governance();
         if self.must_hear_others() && self.hearing.on_news(&self.cx) {
             self.ping(self.peers.connected_seats(&self.cx));
@@ -1866,7 +1899,7 @@ impl Replica {
     /// Records the latest checkpoint. One that was only heard may be forged, and the true one may seat the very key that it
     /// retires. So a key is erased only when the checkpoint that retired it is beyond doubt.
     fn record_epoch(&mut self) {
-        self.safety.erase_retired_keys(self.trust.may_erase());
+        self.safety.erase_retired_keys(self.trust.may_erase(), self.trust.light_client().pinned());
         self.out.pledge(self.safety.save());
         if let Err(why) = epoch::check_version(&self.cx) {
             tracing::error!("{why}");
@@ -1877,44 +1910,20 @@ impl Replica {
 
     fn start_up(&mut self) {
         let committed = self.epoch.tree.root().height;
-        if self.safety.is_rolled_back()
-            && !self.startup.may_have_signed_in(self.safety.high_qc().vote_data.view)
-        {
-            self.safety.end_roll_back();
-        }
         // Once the close is committed, this committee's reports prove nothing: the next may have gone on without it.
         let is_warm = matches!(&self.mode, Mode::Live(executor) if executor.is_warm(self.cx.now));
-        if is_warm && !self.epoch.handover.is_closing() && !self.safety.is_rolled_back() {
+        if is_warm && !self.epoch.handover.is_closing() {
             self.startup.on_caught_up_to(committed);
         }
-        let turn_ends = || self.epoch.view_timer.turn_ends(&self.cx, &self.timing);
-        if let Some(view) =
-            self.startup.poll_quorum(&self.cx, &mut self.safety, &self.peers, turn_ends, &mut self.out)
+        // The others may have lost a timeout that was signed before the start.
+        if self.startup.poll_quorum(&self.cx, &self.safety, &self.peers, &mut self.out)
+            && self.safety.has_timed_out()
         {
-            self.safety.sit_out_through(view);
-            self.time_out();
-        } else if self.safety.is_sitting_out() && !self.safety.has_timed_out() {
             self.time_out();
         }
         if self.startup.resolve_doubt(committed) {
             self.out.wake();
         }
-    }
-
-    /// Verified signatures of `view` may show that this machine was rolled back.
-    fn look_for_earlier_life(&mut self, view: View, signers: impl Iterator<Item = SeatIndex>) {
-        if self.startup.may_have_signed_in(view)
-            && let Some(pledge) = self.safety.detect_roll_back(view, signers)
-        {
-            self.out.pledge(pledge);
-            self.startup.ask_again(&mut self.out.rng);
-            self.out.reached(Milestone::FoundRollBack);
-        }
-    }
-
-    fn holds_timeout(&mut self) -> bool {
-        let timed_out = self.epoch.view_timer.timed_out();
-        self.startup.holds_timeout(&self.cx, &self.safety, &self.peers, timed_out, &mut self.out)
     }
 
     fn replay(&mut self) -> Result<(), Fatal> {
@@ -2201,7 +2210,7 @@ impl Replica {
         self.participation.set_whole(peer, false);
         self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
         self.ping(vec![peer]);
-        self.startup.challenge(&self.cx, &self.safety, vec![peer], &mut self.out);
+        self.startup.challenge(&self.cx, vec![peer], &mut self.out);
         if let Some(client) = self.mode.state_sync_mut() {
             client.connected(peer);
         }
@@ -2237,10 +2246,8 @@ impl Replica {
         if self.cx.stands_in() {
             self.claim_seat(self.peers.connected());
         }
-        self.startup.remind(&self.cx, &self.safety, &self.peers, &mut self.out);
         let is_asking = self.hearing.is_asking() || self.trust.is_wary();
-        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || is_asking;
-        self.ping(if wants_all { self.peers.connected() } else { watched });
+        self.ping(if is_asking { self.peers.connected() } else { watched });
         let view_timer = &mut self.epoch.view_timer;
         let (present, slowest) = (self.peers.present_seats(&self.cx), self.peers.slowest_seat(&self.cx));
         let heeds_slowest = view_timer.on_present(&present, slowest, self.cx.now);
@@ -2403,7 +2410,11 @@ impl Replica {
     }
 
     fn can_vote(&self) -> bool {
-        self.is_ready() && self.safety.seat().is_some()
+        self.is_ready() && self.can_sign()
+    }
+
+    fn can_sign(&self) -> bool {
+        self.cosigner.can_sign(self.cx.now, &self.safety)
     }
 
     /// Whether the node has made up for whatever its disk may have lost, so that another's can be risked. It votes
@@ -2423,9 +2434,7 @@ impl Replica {
     }
 
     fn can_lead(&self) -> bool {
-        let sits_out = |view| self.safety.sits_out(view) && self.cx.leads(view);
-        let sits_out_its_turn = sits_out(self.safety.view()) || sits_out(self.safety.view().next());
-        self.can_vote() && !self.has_resigned && !self.declines_to_lead() && !sits_out_its_turn
+        self.can_vote() && !self.has_resigned && !self.declines_to_lead() && !self.safety.has_lost_term()
     }
 
     /// A term that has begun is always ended in good order.
@@ -2531,6 +2540,7 @@ impl Replica {
             backfill: &self.backfill,
             last_state_sync: self.last_state_sync.as_ref(),
             readiness: self.readiness(),
+            cosigner: self.cosigner.state(self.cx.now, &self.safety),
             is_whole: self.is_whole(),
             doubt: self.doubt(),
             is_serving: self.gate().is_open() && !self.is_stalled(),

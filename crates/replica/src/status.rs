@@ -42,6 +42,8 @@ pub struct Status {
     pub ready: bool,
     /// What an operator must do before the node can go on.
     pub trouble: Option<String>,
+    /// How the node stands with its cosigner.
+    pub cosigner: CosignerState,
     /// The seats of this epoch.
     pub committee: Vec<SeatStatus>,
     /// The stake that a certificate needs.
@@ -175,6 +177,24 @@ impl Status {
     }
 }
 
+/// How a node stands with its cosigner. It signs nothing unless that is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CosignerState {
+    /// The node names none, which suits only an observer.
+    Unpaired,
+    /// There is no link, or the cosigner has owed an answer for two seconds.
+    Unreachable,
+    /// Another copy of this node holds the cosigner, so this one has closed its links to peers.
+    Busy,
+    /// The cosigner holds a record that this node did not make.
+    Foreign,
+    /// The two are agreeing on the signing record.
+    Opening,
+    /// The cosigner answers, and has confirmed the record.
+    Ready,
+}
+
 /// What a node is doing, in one word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -183,7 +203,7 @@ pub enum Role {
     Voting,
     /// Voting, but not yet whole, and so no part of the margin.
     Rebuilding,
-    /// Following and serving, with no seat or no key for it.
+    /// Following and serving, with no seat, no key for it, or no cosigner that is ready.
     Observing,
     /// Waiting for a quorum to say how far the network has got, or for the last blocks.
     Recovering,

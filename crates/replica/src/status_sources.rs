@@ -9,7 +9,7 @@ use crate::mode::Mode;
 use crate::ordering::Timing;
 use crate::peers::{Participation, Peers};
 use crate::sync::{Backfill, Readiness};
-use crate::{HistoryStatus, Role, SeatStatus, StateSyncProgress, Status};
+use crate::{CosignerState, HistoryStatus, Role, SeatStatus, StateSyncProgress, Status};
 
 /// What the replica lends in order to have its status made.
 pub(crate) struct StatusSources<'a> {
@@ -23,6 +23,7 @@ pub(crate) struct StatusSources<'a> {
     pub backfill: &'a Backfill,
     pub last_state_sync: Option<&'a StateSyncProgress>,
     pub readiness: Readiness,
+    pub cosigner: CosignerState,
     pub is_whole: bool,
     pub doubt: Option<epochal_protocol::TrustError>,
     /// The read gate is open, and something has committed lately.
@@ -66,6 +67,7 @@ impl StatusSources<'_> {
                 .err()
                 .or(self.epoch.checkpoints.trouble().map(String::from))
                 .or(self.doubt.as_ref().map(ToString::to_string)),
+            cosigner: self.cosigner,
             committee: committee.collect(),
             quorum: cx.committee.quorum(),
             rivals: self.participation.rivals().iter().copied().collect(),
@@ -92,6 +94,7 @@ impl StatusSources<'_> {
             Mode::StateSync(_) => Role::StateSync,
             Mode::Replaying(_, Some(_)) => Role::Replaying,
             _ if self.readiness < Readiness::Writable => Role::Recovering,
+            _ if self.cosigner != CosignerState::Ready => Role::Observing,
             _ if self.safety.seat().is_some() && !self.is_whole => Role::Rebuilding,
             _ if self.safety.seat().is_some() => Role::Voting,
             _ => Role::Observing,

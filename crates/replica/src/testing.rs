@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochal_consensus::{BlockTree, Keyring, Safety};
+use epochal_consensus::cosigning::InMemory;
+use epochal_consensus::{BlockTree, Keyring, Safety, Signed};
 use epochal_ledger::{Founder, Genesis, Ledger, Rules};
 use epochal_protocol::{
     Block, BlockRef, Certifiable, CertifiedCheckpoint, Checkpoint, Commit, Committee, Epoch, Hash, Header,
@@ -54,6 +55,7 @@ pub(crate) struct Fixture {
     /// Every other seat is wanted, and none is connected until [`Self::connect_all`].
     pub peers: Peers,
     pub ledger: Ledger,
+    pub cosigner: InMemory,
     block_time: Time,
 }
 
@@ -70,7 +72,10 @@ impl Fixture {
         let signing = Keyring::founding(genesis.clone(), voting_key(0));
         let tree = BlockTree::new(genesis.root(), genesis.ledger_head);
         let checkpoint = genesis.certified_by(QuorumSignature::NONE);
-        let safety = Safety::resume(checkpoint.clone(), committee.clone(), node(0), Some(signing));
+        let (mut cosigner, pairing) = (InMemory::enrolling(&signing), Some(InMemory::pairing()));
+        let mut safety =
+            Safety::resume(checkpoint.clone(), committee.clone(), node(0), Some(signing), pairing);
+        cosigner.serve(&mut safety);
         let mut out = Outbox::new(committee.network(), SeededRng::seed_from_u64(0), Position(0), START);
         let cx = Context {
             now: START,
@@ -86,7 +91,25 @@ impl Fixture {
         peers.choose(&cx, ledger.committed().contacts(), &mut out);
         out.take_actions();
         out.begin_step(START);
-        Self { cx, out, safety, tree, peers, ledger, block_time: START }
+        Self { cx, out, safety, tree, peers, ledger, cosigner, block_time: START }
+    }
+
+    /// Lets the disk and the cosigner do their part, and returns the signatures that are released.
+    pub fn cosign(&mut self) -> Vec<Signed> {
+        self.cosigner.serve(&mut self.safety)
+    }
+
+    /// Starts the safety rules again from the founder's first disk. They have yet to hear from the cosigner.
+    pub fn restart_safety(&mut self) {
+        let checkpoint = CertifiedCheckpoint::clone(&self.cx.checkpoint);
+        let signing = Some(Keyring::founding(checkpoint.checkpoint.clone(), voting_key(0)));
+        self.safety = Safety::resume(
+            checkpoint,
+            self.cx.committee.clone(),
+            node(0),
+            signing,
+            Some(InMemory::pairing()),
+        );
     }
 
     /// Moves the clock, and begins a step.

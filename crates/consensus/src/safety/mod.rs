@@ -440,9 +440,10 @@ impl Safety {
             && !self.can_sign()
     }
 
-    /// Whether the seat's key is from before there were cosigners, so that a backup of this node may hold all of it.
-    pub fn has_whole_key(&self) -> bool {
-        self.key().is_ok_and(|(_, key)| key.other_half().is_none())
+    /// Whether this node could do with a new key for a seat. It has none that is of use, or one from before there were
+    /// cosigners, all of which may be in a backup. Without a cosigner it could not make one.
+    pub fn needs_new_key(&self) -> bool {
+        self.session() == Session::Open && self.key().ok().is_none_or(|(_, key)| key.other_half().is_none())
     }
 
     /// Whether this node holds the voting key of the member's seat, whatever its node key.

@@ -58,13 +58,10 @@ impl BlockRequest {
                 }
             }
             Self::LatestCheckpoint => vec![Message::Checkpoints(vec![cx.checkpoint.clone()])],
+            // The peer will ask again. It must not count a report that may be from an old record.
+            Self::Report { .. } if safety.may_be_a_copy() => Vec::new(),
             Self::Report { nonce } => {
-                vec![Message::Report {
-                    epoch: cx.epoch(),
-                    nonce,
-                    certificates: safety.certificates(),
-                    has_timed_out: safety.has_timed_out(),
-                }]
+                vec![Message::Report { epoch: cx.epoch(), nonce, certificates: safety.certificates() }]
             }
         }
     }

@@ -64,10 +64,8 @@ struct Term {
     is_over: bool,
     /// When we last asked for a block to be confirmed.
     confirmed_at: Time,
-    /// A block whose signature has yet to come back from the disk.
+    /// A block whose signature has yet to be released.
     unsigned: Option<BlockBody>,
-    /// Our latest proposal that has left. Once there is one, later proposals need not wait for the disk.
-    published: Option<Proposal>,
 }
 
 /// What the proposal queue has to offer.
@@ -111,8 +109,8 @@ pub(crate) enum HandoverBlock {
 #[derive(Debug)]
 pub(crate) struct Proposed {
     pub is_last: bool,
-    /// The proposal, if it can be [published](Proposer::publish) without waiting for the disk.
-    pub signed: Result<Option<Proposal>, SafetyError>,
+    /// Whether it was signed. It is [published](Proposer::publish) when the signature is released.
+    pub signed: Result<(), SafetyError>,
 }
 
 impl Supply {
@@ -222,7 +220,6 @@ impl Proposer {
             is_over: false,
             confirmed_at: Time(0),
             unsigned: None,
-            published: None,
         });
     }
 
@@ -318,7 +315,6 @@ impl Proposer {
         safety: &mut Safety,
         timing: &Timing,
         content: Content,
-        out: &mut Outbox,
     ) -> Proposed {
         let term = self.term.as_mut().expect("a block is due only in a term");
         let (view, high_qc) = (safety.view(), safety.high_qc());
@@ -365,11 +361,7 @@ impl Proposer {
         (term.tip, term.tip_time, term.is_over) = (header.reference(), header.time, header.last);
         term.unsigned = Some(body);
 
-        let signed = match term.published.take() {
-            Some(earlier) => safety.propose_after(&earlier, header).map(Some),
-            None => safety.propose(header).map(|pledge| out.pledge(pledge)).map(|()| None),
-        };
-        Proposed { is_last: term.is_over, signed }
+        Proposed { is_last: term.is_over, signed: safety.propose(header) }
     }
 
     /// Sends the block whose proposal is now on record, unless `view` has moved on, and returns it.
@@ -385,7 +377,6 @@ impl Proposer {
         }
         let term = self.term.as_mut()?;
         let BlockBody { payload, shards, relays, .. } = term.unsigned.take()?;
-        term.published = Some(proposal.clone());
         let block = Block { proposal, payload };
         stage("published", block.header().height);
         match shards {

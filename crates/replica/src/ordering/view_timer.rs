@@ -1,6 +1,5 @@
 //! Decides when to give up on a view's leader, and gathers the timeouts of those who have into a TC.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochal_consensus::{Pacemaker, Timeouts};
@@ -53,8 +52,6 @@ pub(crate) struct ViewTimer {
     commits: u32,
     /// When a block with requests was last seen.
     payload_seen: Time,
-    /// The seats that have said that they sit this view out, and hold back their timeouts.
-    sitting_out: BTreeSet<SeatIndex>,
 }
 
 /// Why a timeout must be sent.
@@ -98,7 +95,6 @@ impl ViewTimer {
             quiet_since: now,
             commits: 0,
             payload_seen: Time(0),
-            sitting_out: BTreeSet::new(),
         }
     }
 
@@ -177,11 +173,6 @@ impl ViewTimer {
         self.pacemaker.term_ends(self.timeouts(cx, timing))
     }
 
-    /// When the view is given up at the latest, however many have failed before it.
-    pub fn turn_ends(&self, cx: &Context, timing: &Timing) -> Time {
-        self.entered() + self.timeouts(cx, timing).ceiling
-    }
-
     /// Whether a request that is forwarded now may reach the leader after its `last` block, because of the distance.
     pub fn is_ending(&self, cx: &Context, timing: &Timing) -> bool {
         let round_trip = cx.distance.min(MAX_ROUND_TRIP).max(cx.round_trip);
@@ -205,7 +196,6 @@ impl ViewTimer {
         assert!(view > self.view(), "views only rise");
         self.overtime = cx.now - (self.term_ends(cx, timing) + timing.usual_round() + leeway(cx, timing));
         (self.resend_at, self.quiet_since, self.commits) = (None, cx.now, 0);
-        self.sitting_out.clear();
         self.failures.on_view_ended((cx.now - self.entered()).min(self.timeouts(cx, timing).ceiling));
         self.ceiling.end_view(&cx.committee, leading_member(cx, self.view()), cx.now - self.entered());
         self.pacemaker.enter(view, cx.now);
@@ -236,19 +226,6 @@ impl ViewTimer {
         if let Some(seat) = cx.committee.seat_of(peer) {
             self.failures.on_started(cx.committee[seat].member);
         }
-    }
-
-    /// A challenge whose nonce is this view says that its sender sits the view out.
-    pub fn on_reminder(&mut self, cx: &Context, peer: &PublicKey, nonce: u64) {
-        if View(nonce) == self.view() {
-            self.sitting_out.extend(cx.committee.seat_of(peer));
-        }
-    }
-
-    /// The stake that will vote no more in this view.
-    fn stake_given_up(&self, cx: &Context) -> u128 {
-        let others = self.sitting_out.iter().filter(|&&seat| !self.pacemaker.has_timed_out(seat));
-        self.pacemaker.stake_timed_out(&cx.committee) + cx.committee.weigh(others.copied())
     }
 
     /// The high QC has risen, in this view or a later one.
@@ -293,7 +270,7 @@ impl ViewTimer {
         // An honest leader sees each QC first, and so is the first to time out when they stop.
         let is_hopeless = leader.is_some()
             || self.pacemaker.has_timed_out(cx.committee.leader(self.view()))
-            || self.stake_given_up(cx) >= cx.committee.blocking();
+            || self.pacemaker.stake_timed_out(&cx.committee) >= cx.committee.blocking();
         if !is_hopeless && !out.poll(self.pacemaker.deadline(timeouts)) {
             return None;
         }

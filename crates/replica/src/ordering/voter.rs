@@ -171,9 +171,8 @@ impl Voter {
             if !out.poll(not_before) || awaits_execution {
                 break;
             }
-            match safety.vote(tree, tree.get(at).expect("candidates are in the tree")) {
-                Ok(pledge) => out.pledge(pledge),
-                Err(why) => tracing::trace!(block = ?at, %why, "no vote"),
+            if let Err(why) = safety.vote(tree, tree.get(at).expect("candidates are in the tree")) {
+                tracing::trace!(block = ?at, %why, "no vote");
             }
         }
     }
@@ -199,10 +198,9 @@ impl Voter {
     }
 
     /// Confirms the high QC's block, if the safety rules allow it.
-    pub fn confirm(safety: &mut Safety, tree: &BlockTree, out: &mut Outbox) {
-        match safety.confirm(tree) {
-            Ok(pledge) => out.pledge(pledge),
-            Err(why) => tracing::trace!(block = ?safety.high_qc().vote_data.block, %why, "no confirmation"),
+    pub fn confirm(safety: &mut Safety, tree: &BlockTree) {
+        if let Err(why) = safety.confirm(tree) {
+            tracing::trace!(block = ?safety.high_qc().vote_data.block, %why, "no confirmation");
         }
     }
 }

@@ -49,6 +49,7 @@ pub(crate) struct Peers {
     seeds: Vec<(Peer, Option<Epoch>)>,
     /// Those that the shell was last told to let in.
     wanted: Vec<Peer>,
+    is_displaced: bool,
     /// The committee that has just retired, and when its grace ends.
     retired: Option<(Arc<Committee>, Time)>,
     known: BTreeMap<PublicKey, PeerState>,
@@ -136,7 +137,14 @@ pub(super) fn pick(peers: &[PublicKey], rng: &mut SeededRng) -> Option<PublicKey
 /// What happens to peers.
 impl Peers {
     pub fn new(seeds: Vec<(Peer, Option<Epoch>)>) -> Self {
-        Self { seeds, wanted: Vec::new(), retired: None, known: BTreeMap::new(), weights: Weights::default() }
+        Self {
+            seeds,
+            wanted: Vec::new(),
+            is_displaced: false,
+            retired: None,
+            known: BTreeMap::new(),
+            weights: Weights::default(),
+        }
     }
 
     /// Tells the shell who may be connected: the committee, the ledger's members and observers, and the seeds.
@@ -169,11 +177,17 @@ impl Peers {
                 .entry(*key)
                 .or_insert(PeerState { link: Link::Expected(cx.now), ..PeerState::default() });
         }
-        let wanted: Vec<_> = wanted.into_values().collect();
+        let wanted = if self.is_displaced { Vec::new() } else { wanted.into_values().collect() };
         if wanted != self.wanted {
             self.wanted = wanted.clone();
             out.push(Action::Peers(wanted));
         }
+    }
+
+    /// While another copy of this node holds the cosigner, this one keeps no links, since each would replace that copy's.
+    /// Returns whether peers must be [chosen](Self::choose) again.
+    pub fn set_displaced(&mut self, is_displaced: bool) -> bool {
+        std::mem::replace(&mut self.is_displaced, is_displaced) != is_displaced
     }
 
     /// Keeps a committee's connections for a while after its epoch.

@@ -22,6 +22,5 @@ pub(crate) use backfill::{Backfill, Vouchable};
 pub(crate) use deferred::{Asker, DeferredFetches};
 pub(crate) use history_server::{HistoryRequest, HistoryServer};
 pub(crate) use replay::Replay;
-pub use startup::Uptime;
 pub(crate) use startup::{Readiness, Startup};
 pub(crate) use state::{Repairs, StateSyncClient, StateSyncServer};

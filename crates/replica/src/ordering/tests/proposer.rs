@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use epochal_consensus::{Pledge, Signed};
+use epochal_consensus::Signed;
 use epochal_protocol::{Block, Time};
 
 use super::fail_views_until;
@@ -8,7 +8,7 @@ use crate::blocks::BlockBody;
 use crate::mempool::proposal_queue::tests::transfers;
 use crate::ordering::{Content, HandoverBlock, Proposer, Supply, Timing, ViewBudget};
 use crate::testing::{Fixture, millis, node};
-use crate::{Action, Message, Task};
+use crate::{Action, Message};
 
 const TERM: Duration = Duration::from_millis(100);
 const IDLE: Supply = Supply {
@@ -53,18 +53,11 @@ impl Scene {
 
     /// Proposes a block, lets the disk save it if it must, and publishes it.
     fn propose_with(&mut self, body: BlockBody, handover: Option<HandoverBlock>) -> Block {
-        let Fixture { cx, safety, peers, out, .. } = &mut self.fixture;
+        let Fixture { cx, safety, peers, out, cosigner, .. } = &mut self.fixture;
         out.take_actions();
         let content = Content { body, left: IDLE, handover };
-        let signed = self.proposer.propose(cx, safety, &self.timing, content, out).signed.unwrap();
-        let proposal = signed.unwrap_or_else(|| {
-            let Some(Action::Store(Task::Pledge(pledge))) = out.take_actions().pop() else {
-                panic!("no pledge")
-            };
-            let signed = Pledge::persist(vec![pledge], |_, _| Ok::<_, ()>(())).unwrap().pop();
-            let Some(Signed::Proposal(proposal)) = signed else { panic!("no proposal") };
-            proposal
-        });
+        self.proposer.propose(cx, safety, &self.timing, content).signed.unwrap();
+        let Some(Signed::Proposal(proposal)) = cosigner.serve(safety).pop() else { panic!("no proposal") };
         self.proposer.publish(safety.view(), proposal, peers, out).unwrap()
     }
 
