@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use epochal_consensus::cosigning;
 use epochal_protocol::{Conflict, Epoch, Invalid, TrustError};
 use epochal_storage::StoreError;
 
@@ -55,7 +56,7 @@ pub enum Error {
     #[error("{} is in use by another process; stop that one first", .0.display())]
     HomeInUse(PathBuf),
     /// Another process listens on a configured address.
-    #[error("{address} is already in use; stop what listens there, or change `{setting}` in config.toml")]
+    #[error("{address} is already in use; stop what listens there, or change `{setting}` in the config")]
     PortInUse {
         /// The name of the setting in `config.toml`.
         setting: &'static str,
@@ -63,7 +64,7 @@ pub enum Error {
         address: SocketAddr,
     },
     /// A configured address cannot be bound for another reason.
-    #[error("cannot listen on {address}: {cause}; check `{setting}` in config.toml")]
+    #[error("cannot listen on {address}: {cause}; check `{setting}` in the config")]
     Listen {
         /// The name of the setting in `config.toml`.
         setting: &'static str,
@@ -132,9 +133,28 @@ pub enum Error {
     /// A thread or a signal handler could not be created.
     #[error("the operating system refused a thread or a signal handler: {0}")]
     System(io::Error),
-    /// The file that says that the node has not signed since it started could not be removed.
-    #[error("cannot remove {path}, which must be gone before this node signs: {1}", path = .0.display())]
-    Note(PathBuf, io::Error),
+    /// The home has no `cosigner.pairing`.
+    #[error(
+        "{home} has no cosigner; run `epochal cosigner init` and `epochal cosigner` on a second machine, and then \
+         `epochal cosigner pair --home {home} --cosigner FILE` here",
+        home = .0.display()
+    )]
+    Unpaired(PathBuf),
+    /// A command could not reach the cosigner, or was refused.
+    #[error("cannot use the cosigner: {0}")]
+    Cosigner(String),
+    /// A write of a running cosigner failed.
+    #[error("the cosigner cannot go on without its storage: {0}")]
+    CosignerDiskFailed(StoreError),
+}
+
+impl From<cosigning::Error<Self>> for Error {
+    fn from(error: cosigning::Error<Self>) -> Self {
+        match error {
+            cosigning::Error::Io(error) => error,
+            refused => Self::Cosigner(refused.to_string()),
+        }
+    }
 }
 
 impl Error {

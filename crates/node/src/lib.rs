@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `runtime` | the replica's thread, its workers, and the calls that wait for it |
 //! | `p2p` | authenticated connections to other nodes |
+//! | `cosigner` | the link to this validator's cosigner, and the cosigner's own process |
 //! | `api` | the client API in gRPC and JSON, and each credential's quotas |
 //! | `telemetry` | the admin port, metrics, the console and warnings |
 //! | `home` | the node's directory: config, keys, trusted checkpoint and data |
@@ -23,6 +24,7 @@
 
 mod account_index;
 mod api;
+mod cosigner;
 mod error;
 mod home;
 mod limits;
@@ -32,12 +34,15 @@ mod runtime;
 mod telemetry;
 
 pub use api::outcome_name;
+pub use cosigner::exchange::{Exchange, read_founding_key, write_founding_key};
+pub use cosigner::home::{CosignerConfig, CosignerHome};
 pub use error::{Error, Result};
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};
 pub use home::data::StoppedNode;
 pub use home::import::Import;
 pub use home::key_file::{read_key, write_key};
+pub use home::pairing::PairingFile;
 pub use home::renewal::Renewal;
 pub use home::{Home, HomeLock};
 pub use p2p::{Build, Frame, Hello, SOFTWARE, WIRE_VERSION, WIRE_VERSIONS, WireVersion, key_in};

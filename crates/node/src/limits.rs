@@ -50,6 +50,22 @@ pub const PEER_KEEPALIVE: Duration = Duration::from_secs(2);
 /// A link that has had nothing to send for this long sends an empty frame.
 pub const LINK_HEARTBEAT: Duration = Duration::from_secs(15);
 
+// The cosigner.
+/// The longest request or answer. A record of the largest committee fits, with every half that a cosigner may hold.
+pub const COSIGNER_FRAME_BYTES: usize = 1 << 20;
+/// Answers that may wait for one connection, and for the disk. Beyond that, requests are not read.
+pub const COSIGNER_QUEUE: usize = 256;
+/// A cosigner's connections of each kind: its node's, those that have yet to prove a key, and those to its admin port.
+pub const COSIGNER_CONNECTIONS: usize = 64;
+/// Either end closes a connection on which nothing has come for this long.
+pub const COSIGNER_SILENCE: Duration = Duration::from_secs(10);
+/// The timeout of a TCP connection attempt. The two machines are in one site.
+pub const COSIGNER_CONNECT: Duration = Duration::from_secs(1);
+/// The first delay of the exponential back-off between attempts to dial the cosigner.
+pub const COSIGNER_FIRST_REDIAL: Duration = Duration::from_millis(10);
+/// The cap on that back-off. It is short, since the node cannot vote meanwhile.
+pub const COSIGNER_LONGEST_REDIAL: Duration = Duration::from_millis(200);
+
 // Clients.
 /// Credit for submissions, in units of one transfer. A connection's floor lets a light client in at once whatever the
 /// others do, and its ceiling is enough for 100,000 transfers a second at over 500 ms of latency.

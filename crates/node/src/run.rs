@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use epochal_protocol::{Invalid, Time};
-use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust, Uptime};
+use epochal_replica::{Event, Peer, Recovered, Replica, Setup, Trust};
 use epochal_storage::Store;
 use signal_hook::flag;
 use tokio::runtime::{Builder, Runtime};
@@ -14,9 +14,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::account_index::Index;
 use crate::api::Auth;
 use crate::api::reload::Reloader;
+use crate::cosigner::link::Link;
 use crate::home::chain;
 use crate::p2p::{Arrival, Build, Deliver, Peers, Resolver, SOFTWARE, WIRE_VERSION, WireVersion};
-use crate::runtime::clock::{self, Clock};
+use crate::runtime::clock::Clock;
 use crate::runtime::contention::Contention;
 use crate::runtime::descriptors::Descriptors;
 use crate::runtime::dispatcher::Dispatcher;
@@ -24,7 +25,7 @@ use crate::runtime::driver::{Driver, Machine};
 use crate::runtime::inbox::{Inbox, Input};
 use crate::runtime::listen::Port;
 use crate::runtime::moderation;
-use crate::runtime::note::Note;
+use crate::runtime::signals::stop_signal;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
 use crate::telemetry::disks::DiskMetrics;
@@ -82,6 +83,7 @@ fn run_once<M: Machine>(
     let descriptors = Descriptors::claim(config.max_clients);
     let (node_key, saved, auth) =
         (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
+    let paired = home.paired()?;
     let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
@@ -131,8 +133,6 @@ fn run_once<M: Machine>(
         (Peer { key: seed.key, member: None, address: Some(seed.address.clone()) }, seed.until_epoch)
     });
     let seeds = seeds.collect();
-    let uptime = clock::uptime();
-    let note = Note::open(home.path(), uptime.boot);
     let setup = Setup {
         node_key,
         trust,
@@ -140,16 +140,20 @@ fn run_once<M: Machine>(
         tuning: config.tuning.clone(),
         rng: crate::rng(),
         entropy: crate::entropy,
-        uptime: Uptime { note: note.as_ref().map(Note::id), ..uptime },
+        pairing: paired.as_ref().map(|paired| paired.pairing.clone()),
     };
     let machine = build(setup, recovered, clock.now()).map_err(Error::Untrusted)?;
 
     peer_runtime
         .spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?, descriptors.pending));
     peers.admit(Vec::new());
+    let (cosigner, cosigner_runtime) = (Arc::<Link>::default(), runtime("cosigner", 1).build().map_err(Error::System)?);
+    if let Some(paired) = &paired {
+        cosigner_runtime.spawn(cosigner.clone().keep_up(paired, &config, inbox.clone()));
+    }
     let (replies, replied) = tokio::sync::mpsc::unbounded_channel();
     let dispatcher = within(&client_runtime, || {
-        Dispatcher::open(inbox.clone(), replied, peers.clone(), metrics.clone(), statements)
+        Dispatcher::open(inbox.clone(), replied, peers.clone(), cosigner.clone(), metrics.clone(), statements)
     });
     if let Some(index) = dispatcher.statements.clone() {
         client_runtime.spawn(index.run(network, dispatcher.caller()));
@@ -191,7 +195,7 @@ fn run_once<M: Machine>(
         move |trust: &Trust| home.save_trust(trust)
     });
     let outcome =
-        Driver { trust_file, note, clock, inbox, peers, threads, metrics, dispatcher, replies }.run(machine);
+        Driver { trust_file, clock, inbox, peers, cosigner, threads, metrics, dispatcher, replies }.run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,
@@ -200,6 +204,8 @@ fn run_once<M: Machine>(
         Ok(()) => tracing::info!("stopped"),
         Err(error) => tracing::error!(%error, "stopped"),
     }
+    // A look-up of its name may never end.
+    cosigner_runtime.shutdown_background();
     // The ports are closed before the home is unlocked.
     [peer_runtime, client_runtime].into_iter().for_each(|runtime| runtime.shutdown_timeout(limits::SHUTDOWN));
     outcome
@@ -219,19 +225,6 @@ fn deliver_to(inbox: Inbox) -> Deliver {
             }
         });
         Ok(())
-    })
-}
-
-/// The signals are caught from now on, and not only once the future is polled.
-fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
-    // With SIGXFSZ caught, exceeding a limit on file size is a write error that gets logged, and not a silent exit.
-    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
     })
 }
 

@@ -28,6 +28,9 @@ pub struct Config {
     /// Everyone who can reach the client API is trusted, so it may go without TLS and credentials.
     #[serde(default)]
     pub localnet: bool,
+    /// Allows a cosigner on this node's own machine. If that machine is ever rolled back, the validator counts as faulty.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cosigner_shares_machine: bool,
     /// The client API's certificate and key. Required unless `localnet` is set.
     pub api_tls: Option<ApiTls>,
     /// Who may call the client API: for each name, the digest of a token and perhaps its expiry.
@@ -187,6 +190,7 @@ impl Config {
             api_aliases: Vec::new(),
             admin_listen: None,
             localnet: false,
+            cosigner_shares_machine: false,
             api_tls: None,
             credentials: BTreeMap::new(),
             max_clients: default_max_clients(),

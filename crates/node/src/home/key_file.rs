@@ -21,10 +21,16 @@ pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey> {
 
 /// Writes a secret key durably. It never overwrites a file, which might be the only copy of another key.
 pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> Result<()> {
-    let path = path.as_ref();
+    let mut line = Zeroizing::new([b'\n'; 65]);
+    hex::encode_to_slice(key.seed(), &mut line[..64]).expect("each byte takes two digits");
+    write_secret(path.as_ref(), &*line)
+}
+
+/// Durably writes a new file that only its owner may read.
+pub(crate) fn write_secret(path: &Path, secret: &[u8]) -> Result<()> {
     let write = || {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", *Zeroizing::new(hex::encode(key.seed())))?;
+        file.write_all(secret)?;
         file.sync_all()?;
         sync_folder_of(path)
     };

@@ -1,5 +1,5 @@
-//! A node's directory, called its home: `config.toml`, `node.key`, `trusted.checkpoint`, `keys/`, `data/`, `lock` and
-//! `config.applied`.
+//! A node's directory, called its home: `config.toml`, `node.key`, `cosigner.pairing`, `trusted.checkpoint`, `keys/`,
+//! `data/`, `lock` and `config.applied`.
 //!
 //! This module owns the layout. Files are replaced atomically, and whatever changes `data/` or `keys/` holds the lock.
 
@@ -9,6 +9,7 @@ pub mod credential;
 pub mod data;
 pub mod import;
 pub mod key_file;
+pub mod pairing;
 pub mod renewal;
 mod trust;
 
@@ -117,14 +118,19 @@ impl Home {
     /// refuses a token that another name lists, and keeps the file's comments.
     /// A running node [applies](Self::has_applied_config) it within two seconds.
     pub fn set_credential(&self, name: &str, grant: Option<Grant>) -> Result<()> {
+        self.edit_config(|path, text, config| credential::edit(path, text, &config.credentials, name, grant))
+    }
+
+    /// Replaces the text of `config.toml` with what `edit` makes of its path, its text and its settings.
+    fn edit_config(&self, edit: impl FnOnce(&Path, &str, Config) -> Result<String>) -> Result<()> {
         self.config()?;
         // Two edits at once could otherwise undo a revocation.
         let folder = File::open(&self.path).map_err(Error::file("open", &self.path))?;
         folder.lock().map_err(Error::file("lock", &self.path))?;
         let path = self.config_file();
         let text = fs::read_to_string(&path).map_err(Error::file("read", &path))?;
-        let listed = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?.credentials;
-        replace(&path, credential::edit(&path, &text, &listed, name, grant)?.as_bytes())
+        let config = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?;
+        replace(&path, edit(&path, &text, config)?.as_bytes())
     }
 
     /// Whether the running node has loaded the credentials of `config.toml` as it is now. It is `None` if no node runs.
@@ -192,42 +198,7 @@ impl Home {
 
     /// Takes an exclusive lock on the home. It lasts until it is dropped or the process ends.
     pub(crate) fn lock(&self) -> Result<HomeLock> {
-        let path = self.path.join("lock");
-        let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
-        let file = file.map_err(Error::file("create", &path))?;
-        let began = Instant::now();
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(HomeLock(file)),
-                // A shared lock is that of `has_applied_config`, which only looks.
-                Err(TryLockError::WouldBlock)
-                    if began.elapsed() < PROBE_PATIENCE && file.try_lock_shared().is_ok() =>
-                {
-                    file.unlock().map_err(Error::file("lock", &path))?;
-                    std::thread::sleep(PROBE_PATIENCE / 1000);
-                }
-                Err(TryLockError::WouldBlock) => return Err(Error::HomeInUse(self.path.clone())),
-                Err(TryLockError::Error(error)) => return Err(Error::file("lock", &path)(error)),
-            }
-        }
-    }
-
-    /// Keeps a node from starting, for a command that only reads, and so must work on a read-only disk. It gives no lock if
-    /// the file is missing and cannot be made, since no node is running then.
-    pub(crate) fn lock_to_read(&self) -> Result<Option<HomeLock>> {
-        let path = self.path.join("lock");
-        let file = match File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => match self.lock() {
-                Err(error @ Error::HomeInUse(_)) => return Err(error),
-                lock => return Ok(lock.ok()),
-            },
-            file => file.map_err(Error::file("open", &path))?,
-        };
-        match file.try_lock_shared() {
-            Ok(()) => Ok(Some(HomeLock(file))),
-            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(self.path.clone())),
-            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
-        }
+        lock_folder(&self.path)
     }
 
     /// Opens `data/` and `keys/`, in that order. Either is created empty if it has been lost.
@@ -268,6 +239,46 @@ impl Home {
         finish().map_err(Error::file("create", &folder))?;
         Ok(Some(folder))
     }
+}
+
+/// Takes the lock of a node's or a cosigner's directory.
+pub(crate) fn lock_folder(folder: &Path) -> Result<HomeLock> {
+        let path = folder.join("lock");
+        let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
+        let file = file.map_err(Error::file("create", &path))?;
+        let began = Instant::now();
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(HomeLock(file)),
+                // A shared lock is that of `has_applied_config`, which only looks.
+                Err(TryLockError::WouldBlock)
+                    if began.elapsed() < PROBE_PATIENCE && file.try_lock_shared().is_ok() =>
+                {
+                    file.unlock().map_err(Error::file("lock", &path))?;
+                    std::thread::sleep(PROBE_PATIENCE / 1000);
+                }
+                Err(TryLockError::WouldBlock) => return Err(Error::HomeInUse(folder.into())),
+                Err(TryLockError::Error(error)) => return Err(Error::file("lock", &path)(error)),
+            }
+        }
+    }
+
+    /// Keeps a node from starting, for a command that only reads, and so must work on a read-only disk. It gives no lock if
+    /// the file is missing and cannot be made, since no node is running then.
+    pub(crate) fn lock_to_read(&self) -> Result<Option<HomeLock>> {
+        let path = folder.join("lock");
+        let file = match File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => match self.lock() {
+                Err(error @ Error::HomeInUse(_)) => return Err(error),
+                lock => return Ok(lock.ok()),
+            },
+            file => file.map_err(Error::file("open", &path))?,
+        };
+        match file.try_lock_shared() {
+            Ok(()) => Ok(Some(HomeLock(file))),
+            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(folder.into())),
+            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
+        }
 }
 
 /// Empties the folders if a founding that was cut short has filled them. `marker` exists from when a founding finds them

@@ -19,6 +19,11 @@ impl Frame {
         Self(bytes.into())
     }
 
+    /// The length, and then the message.
+    pub(crate) fn whole(&self) -> &[u8] {
+        &self.0
+    }
+
     /// The encoded message, without its length.
     pub fn body(&self) -> &[u8] {
         &self.0[LENGTH_BYTES..]

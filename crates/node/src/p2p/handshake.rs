@@ -59,7 +59,7 @@ pub struct Handshaker {
 impl Handshaker {
     /// A handshaker that proves `key`, and accepts only peers of `network`.
     pub fn new(key: &SecretKey, build: Build, network: NetworkId) -> Self {
-        let (client, server) = raw_keys::configs(key).expect("every seed is a key, and TLS 1.3 is built in");
+        let (client, server) = raw_keys::configs(key, b"epochal-peer");
         Self {
             key: key.public(),
             build,
@@ -76,7 +76,7 @@ impl Handshaker {
     pub async fn call(&self, socket: TcpStream, peer: PublicKey, channel: Channel) -> io::Result<Connection> {
         let (began, name) = (Instant::now(), ServerName::from(socket.peer_addr()?.ip()));
         let mut stream = Stream::from(self.connector.connect(name, buffered(socket)).await?);
-        let found = proven_key(&stream)?;
+        let found = raw_keys::proven_key(&stream)?;
         if found != peer {
             return Err(io::Error::other(format!("another node, {found}, answers at that address")));
         }
@@ -102,7 +102,7 @@ impl Handshaker {
     ) -> io::Result<Connection> {
         let began = Instant::now();
         let mut stream = Stream::from(self.acceptor.accept(buffered(socket)).await?);
-        let peer = proven_key(&stream)?;
+        let peer = raw_keys::proven_key(&stream)?;
         let is_admitted = admits(&peer);
         if !is_admitted && !hears_strangers {
             return Err(io::Error::other(format!("{peer} is neither a member nor a registered observer")));
@@ -154,9 +154,4 @@ impl Handshaker {
 
 fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
     BufReader::with_capacity(limits::LINK_BUFFER_BYTES, socket)
-}
-
-fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
-    let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    shown.and_then(|shown| raw_keys::key_in(shown)).ok_or_else(|| io::Error::other("it showed no node key"))
 }

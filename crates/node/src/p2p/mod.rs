@@ -11,7 +11,7 @@ mod handshake;
 mod hello;
 mod link;
 mod patience;
-mod raw_keys;
+pub mod raw_keys;
 mod resolver;
 mod strangers;
 #[cfg(test)]

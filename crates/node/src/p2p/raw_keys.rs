@@ -1,5 +1,6 @@
 //! TLS with bare Ed25519 keys in place of certificates (RFC 7250). The ledger is the only authority.
 
+use std::io;
 use std::sync::Arc;
 
 use epochal_protocol::{PublicKey, SecretKey};
@@ -14,15 +15,19 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme, version::TLS13,
 };
+use tokio_rustls::TlsStream;
 use zeroize::Zeroizing;
 
-const PROTOCOL: &[u8] = b"epochal-peer";
 /// The DER that precedes an Ed25519 public key, and a seed (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// The TLS settings with which this node dials and accepts, proving `key` in both.
-pub fn configs(key: &SecretKey) -> Result<(ClientConfig, ServerConfig), Error> {
+/// The TLS settings with which this node dials and accepts, proving `key` in both. Both ends must name one `protocol`.
+pub fn configs(key: &SecretKey, protocol: &[u8]) -> (ClientConfig, ServerConfig) {
+    try_configs(key, protocol).expect("every seed is a key, and TLS 1.3 is built in")
+}
+
+fn try_configs(key: &SecretKey, protocol: &[u8]) -> Result<(ClientConfig, ServerConfig), Error> {
     let secret = Zeroizing::new([SECRET_PREFIX, key.seed()].concat());
     let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&secret[..]))?;
     let ours = Arc::new(CertifiedKey::new(vec![[PUBLIC_PREFIX, &key.public().0].concat().into()], signer));
@@ -34,16 +39,22 @@ pub fn configs(key: &SecretKey) -> Result<(ClientConfig, ServerConfig), Error> {
         .dangerous()
         .with_custom_certificate_verifier(theirs.clone())
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(ours.clone())));
-    client.alpn_protocols = vec![PROTOCOL.into()];
+    client.alpn_protocols = vec![protocol.into()];
     client.resumption = Resumption::disabled();
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(theirs)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
-    server.alpn_protocols = vec![PROTOCOL.into()];
+    server.alpn_protocols = vec![protocol.into()];
     server.send_tls13_tickets = 0;
     Ok((client, server))
+}
+
+/// The key that the other end has proved.
+pub fn proven_key<S>(stream: &TlsStream<S>) -> io::Result<PublicKey> {
+    let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    shown.and_then(|shown| key_in(shown)).ok_or_else(|| io::Error::other("it showed no node key"))
 }
 
 /// The node key in what a peer shows in place of a certificate.
@@ -135,12 +146,12 @@ mod tests {
             let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, signer.seed()].concat());
             let shown = vec![[PUBLIC_PREFIX, &victim.public().0].concat().into()];
             let claim = CertifiedKey::new(shown, aws_lc_rs::sign::any_eddsa_type(&secret).unwrap());
-            let mut client = configs(signer).unwrap().0;
+            let mut client = configs(signer, b"test").0;
             client.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(claim.into()));
 
             let (near, far) = tokio::io::duplex(1 << 16);
             let calling = TlsConnector::from(Arc::new(client)).connect("host".try_into().unwrap(), near);
-            let answering = TlsAcceptor::from(Arc::new(configs(&host).unwrap().1)).accept(far);
+            let answering = TlsAcceptor::from(Arc::new(configs(&host, b"test").1)).accept(far);
             assert_eq!(tokio::join!(calling, answering).1.is_ok(), welcome);
         }
     }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use epochal_protocol::Time;
-use epochal_replica::Uptime;
 
 /// While it differs from the wall clock, this clock runs fast or slow by one part in `SLEW`.
 const SLEW: u32 = 16;
@@ -47,17 +46,6 @@ impl Clock {
     }
 }
 
-/// The kernel's account of its boot. If there is none, every start counts as a boot of its own.
-pub fn uptime() -> Uptime {
-    let read = || {
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        let seconds = std::fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
-        let boot = u32::from_str_radix(boot.get(..8)?, 16).ok()?;
-        Some(Uptime { boot, elapsed: Duration::try_from_secs_f64(seconds).ok()?, note: None })
-    };
-    read().unwrap_or_else(|| Uptime { boot: rand::Rng::next_u32(&mut crate::rng()), ..Uptime::default() })
-}
-
 fn wall() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -83,15 +71,6 @@ mod tests {
             reading = next;
         }
         assert_eq!(reading, wall);
-    }
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn the_uptime_runs_on_within_one_boot() {
-        let before = uptime();
-        std::thread::sleep(SECOND / 20);
-        let after = uptime();
-        assert!(after.boot == before.boot && after.elapsed > before.elapsed);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::account_index::Index;
+use crate::cosigner::link::Link;
 use crate::limits;
 use crate::p2p::{Build, Peers, SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{self, Accounts, Class, Groups, Pools};
@@ -33,6 +34,8 @@ pub struct Dispatcher {
     own: Groups,
     /// The connections to other nodes.
     pub peers: Arc<Peers>,
+    /// The connection to the cosigner.
+    pub cosigner: Arc<Link>,
     /// The node's counters.
     pub metrics: Arc<Metrics>,
     /// The account index, if the node keeps one.
@@ -71,6 +74,7 @@ impl Dispatcher {
         inbox: Inbox,
         replies: mpsc::UnboundedReceiver<Replies>,
         peers: Arc<Peers>,
+        cosigner: Arc<Link>,
         metrics: Arc<Metrics>,
         statements: Option<Arc<Index>>,
     ) -> Arc<Self> {
@@ -81,6 +85,7 @@ impl Dispatcher {
             credit: Pools::default(),
             own: Groups::new(0),
             peers,
+            cosigner,
             metrics,
             statements,
             stalls: Arc::default(),

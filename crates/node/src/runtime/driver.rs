@@ -11,12 +11,12 @@ use epochal_protocol::{PublicKey, Time};
 use epochal_replica::{Action, Event, Message, Milestone, Replica, Task};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::cosigner::link::Link;
 use crate::p2p::{Channel, Peers, WireVersion};
 use crate::runtime::clock::Clock;
 use crate::runtime::credit::Class;
 use crate::runtime::dispatcher::Dispatcher;
 use crate::runtime::inbox::{Inbox, Input};
-use crate::runtime::note::Note;
 use crate::runtime::shares::Shares;
 use crate::runtime::threads::Threads;
 use crate::runtime::trust_saver::TrustSaver;
@@ -74,14 +74,14 @@ impl Machine for Replica {
 pub struct Driver {
     /// Where the node's trust is saved.
     pub trust_file: TrustSaver,
-    /// Says that the node has not signed since it started.
-    pub note: Option<Note>,
     /// The replica's time.
     pub clock: Clock,
     /// Events for the replica.
     pub inbox: Inbox,
     /// Where messages go.
     pub peers: Arc<Peers>,
+    /// Where requests to the cosigner go.
+    pub cosigner: Arc<Link>,
     /// Where jobs and storage tasks go.
     pub threads: Threads,
     /// Where milestones are counted.
@@ -169,7 +169,7 @@ impl Driver {
                 }
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::HearStrangers(hears) => self.peers.hear_strangers(hears),
-                Action::RemoveNote => self.note.take().map_or(Ok(()), Note::remove)?,
+                Action::Cosign(request) => self.cosigner.send(&request),
                 Action::Work(job) => self.threads.work(job),
                 Action::Execute(command) => commands.push(command),
                 Action::Store(task) => {
@@ -213,10 +213,6 @@ fn log(milestone: Milestone) {
         Milestone::Answered => info!("answered the roll call with a fresh voting key"),
         Milestone::EnteredEpoch(epoch) => info!(epoch = epoch.0, "entered an epoch"),
         Milestone::FoundEvidence => warn!("found evidence that a validator signed twice"),
-        Milestone::FoundRollBack => warn!(
-            "this node's voting key has signed more than its signing record knows of, so `keys/` was restored or copied; \
-             it signs nothing until a quorum of the others has gone on without it"
-        ),
         Milestone::HistoryComplete => info!("holds the whole history"),
         Milestone::Committed(position) => trace!(position = position.0, "committed"),
         _ => debug!(?milestone),

@@ -186,7 +186,6 @@ fn code_name(error: CallError) -> &'static str {
 fn milestone_name(milestone: Milestone) -> &'static str {
     match milestone {
         Milestone::Recovered => "recovered",
-        Milestone::FoundRollBack => "found_roll_back",
         Milestone::EnteredView(_) => "entered_view",
         Milestone::TimedOut { declined: false, .. } => "timed_out",
         Milestone::TimedOut { declined: true, .. } => "turn_declined",
