@@ -183,7 +183,7 @@ func (p *program) command(r *report) func() Result {
 	args, timeout, life := []any{r.Method, r.Account}, 6*time.Second, 10*time.Minute
 	switch r.Method {
 	case "pay":
-		args = []any{"transfer", "--from", r.Account, "--to", r.Other, "--amount", r.Amount, "--idempotency-key", r.Name}
+		args = []any{"transfer", "--from", r.Account, "--to", r.Other, "--amount", fmt.Sprint(r.Amount, "minor"), "--idempotency-key", r.Name}
 		if r.Keyless {
 			args = append(args[:len(args)-2], "--reference", fmt.Sprintf("%x", referenceOf(r.Name)))
 		}

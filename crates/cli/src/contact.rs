@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use epochal_client::Options;
 use epochal_node::{Credential, Home};
-use epochal_protocol::{Audience, ClientId, Hash};
+use epochal_protocol::{Audience, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -74,17 +74,18 @@ pub fn certificates_in(pem: &[u8]) -> String {
 /// The digest of the credential that a home's profile uses, which other banks list. A localnet has none.
 pub fn own_token_digest(home: &Home) -> Result<Option<Hash>> {
     let path = home.path().join(OWN_TOKEN);
-    let token = path.exists().then(|| files::read(&path)).transpose()?;
-    Ok(token.map(|token| Credential::digest(String::from_utf8_lossy(&token).trim())))
+    let token = path.exists().then(|| files::read_text(&path)).transpose()?;
+    Ok(token.map(|token| Credential::digest(token.trim())))
 }
 
 /// Writes the profile in a home. Its first endpoint should be the home's own, which is the one that `status` asks.
+/// Its other settings are those of `own`.
 pub fn write_profile(
     home: &Home,
     endpoints: &[Endpoint],
     digest: Hash,
     token_file: &Path,
-    client: Option<ClientId>,
+    own: Profile,
 ) -> Result<()> {
     let certificates = labelled_certificates(endpoints)?;
     if let Some(certificates) = &certificates {
@@ -95,8 +96,7 @@ pub fn write_profile(
         digest: Some(digest),
         token_file: home.path().join(token_file).exists().then(|| token_file.into()),
         ca_file: certificates.map(|_| CA_FILE.into()),
-        client,
-        ..Profile::default()
+        ..own
     };
     let text = toml::to_string(&profile).context("cannot write the profile")?;
     files::write_text(&home.path().join(FILE_NAME), &text)

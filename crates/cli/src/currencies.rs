@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use epochal_client::Listing;
+use epochal_input::Amount;
 use epochal_protocol::{AccountId, ClientId, Currency, GovernorId, Motion, Operation, Reference, Sender};
 
 use crate::output::Output;
-use crate::paying::parse_reference;
 use crate::profile::NetworkArgs;
 use crate::sending::SigningArgs;
 use crate::session::Session;
-use crate::values::Amount;
+use crate::values::parse_reference;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -63,7 +63,7 @@ async fn list(session: &Session, output: Output) -> Result<()> {
 /// What issuing and redeeming both take.
 #[derive(clap::Args)]
 struct SupplyChange {
-    /// With a decimal point, in major units, like 2.50. Without, in minor units, like 250
+    /// Like 2.50 or 100EUR in major units, or like 250minor
     #[arg(long)]
     amount: Amount,
     /// Your own name for it: a UUID, or 32 hexadecimal digits [default: random]

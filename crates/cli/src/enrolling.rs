@@ -83,7 +83,7 @@ impl Args {
             Location::File(file) => std::path::absolute(file)?.display().to_string(),
             Location::Module(_) => self.client_key.clone(),
         };
-        let old = String::from_utf8(files::read(&path)?)?;
+        let old = files::read_text(&path)?;
         files::write_text(
             &path,
             &format!("{}\nclient = {client}\nkey = {}\n", old.trim_end(), toml::Value::from(key)),

@@ -26,7 +26,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         let Self::Verify { file, network } = self;
-        let bytes = hex::decode(files::read(&file)?.trim_ascii()).context("evidence is in hexadecimal")?;
+        let bytes = hex::decode(files::read_text(&file)?.trim()).context("evidence is in hexadecimal")?;
         let verified = match (codec::decode(&bytes), codec::decode(&bytes)) {
             (Ok(evidence), _) => verify_equivocation(&evidence, network, output),
             (_, Ok(conflict)) => verify_conflict(conflict, network, output),

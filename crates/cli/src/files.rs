@@ -24,8 +24,13 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     owner::on_file(path, || fs::read(path)).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// A file that a person may have saved or edited.
+pub fn read_text(path: &Path) -> Result<String> {
+    Ok(epochal_input::text(&read(path)?).with_context(|| format!("cannot read {}", path.display()))?.into())
+}
+
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_slice(&read(path)?).with_context(|| format!("cannot understand {}", path.display()))
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("cannot understand {}", path.display()))
 }
 
 pub fn open(path: &Path) -> Result<File> {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use epochal_input::Amount;
 use epochal_protocol::{AccountId, CounterTransfer, Exchange, HoldId, Operation, Reference, Transfer};
 
 use crate::output::Output;
-use crate::paying::parse_reference;
 use crate::sending::SigningArgs;
-use crate::values::Amount;
+use crate::values::parse_reference;
 
 #[derive(clap::Args)]
 pub struct HoldArgs {
@@ -18,7 +18,7 @@ pub struct HoldArgs {
     /// The account whose owner may accept or reject it
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     to: AccountId,
-    /// With a decimal point, in major units, like 2.50. Without, in minor units, like 250
+    /// Like 2.50 or 100EUR in major units, or like 250minor
     #[arg(long)]
     amount: Amount,
     /// Your own name for it: a UUID, or 32 hexadecimal digits [default: random]
@@ -43,7 +43,7 @@ struct CounterArgs {
     /// The account that it pays
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse)]
     counter_to: Option<AccountId>,
-    /// Like 2.50, or in minor units
+    /// Like 2.50 or 100EUR in major units, or like 250minor
     #[arg(long, value_name = "AMOUNT")]
     counter_amount: Option<Amount>,
 }
@@ -80,7 +80,7 @@ pub struct AcceptArgs {
     /// With a counter-transfer: your account that the hold must pay
     #[arg(long, value_name = "ACCOUNT", value_parser = AccountId::parse, requires = "counter_amount")]
     to: Option<AccountId>,
-    /// With a counter-transfer: what the hold must pay, like 2.50, or in minor units
+    /// With a counter-transfer: what the hold must pay, like 2.50 or 250minor
     #[arg(long, requires = "counter_amount")]
     amount: Option<Amount>,
     #[command(flatten)]

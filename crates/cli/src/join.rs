@@ -156,7 +156,13 @@ impl Sponsors {
         if let Some(own) = Endpoint::of(home)?.filter(|_| !is_plain) {
             self.endpoints.insert(0, own);
         }
-        contact::write_profile(home, &self.endpoints, self.digest, token_file, None)
+        contact::write_profile(
+            home,
+            &self.endpoints,
+            self.digest,
+            token_file,
+            crate::profile::Profile::default(),
+        )
     }
 }
 

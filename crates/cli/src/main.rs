@@ -3,6 +3,7 @@
 mod accounts;
 mod applying;
 mod audit;
+mod batch;
 mod contact;
 mod credentials;
 mod currencies;

@@ -63,6 +63,9 @@ pub struct Profile {
     pub client: Option<ClientId>,
     /// A file, or a `pkcs11:` URI.
     pub key: Option<String>,
+    /// Whether a whole number in a flag is in minor units. Otherwise it must state its unit. Files always must.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub minor_units: bool,
     /// The file that it was read from.
     #[serde(skip)]
     pub path: Option<PathBuf>,
@@ -132,7 +135,7 @@ pub fn outbox_beside(profile: &Path) -> Result<PathBuf> {
 
 impl Profile {
     pub fn read(path: &Path) -> Result<Self> {
-        let mut profile: Self = toml::from_slice(&files::read(path)?)
+        let mut profile: Self = toml::from_str(&files::read_text(path)?)
             .with_context(|| format!("cannot understand {}", path.display()))?;
         let folder = path.parent().unwrap_or(path);
         for file in [&mut profile.trust_file, &mut profile.token_file, &mut profile.ca_file] {
@@ -163,9 +166,9 @@ impl Profile {
     }
 
     pub fn options(&self) -> Result<Options> {
-        let token = self.token_file.as_deref().map(files::read).transpose()?;
+        let token = self.token_file.as_deref().map(files::read_text).transpose()?;
         Ok(Options {
-            token: token.map(|token| String::from_utf8_lossy(&token).trim().to_owned()),
+            token: token.map(|token| token.trim().to_owned()),
             ca_pem: self.ca_file.as_deref().map(files::read).transpose()?,
         })
     }

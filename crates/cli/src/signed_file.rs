@@ -20,10 +20,10 @@ pub fn read<T>(
     decode: impl FnOnce(Vec<u8>) -> Result<T>,
     is_true: impl Fn(&T, &str, &Value) -> bool,
 ) -> Result<T> {
-    let (text, file) = (files::read(path)?, path.display());
+    let (text, file) = (files::read_text(path)?, path.display());
     let parse = || {
-        serde_json::from_slice::<UniqueKeys>(&text)?;
-        serde_json::from_slice::<Map<String, Value>>(&text)
+        serde_json::from_str::<UniqueKeys>(&text)?;
+        serde_json::from_str::<Map<String, Value>>(&text)
     };
     let mut fields = parse().with_context(|| format!("cannot understand {file}"))?;
     let bytes = fields.remove(name).and_then(|text| BASE64_STANDARD.decode(text.as_str()?).ok());

@@ -9,10 +9,9 @@ use epochal_protocol::{
 use serde_json::json;
 
 use crate::output::{self, Output, date};
-use crate::paying::parse_reference;
 use crate::profile::NetworkArgs;
 use crate::session::Session;
-use crate::values::parse_time;
+use crate::values::{parse_reference, parse_time};
 
 const COLUMNS: &str = "position,time,kind,other_account,reference,hold,amount,change,balance,currency";
 

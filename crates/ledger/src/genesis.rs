@@ -69,6 +69,13 @@ pub struct GenesisCurrency {
     pub issuer: Option<ClientId>,
 }
 
+impl GenesisCurrency {
+    /// The decimals that a currency gets, if these are listed.
+    pub fn decimals_of(currency: Currency, listed: &[Self]) -> u8 {
+        listed.iter().find(|it| it.currency == currency).map_or(USUAL_DECIMALS, |it| it.decimals)
+    }
+}
+
 /// A member of the first committee.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -20,6 +20,20 @@ impl Currency {
     pub fn code(self) -> [u8; 4] {
         self.0
     }
+
+    /// Reads an amount in major units as minor units, given the currency's decimals. Further decimals are refused even if
+    /// they are zeros, since `2.500` is how much of the world writes 2500.
+    pub fn minor_units(self, text: &str, decimals: u8) -> Result<u64, String> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let places = usize::from(decimals);
+        if whole.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
+            return Err(format!("`{text}` is not an amount; write it like 2.50"));
+        }
+        if fraction.len() > places {
+            return Err(format!("{self} has {places} decimals, and `{text}` has more"));
+        }
+        format!("{whole}{fraction:0<places$}").parse().map_err(|_| format!("`{text}` is too large an amount"))
+    }
 }
 
 impl BorshDeserialize for Currency {
@@ -100,16 +114,7 @@ impl CurrencyStatus {
 
     /// Reads an amount in major units, such as `2.50` or `2`, as minor units. It never rounds.
     pub fn parse(&self, text: &str) -> Result<u64, String> {
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let places = usize::from(self.decimals);
-        if whole.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
-            return Err(format!("`{text}` is not an amount; write it like 2.50"));
-        }
-        let fraction = fraction.trim_end_matches('0');
-        if fraction.len() > places {
-            return Err(format!("{} has {places} decimals, and `{text}` has more", self.currency));
-        }
-        format!("{whole}{fraction:0<places$}").parse().map_err(|_| format!("`{text}` is too large an amount"))
+        self.currency.minor_units(text, self.decimals)
     }
 }
 
@@ -126,9 +131,9 @@ mod tests {
     fn amounts_are_read_and_written_exactly() {
         let (cents, whole) = (with_decimals(2), with_decimals(0));
         assert_eq!([250, 5, 0, -1].map(|units| cents.format(units)), ["2.50", "0.05", "0.00", "-0.01"]);
-        assert_eq!(["2.5", "2", "0.050"].map(|text| cents.parse(text).unwrap()), [250, 200, 5]);
-        assert_eq!((whole.format(7).as_str(), whole.parse("7.0")), ("7", Ok(7)));
-        for wrong in ["2.505", "-2.50", "+2", ".5", "", "1,5", "1.2.3", "184467440737095516.16"] {
+        assert_eq!(["2.5", "2", "0.05"].map(|text| cents.parse(text).unwrap()), [250, 200, 5]);
+        assert_eq!((whole.format(7).as_str(), whole.parse("7")), ("7", Ok(7)));
+        for wrong in ["2.505", "2.500", "-2.50", "+2", ".5", "", "1,5", "1.2.3", "184467440737095516.16"] {
             assert!(cents.parse(wrong).is_err(), "{wrong}");
         }
     }

@@ -128,7 +128,7 @@ def test_an_idempotency_key_pays_once_across_crashes_and_races(localnet: Localne
     assert pay("e") == pay("e")
 
     # The command shares the folder, and finds the same payment.
-    command = ["transfer", "--from", "0", "--to", "9", "--amount", "7", "--idempotency-key", "e"]
+    command = ["transfer", "--from", "0", "--to", "9", "--amount", "0.07", "--idempotency-key", "e"]
     subprocess.run([os.environ["EPOCHAL"], *command], cwd=Path(localnet.folder), check=True)
     assert balance_of(client, 9) == before + 5 * 7
 

@@ -176,9 +176,9 @@ def test_records_and_account_numbers_read_as_published() -> None:
 
 def test_amounts_are_never_rounded() -> None:
     euro = epochal.CurrencyStatus("EUR", 2, None, 0, 0)
-    assert [euro.minor_units(text) for text in ("2.5", "2", "0.050")] == [250, 200, 5]
+    assert [euro.minor_units(text) for text in ("2.5", "2", "0.05")] == [250, 200, 5]
     assert str(euro.major_units(250)) == "2.50"
-    for wrong in ("2.505", "-1", "1e3", ""):
+    for wrong in ("2.505", "2.500", "-1", "1e3", ""):
         with pytest.raises(epochal.Malformed):
             euro.minor_units(wrong)
 

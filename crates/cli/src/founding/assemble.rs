@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use epochal_input::Amount;
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, GenesisCurrency, Rules};
 use epochal_protocol::{Currency, MemberId, OfferedKey, Quota, Stake};
 use humantime::parse_duration;
@@ -30,9 +31,9 @@ pub struct AssembleArgs {
     /// A client and the member that it belongs to. They are numbered in order, after those in the founders' files
     #[arg(long = "client", value_name = "MEMBER:PUBLIC_KEY", value_parser = parse_client)]
     clients: Vec<GenesisClient>,
-    /// Accounts that open alike, numbered in order. For many unlike ones, see --accounts-csv
+    /// Accounts that open alike, numbered in order, each with a balance like 5000.00 or 500000minor. For many unlike ones, see --accounts-csv
     #[arg(long, value_name = "CLIENT:CURRENCY:BALANCE:COUNT", value_parser = parse_accounts)]
-    accounts: Vec<AccountRun>,
+    accounts: Vec<(AccountRun, Amount)>,
     /// More opening accounts: a CSV file with the columns owner, currency and balance. Every bank needs a copy
     #[arg(long, value_name = "FILE")]
     accounts_csv: Option<PathBuf>,
@@ -102,8 +103,22 @@ impl AssembleArgs {
         Ok((founders, clients))
     }
 
+    /// Nobody has given decimals to a currency that is not listed, so a whole number of it is in its smallest unit.
+    fn opening_accounts(&self) -> Result<Vec<AccountRun>> {
+        let open = |(run, balance): &(AccountRun, Amount)| {
+            let is_listed = self.currencies.iter().any(|listed| listed.currency == run.currency);
+            let balance = if is_listed { balance.clone() } else { balance.clone().or_minor() };
+            let decimals = GenesisCurrency::decimals_of(run.currency, &self.currencies);
+            let balance =
+                balance.minor_units(run.currency, decimals).map_err(|why| anyhow!("in --accounts, {why}"))?;
+            Ok(AccountRun { balance, ..*run })
+        };
+        self.accounts.iter().map(open).collect()
+    }
+
     pub fn run(self, output: Output) -> Result<()> {
         let (founders, clients) = self.read_founders()?;
+        let accounts = self.opening_accounts()?;
         let genesis = Genesis {
             name: self.name,
             time: epochal_client::now(),
@@ -130,11 +145,11 @@ impl AssembleArgs {
             governors: self.governors.iter().map(|offered| offered.key).collect(),
             founders,
             clients: [clients, self.clients].concat(),
-            accounts: self.accounts,
+            accounts,
         };
         genesis.validate()?;
         files::Json::GENESIS.write(&self.out, &genesis)?;
-        let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv };
+        let files = GenesisFiles { genesis: self.out, accounts_csv: self.accounts_csv, is_new: true };
         files.summarise(output)?.show(output)?;
         output.remark(format_args!(
             "Send {} to every bank to read. Agree on the digest where all of you hear the same one.",
@@ -166,16 +181,13 @@ fn parse_client(text: &str) -> Result<GenesisClient> {
     Ok(GenesisClient { member: member.parse()?, key: keygen::parse_client_key(key)? })
 }
 
-fn parse_accounts(text: &str) -> Result<AccountRun> {
+/// The run's balance is left at zero, since it depends on the currency's decimals.
+fn parse_accounts(text: &str) -> Result<(AccountRun, Amount)> {
     let parts: Option<[&str; 4]> = text.split(':').collect::<Vec<_>>().try_into().ok();
     let [owner, currency, balance, count] =
-        parts.context("write CLIENT:CURRENCY:BALANCE:COUNT, such as 0:EUR:5000:10")?;
+        parts.context("write CLIENT:CURRENCY:BALANCE:COUNT, such as 0:EUR:50.00:10")?;
     let currency = currency.parse().map_err(anyhow::Error::msg)?;
-    Ok(AccountRun {
-        count: count.parse()?,
-        balance: balance.parse()?,
-        currency,
-        first_owner: owner.parse()?,
-        owners: 1,
-    })
+    let run =
+        AccountRun { count: count.parse()?, balance: 0, currency, first_owner: owner.parse()?, owners: 1 };
+    Ok((run, balance.parse().map_err(anyhow::Error::msg)?))
 }

@@ -21,6 +21,9 @@ pub struct GenesisFiles {
     /// More opening accounts: a CSV file with the columns owner, currency and balance
     #[arg(long, value_name = "FILE")]
     pub accounts_csv: Option<PathBuf>,
+    /// Whether the files are being assembled, so that no digest yet says what their balances come to.
+    #[arg(skip)]
+    pub is_new: bool,
 }
 
 impl GenesisFiles {
@@ -64,7 +67,8 @@ impl GenesisFiles {
         let report = move |accounts, percent| {
             output.remark(format_args!("{accounts} accounts read, {percent}% of the file"))
         };
-        Ok(Some(owner::on_file(path, || Import::open(path, genesis.clients.len()))?.reporting(report)?))
+        let import = owner::on_file(path, || Import::open(path, genesis)?.reporting(report))?;
+        Ok(Some(if self.is_new { import.demanding_units() } else { import }))
     }
 }
 

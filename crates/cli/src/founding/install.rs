@@ -103,7 +103,13 @@ fn connect(
     }
     let member = genesis.founders.iter().position(|founder| founder.node_key == own_key);
     let client = genesis.clients.iter().position(|client| Some(client.member.0 as usize) == member);
-    contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), client.map(|id| ClientId(id as u32)))
+    let own = profile::Profile {
+        client: client.map(|id| ClientId(id as u32)),
+        // Founders who gave decimals to no currency count in whole minor units.
+        minor_units: genesis.currencies.is_empty(),
+        ..Default::default()
+    };
+    contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), own)
 }
 
 fn read_founding_key(path: &Path) -> Result<VotingSecret> {

@@ -17,7 +17,7 @@ use crate::command::{self, DEADLINE, until};
 use crate::traffic::Traffic;
 
 const NODES: usize = 4;
-const PAY: &str = "transfer --from 0 --to 1 --amount 1";
+const PAY: &str = "transfer --from 0 --to 1 --amount 1minor";
 /// Far less than the timeouts that these tests give, which a call that was retried would wait out.
 const AT_ONCE: Duration = Duration::from_secs(20);
 
@@ -129,7 +129,7 @@ fn a_wrong_token_certificate_or_scheme_fails_at_once_and_says_which() {
         ),
     );
     assert_eq!(error["reason"], "wrong_scheme", "{error}");
-    assert_eq!(failure(&open, "transfer --from 0 --to 99 --amount 1")["reason"], "unknown_account");
+    assert_eq!(failure(&open, "transfer --from 0 --to 99 --amount 1minor")["reason"], "unknown_account");
     assert_eq!(failure(&open, "transfer --from")["code"], "usage");
 }
 

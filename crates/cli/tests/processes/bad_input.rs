@@ -30,13 +30,13 @@ fn the_ledger_certifies_why_it_refuses_a_transfer_and_moves_nothing() {
     ] {
         cluster.fails(&format!("transfer --from {from} --to {to} --amount {amount}"), 3, why);
     }
-    fs::write(cluster.path().join("batch.csv"), "from,to,amount\n0,1,5\n0,2,5\n").unwrap();
+    fs::write(cluster.path().join("batch.csv"), "from,to,amount_minor\n0,1,5\n0,2,5\n").unwrap();
     cluster.fails(
         "transfer --batch batch.csv --all-or-nothing",
         3,
         "all refused, for transfer 2 (5 from account 0 to account 2)",
     );
-    fs::write(cluster.path().join("hopeless.csv"), "from,to,amount\n0,2,5\n0,2,5\n").unwrap();
+    fs::write(cluster.path().join("hopeless.csv"), "from,to,amount_minor\n0,2,5\n0,2,5\n").unwrap();
     cluster.fails("transfer --batch hopeless.csv", 3, "nothing was done");
     cluster.fails("balance 99", 1, "there is no account 99");
     assert_eq!(balances(&cluster), before);
@@ -102,7 +102,7 @@ fn malformed_and_oversized_messages_are_named_and_the_node_carries_on() {
     for address in [api, cluster.address(0)] {
         let _ = TcpStream::connect(address).unwrap().write_all(&[0xff; 100_000]);
     }
-    fs::write(cluster.path().join("batch.csv"), format!("from,to,amount\n{}", "0,1,1\n".repeat(1025)))
+    fs::write(cluster.path().join("batch.csv"), format!("from,to,amount_minor\n{}", "0,1,1\n".repeat(1025)))
         .unwrap();
     cluster.fails("transfer --batch batch.csv", 1, "from 1 to 1024 transfers");
     assert_eq!(cluster.json(PAY)["position"], 1);
@@ -162,7 +162,10 @@ fn a_long_import_shows_its_progress_and_names_a_bad_row_near_its_end() {
     let (status, _, said) =
         crate::command::run(cluster.path(), "genesis digest genesis.json --accounts-csv accounts.csv");
     assert!(said.starts_with("1000000 accounts read, 95% of the file\n") && said.contains("99%"), "{said}");
-    assert!(status == 1 && said.contains("line 1050002: the balance") && said.lines().count() < 10, "{said}");
+    assert!(
+        status == 1 && said.contains("line 1050002: in the column `balance`") && said.lines().count() < 10,
+        "{said}"
+    );
 }
 
 #[test]

@@ -20,8 +20,12 @@ use crate::command::{self, Child, DEADLINE, epochal, eventually, own_address, un
 
 /// Client 0 is the profile's, and owns accounts 0 and 1 in EUR, 2 in USD, and 3, which is full. Client 1 is
 /// for the SDK, and owns accounts 4 and 5.
-const ACCOUNTS: [&str; 4] =
-    ["0:EUR:1000000:2", "0:USD:1000000:1", "0:EUR:18446744073709551615:1", "1:EUR:1000000:2"];
+const ACCOUNTS: [&str; 4] = [
+    "0:EUR:1000000minor:2",
+    "0:USD:1000000minor:1",
+    "0:EUR:18446744073709551615minor:1",
+    "1:EUR:1000000minor:2",
+];
 
 pub struct Cluster {
     nodes: BTreeMap<usize, Child>,
@@ -119,7 +123,7 @@ impl Cluster {
     pub fn use_nodes(&self, nodes: impl IntoIterator<Item = usize>) {
         let endpoints: Vec<_> = nodes.into_iter().map(|n| self.endpoint(n)).collect();
         let profile = format!(
-            "endpoints = {endpoints:?}\ndigest = '{}'\nclient = 0\nkey = 'client-0.key'",
+            "endpoints = {endpoints:?}\ndigest = '{}'\nminor_units = true\nclient = 0\nkey = 'client-0.key'",
             self.genesis
         );
         fs::write(self.path().join("epochal.toml"), profile).unwrap();

@@ -319,8 +319,11 @@ fn with_slow_backfill(prunes: bool) -> (Cluster, Traffic) {
         cluster.start(node);
     }
     (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
-    fs::write(cluster.path().join("batch.csv"), format!("from,to,amount\n{}", "0,1,1\n1,0,1\n".repeat(512)))
-        .unwrap();
+    fs::write(
+        cluster.path().join("batch.csv"),
+        format!("from,to,amount_minor\n{}", "0,1,1\n1,0,1\n".repeat(512)),
+    )
+    .unwrap();
     (0..40).for_each(|_| _ = cluster.succeeds("transfer --batch batch.csv"));
     let traffic = Traffic::start(&cluster, 4);
     traffic.flows();

@@ -62,7 +62,7 @@ fn every_documented_shape_is_what_the_command_prints() {
     write_evidence(folder.path(), &genesis, [1, 2]);
 
     for (heading, line) in [
-        ("A receipt", "transfer --from 0 --to 1 --amount 250"),
+        ("A receipt", "transfer --from 0 --to 1 --amount 250minor"),
         ("A signed request", "account open EUR --sign-to payment.json"),
         ("balance", "balance 1"),
         ("statement", "statement 1"),

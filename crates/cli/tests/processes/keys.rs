@@ -77,7 +77,7 @@ fn an_operator_a_governor_and_a_client_sign_with_keys_that_never_leave_the_modul
     );
 
     desk.run(&format!("sed -i '/^key/d' epochal.toml && echo \"key = {client}\" >> epochal.toml"));
-    let pay = "epochal transfer --from 0 --to 1 --amount 5";
+    let pay = "epochal transfer --from 0 --to 1 --amount 5minor";
     let paid = [pay, &format!("{pay} --idempotency-key once"), &format!("{pay} --idempotency-key once")];
     let positions = paid.map(|line| desk.json(line)["position"].take());
     assert!(positions[0] != positions[1] && positions[1] == positions[2], "{positions:?}");
@@ -111,7 +111,7 @@ fn an_encrypted_key_signs_and_openssl_reads_and_writes_the_same_format() {
     let public = desk.run("epochal keygen --encrypt --from client-0.key locked.key");
     let seed = fs::read_to_string(desk.cluster.path().join("client-0.key")).unwrap();
     assert!(!desk.run("openssl asn1parse -in locked.key").to_lowercase().contains(seed.trim()));
-    desk.run("rm client-0.key && epochal transfer --from 0 --to 1 --amount 5 --key locked.key");
+    desk.run("rm client-0.key && epochal transfer --from 0 --to 1 --amount 5minor --key locked.key");
 
     let public_of = |file| {
         let der = format!("openssl pkey -in {file} -passin file:secret -pubout -outform DER");
@@ -139,8 +139,10 @@ fn commands_that_share_a_module_and_race_for_sequences_each_pay_once() {
     desk.cluster
         .as_operator(0, &format!("member rotate-client 0 {}", desk.run(&format!("epochal keygen {client}"))));
     // With one reference, only the deadline tells these requests apart.
-    let pay =
-        format!("epochal transfer --from 0 --to 1 --amount 1 --reference {} --key {client}", "ab".repeat(16));
+    let pay = format!(
+        "epochal transfer --from 0 --to 1 --amount 1minor --reference {} --key {client}",
+        "ab".repeat(16)
+    );
     desk.run(&format!(
         "for n in $(seq 8); do {pay} & pids+=($!); done; for pid in ${{pids[@]}}; do wait $pid; done"
     ));

@@ -42,13 +42,13 @@ pub fn found_and_join(manual: &Manual) {
     until("the newcomer votes", || {
         banks.run(NEWCOMER, "epochal status").contains("Bank e (member 4), voting")
     });
-    banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1");
+    banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1minor");
 
     banks.cannot_pass_for_one_another();
 
     // Each profile fails over to the other banks' nodes.
     banks.nodes.remove(0);
-    banks.run('a', "epochal transfer --from 0 --to 1 --amount 1 --key payments.key");
+    banks.run('a', "epochal transfer --from 0 --to 1 --amount 1minor --key payments.key");
 }
 
 impl Banks<'_> {
@@ -103,7 +103,7 @@ impl Banks<'_> {
         let account = remark.split([' ', ',']).find(|word| word.starts_with("EP")).expect(&remark);
         assert!(enrolling.0.try_wait().unwrap().is_none(), "it waits for the money");
         let batch: String = (0..3).map(|from| format!("{from},{account},400000\n")).collect();
-        fs::write(self.folder.path().join("a/stake.csv"), format!("from,to,amount\n{batch}")).unwrap();
+        fs::write(self.folder.path().join("a/stake.csv"), format!("from,to,amount_minor\n{batch}")).unwrap();
         self.run('a', &self.count("epochal transfer --batch stake.csv --key payments.key".into()));
         assert!(
             eventually("it has asked", || enrolling.0.try_wait().unwrap()).success(),

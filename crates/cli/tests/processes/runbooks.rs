@@ -111,7 +111,7 @@ impl Banks {
         self.start_empty(E);
         self.step("member register-client", &[("PUBLIC_KEY", &treasury), AS_E]);
         self.step("account open", &[("…", "--as 1 --key treasury.key")]);
-        self.run("epochal transfer --from 0 --to 10 --amount 5000");
+        self.run("epochal transfer --from 0 --to 10 --amount 5000minor");
         self.awaits(E, "observing, ready");
         self.take_a_seat();
     }
@@ -151,7 +151,7 @@ impl Banks {
     }
 
     fn replace_each_key(&mut self) {
-        let pay = |key| format!("epochal transfer --from 10 --to 0 --amount 1 --as 1 --key {key}.key");
+        let pay = |key| format!("epochal transfer --from 10 --to 0 --amount 1minor --as 1 --key {key}.key");
         self.step("member revoke-client", &[("N", "1"), AS_E]);
         self.run(&format!("! {}", pay("treasury")));
         // A request that validators decline has no receipt, so the command keeps it.
@@ -217,7 +217,7 @@ impl Banks {
             let names_a = said.lines().any(|line| line.contains("Bank A") && line.contains("not connected"));
             said.contains("NO QUORUM") && names_a
         });
-        self.run("! epochal transfer --from 0 --to 1 --amount 1 --sequence 1 --timeout 1s");
+        self.run("! epochal transfer --from 0 --to 1 --amount 1minor --sequence 1 --timeout 1s");
         self.start(A, "epochal node --home node-0");
         self.run("epochal submit unsettled-*.json");
     }
@@ -277,7 +277,7 @@ impl Banks {
     fn audit(&self) {
         let digest = self.trusted("digest");
         self.step("trust renew DIGEST", &[("DIGEST", &digest)]);
-        self.write("filler.csv", &format!("from,to,amount\n{}", "0,0,1\n".repeat(1000)));
+        self.write("filler.csv", &format!("from,to,amount_minor\n{}", "0,0,1\n".repeat(1000)));
         let audit = self.manual.take("audit genesis.json --archive", &[BUCKET]);
         until("the last close is in a sealed segment, in S3", || {
             self.run("epochal transfer --batch filler.csv");

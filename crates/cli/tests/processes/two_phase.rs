@@ -111,7 +111,7 @@ fn the_command_pays_once_for_a_key_and_gives_each_signed_request_its_own_sequenc
     for file in ["first.json", "second.json"] {
         cluster.succeeds(&format!("transfer --from 0 --to 1 --amount 10 --sign-to {file}"));
     }
-    fs::write(cluster.path().join("batch.csv"), "from,to,amount\nEP98-0,EP95-1,0.01\n0,1,2\n").unwrap();
+    fs::write(cluster.path().join("batch.csv"), "from,to,amount\nEP98-0,EP95-1,0.01\n0,1,2minor\n").unwrap();
     (0..2).for_each(|_| drop(cluster.succeeds("transfer --batch batch.csv --idempotency-key payroll")));
     cluster.succeeds("transfer --from 0 --to 1 --amount 100");
     cluster.succeeds("submit second.json");

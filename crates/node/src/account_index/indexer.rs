@@ -36,7 +36,7 @@ impl Indexer {
             Some(tip) => tip,
             None => {
                 let imported = || -> Result<_, IndexError> {
-                    let import = accounts_csv.map(|path| Import::open(path, genesis.clients.len()));
+                    let import = accounts_csv.map(|path| Import::open(path, genesis));
                     Ok(import.transpose()?.into_iter().flatten().map(|row| Ok(row?)))
                 };
                 // A dry run first, so that wrong files leave nothing behind.

@@ -3,116 +3,130 @@
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
-use csv::{ReaderBuilder, StringRecord, Trim};
-use epochal_protocol::{Account, ClientId};
+use epochal_input::{AmountColumn, Column, Flaw, Table};
+use epochal_ledger::{Genesis, GenesisCurrency};
+use epochal_protocol::{Account, ClientId, Currency};
 
 use crate::{Error, Result};
 
-const COLUMNS: [&str; 3] = ["owner", "currency", "balance"];
+const COLUMNS: &[Column] =
+    &[Column::required("owner"), Column::required("currency"), Column::money("balance")];
 /// No progress is reported for fewer rows than this, which take only a moment.
 const SILENT_ROWS: u64 = 1_000_000;
 
-/// The accounts of a file whose header names the columns `owner`, `currency` and `balance`, in any order.
+/// The accounts of a table with the columns `owner`, `currency` and `balance`.
+///
+/// A whole number that states no unit is in minor units, unless another row is in major ones. The file is then refused.
 pub struct Import<R = File> {
     path: PathBuf,
-    reader: csv::Reader<R>,
-    row: StringRecord,
-    places: [usize; 3],
+    table: Table<R>,
+    balances: AmountColumn,
     /// How many clients genesis names.
     clients: usize,
+    currencies: Vec<GenesisCurrency>,
+    demands_units: bool,
+    has_major: bool,
+    /// What is wrong with the first whole number that stated no unit, should the file have major units too.
+    doubt: Option<Flaw>,
     progress: Option<Progress>,
 }
 
 struct Progress {
     report: Box<dyn FnMut(u64, u64) + Send>,
     file_bytes: u64,
+    accounts: u64,
     percent: u64,
 }
 
 impl Import {
-    /// Opens a file whose owners must be among the first `clients` clients of genesis.
-    pub fn open(path: &Path, clients: usize) -> Result<Self> {
-        Self::new(File::open(path).map_err(Error::file("read", path))?, path, clients)
+    /// Opens a file whose owners must be clients of this genesis.
+    pub fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let file = File::open(path).map_err(Error::file("read", path))?;
+        Self::new(file, path, genesis.clients.len(), &genesis.currencies)
     }
 
     /// Tells `report` how many accounts have been read and what percentage of the file, each time that rises.
     pub fn reporting(self, report: impl FnMut(u64, u64) + Send + 'static) -> Result<Self> {
-        let file_bytes = self.reader.get_ref().metadata().map_err(Error::file("read", &self.path))?.len();
-        Ok(Self { progress: Some(Progress { report: Box::new(report), file_bytes, percent: 0 }), ..self })
+        let file_bytes = self.path.metadata().map_err(Error::file("read", &self.path))?.len();
+        let progress = Progress { report: Box::new(report), file_bytes, accounts: 0, percent: 0 };
+        Ok(Self { progress: Some(progress), ..self })
     }
 }
 
 impl Progress {
-    /// Reports progress, given the position of the next record. The header counts as a record.
-    fn reach(&mut self, next: &csv::Position) {
-        let (accounts, percent) = (next.record() - 1, (100 * next.byte()).checked_div(self.file_bytes));
-        if let Some(percent) = percent.filter(|&percent| accounts >= SILENT_ROWS && percent > self.percent) {
+    fn count_account(&mut self, bytes_read: u64) {
+        self.accounts += 1;
+        let percent = (100 * bytes_read).checked_div(self.file_bytes).unwrap_or(0);
+        if self.accounts >= SILENT_ROWS && percent > self.percent {
             self.percent = percent;
-            (self.report)(accounts, percent);
+            (self.report)(self.accounts, percent);
         }
     }
 }
 
 impl<R: Read> Import<R> {
     /// Like [`Import::open`], for any reader. The path appears only in errors.
-    pub fn new(file: R, path: &Path, clients: usize) -> Result<Self> {
-        let mut reader = ReaderBuilder::new().trim(Trim::Headers).flexible(true).from_reader(file);
-        let header = reader.headers().map_err(|error| Error::bad_file(path, error))?;
-        let places = COLUMNS.map(|column| header.iter().position(|name| name == column));
-        let ([Some(owner), Some(currency), Some(balance)], 3) = (places, header.len()) else {
-            let flaw = "the first line must be `owner,currency,balance`".into();
-            return Err(Error::BadRow { path: path.into(), line: 1, flaw });
-        };
+    pub fn new(file: R, path: &Path, clients: usize, currencies: &[GenesisCurrency]) -> Result<Self> {
+        let table = Table::new(file, COLUMNS).map_err(|flaw| blame(path, flaw))?;
         Ok(Self {
             path: path.into(),
-            reader,
-            row: StringRecord::new(),
-            places: [owner, currency, balance],
+            balances: AmountColumn::of(&table, 2),
+            table,
             clients,
+            currencies: currencies.into(),
+            demands_units: false,
+            has_major: false,
+            doubt: None,
             progress: None,
         })
     }
 
-    /// An error that names the row that was read last.
-    fn blame(&self, flaw: String) -> Error {
-        Error::BadRow {
-            path: self.path.clone(),
-            line: self.row.position().map_or(1, csv::Position::line),
-            flaw,
-        }
+    /// Also refuses a whole number with no unit in a currency that genesis lists with decimals. That is for whoever
+    /// assembles a genesis: later readers have its digest, which leaves no doubt.
+    pub fn demanding_units(self) -> Self {
+        Self { demands_units: true, ..self }
     }
 
-    fn account(&self) -> Result<Account, String> {
-        if self.row.len() != COLUMNS.len() {
-            return Err(format!("expected 3 fields, and found {}", self.row.len()));
+    fn next_account(&mut self) -> Result<Option<Account>, Flaw> {
+        if !self.table.advance()? {
+            return Ok(None);
         }
-        let owner: ClientId = self.field(0, "a client's number")?;
+        let table = &self.table;
+        let owner: ClientId =
+            table.parse(0, |text| text.parse().map_err(|_| format!("`{text}` is not a client's number")))?;
         if owner.0 as usize >= self.clients {
-            return Err(format!("genesis has no client {owner}"));
+            return Err(table.flaw(format!("genesis has no client {owner}")));
         }
-        let currency = self.field(1, "three or four capitals")?;
-        Ok(Account::new(self.field(2, "a whole number of minor units")?, owner, currency))
+        let currency: Currency = table.parse(1, str::parse)?;
+        let (balance, decimals) =
+            (self.balances.read(table)?, GenesisCurrency::decimals_of(currency, &self.currencies));
+        if balance.lacks_unit(decimals) {
+            let doubt = || table.flaw(self.balances.doubt(&balance));
+            if self.demands_units && self.currencies.iter().any(|listed| listed.currency == currency) {
+                return Err(doubt());
+            }
+            self.doubt.get_or_insert_with(doubt);
+        }
+        self.has_major |= balance.is_major();
+        if let Some(doubt) = self.doubt.take_if(|_| self.has_major) {
+            return Err(doubt);
+        }
+        let balance = balance.or_minor().minor_units(currency, decimals).map_err(|why| table.flaw(why))?;
+        self.progress.iter_mut().for_each(|progress| progress.count_account(table.bytes_read()));
+        Ok(Some(Account::new(balance, owner, currency)))
     }
+}
 
-    fn field<T: FromStr>(&self, column: usize, expected: &str) -> Result<T, String> {
-        let text = self.row[self.places[column]].trim();
-        text.parse().map_err(|_| format!("the {} must be {expected}, not `{text}`", COLUMNS[column]))
-    }
+fn blame(path: &Path, Flaw { line, why }: Flaw) -> Error {
+    Error::BadRow { path: path.into(), line, flaw: why }
 }
 
 impl<R: Read> Iterator for Import<R> {
     type Item = Result<Account>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let account = match self.reader.read_record(&mut self.row) {
-            Ok(false) => return None,
-            Ok(true) => self.account(),
-            Err(error) => Err(error.to_string()),
-        };
-        self.progress.iter_mut().for_each(|progress| progress.reach(self.reader.position()));
-        Some(account.map_err(|flaw| self.blame(flaw)))
+        self.next_account().map_err(|flaw| blame(&self.path, flaw)).transpose()
     }
 }
 
@@ -120,27 +134,52 @@ impl<R: Read> Iterator for Import<R> {
 mod tests {
     use super::*;
 
-    fn import(text: &str) -> Result<Vec<Account>> {
-        Import::new(text.as_bytes(), Path::new("accounts.csv"), 8)?.collect()
+    /// Genesis lists CHF and JPY, and not EUR.
+    fn import(text: &str) -> Import<&[u8]> {
+        let listed = [("CHF", 2), ("JPY", 0)].map(|(code, decimals)| GenesisCurrency {
+            currency: code.parse().unwrap(),
+            decimals,
+            issuer: None,
+        });
+        Import::new(text.as_bytes(), Path::new("accounts.csv"), 8, &listed).unwrap()
+    }
+
+    fn balances(import: Import<&[u8]>) -> Result<Vec<u64>> {
+        import.map(|account| Ok(account?.balance)).collect()
     }
 
     #[test]
     fn columns_are_found_by_name() {
-        let accounts = import("balance, owner, currency\r\n250, 7, EUR\r\n").unwrap();
-        let (owner, currency) = ("7".parse().unwrap(), "EUR".parse().unwrap());
-        assert_eq!(accounts, [Account::new(250, owner, currency)]);
+        let accounts: Result<Vec<_>> = import("Balance, owner, currency\r\n250, 7, EUR\r\n").collect();
+        assert_eq!(accounts.unwrap(), [Account::new(250, ClientId(7), "EUR".parse().unwrap())]);
+    }
+
+    #[test]
+    fn a_new_genesis_takes_only_balances_whose_unit_is_clear() {
+        for text in [
+            "owner;currency;balance\n0;CHF;2,5\n0;JPY;100\n0;CHF;0\n",
+            "owner,currency,balance_minor\n0,CHF,250\n0,JPY,100\n0,CHF,0\n",
+            "owner,currency,balance\n0,EUR,250\n0,EUR,100\n0,EUR,0\n",
+        ] {
+            assert_eq!(balances(import(text).demanding_units()).unwrap(), [250, 100, 0], "{text}");
+        }
+        let bare = "owner,currency,balance\n0,CHF,250\n";
+        let error = balances(import(bare).demanding_units()).unwrap_err().to_string();
+        assert!(error.contains("head the column `balance_major`"), "{error}");
+        assert_eq!(balances(import(bare)).unwrap(), [250], "a founded network's file keeps its meaning");
     }
 
     #[test]
     fn a_bad_row_is_reported_with_its_line() {
-        for (text, expected) in [
-            ("0,EUR,1\n", "line 1: the first line must be"),
-            ("owner,currency,balance\n0,EUR,1\n0,EUR,2.50\n", "line 3: the balance must be a whole number"),
-            ("owner,currency,balance\n8,EUR,1\n", "line 2: genesis has no client 8"),
-            ("owner,currency,balance\n0,euro,1\n", "line 2: the currency"),
-            ("owner,currency,balance\n0,EUR,1,000\n", "line 2: expected 3 fields"),
+        for (rows, expected) in [
+            ("0,EUR,1\n0,EUR,2.50\n", "line 2: `1` could be in major or in minor units"),
+            ("0,EUR,2.50\n0,EUR,1\n", "line 3: `1` could be in major or in minor units"),
+            ("0,EUR,2.500\n", "line 2: EUR has 2 decimals"),
+            ("8,EUR,1\n", "line 2: genesis has no client 8"),
+            ("0,euro,1\n", "line 2: in the column `currency`"),
+            ("0,EUR,1,000\n", "line 2: `000` is under no heading"),
         ] {
-            let error = import(text).unwrap_err().to_string();
+            let error = balances(import(&format!("owner,currency,balance\n{rows}"))).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
     }

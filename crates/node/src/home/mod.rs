@@ -51,6 +51,11 @@ impl Drop for HomeLock {
     }
 }
 
+/// A file that a person may have saved or edited.
+pub(crate) fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(epochal_input::text(&fs::read(path)?)?.into())
+}
+
 impl Home {
     /// Names a home, without touching the disk.
     pub fn at(path: impl Into<PathBuf>) -> Self {
@@ -100,7 +105,7 @@ impl Home {
     /// Reads and validates `config.toml`.
     pub fn config(&self) -> Result<Config> {
         let path = self.config_file();
-        match fs::read_to_string(&path) {
+        match read_text(&path) {
             Ok(text) => Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw)),
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::NoHome(self.path.clone())),
             Err(error) => Err(Error::file("read", &path)(error)),
@@ -122,7 +127,7 @@ impl Home {
         let folder = File::open(&self.path).map_err(Error::file("open", &self.path))?;
         folder.lock().map_err(Error::file("lock", &self.path))?;
         let path = self.config_file();
-        let text = fs::read_to_string(&path).map_err(Error::file("read", &path))?;
+        let text = read_text(&path).map_err(Error::file("read", &path))?;
         let listed = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?.credentials;
         replace(&path, credential::edit(&path, &text, &listed, name, grant)?.as_bytes())
     }

@@ -63,7 +63,7 @@ fn founding_goes_on_after_a_bad_row_is_mended_but_is_never_repeated() {
     let csv = solo.home.path().join("accounts.csv");
     let found = |rows: &str, key| {
         std::fs::write(&csv, format!("owner,currency,balance\n{rows}")).unwrap();
-        solo.home.found(&solo.genesis, Some(Import::open(&csv, solo.genesis.clients.len())?), key)
+        solo.home.found(&solo.genesis, Some(Import::open(&csv, &solo.genesis)?), key)
     };
     assert!(matches!(found("", VotingSecret::from_seed(&[9; 64])), Err(Error::NotAFounder)));
     assert!(matches!(found("0,CHF,70\n0,CHF,-1\n", voting_key()), Err(Error::BadRow { line: 3, .. })));

@@ -70,11 +70,13 @@ class CurrencyStatus:
         return cls(decode(Currency, record[12:16]), record[28], issuer, supply, _number(record[24:28]))
 
     def minor_units(self, amount: Decimal | str) -> int:
-        """An amount in major units, such as `"2.50"`, as minor units. It never rounds."""
+        """An amount in major units, such as `"2.50"`, as minor units.
+
+        More decimals than the currency has are refused even if they are zeros, since `2.500` may mean 2500.
+        """
         text = f"{amount:f}" if isinstance(amount, Decimal) else amount
         require(re.fullmatch(r"[0-9]+(\.[0-9]*)?", text), f"{text!r} is not an amount; write it like 2.50")
         whole, _, fraction = text.partition(".")
-        fraction = fraction.rstrip("0")
         require(
             len(fraction) <= self.decimals,
             f"{self.currency} has {self.decimals} decimals, and {text} has more",

@@ -220,7 +220,7 @@ class LocalnetTest {
                 "--to",
                 "9",
                 "--amount",
-                "7",
+                "0.07",
                 "--idempotency-key",
                 "e");
         assertEquals(
@@ -283,7 +283,7 @@ class LocalnetTest {
                 "--to",
                 "8",
                 "--amount",
-                "1",
+                "0.01",
                 "--idempotency-key",
                 "locked");
         Process process;

@@ -169,7 +169,8 @@ class VectorsTest {
     @Test
     void amountsAreNeverRoundedOrWrapped() {
         var euro = new CurrencyStatus("EUR", 2, Optional.empty(), BigInteger.ZERO, 0);
-        assertEquals(BigInteger.valueOf(250), euro.toMinorUnits(new BigDecimal("2.500")));
+        assertEquals(BigInteger.valueOf(250), euro.toMinorUnits(new BigDecimal("2.5")));
+        assertThrows(MalformedException.class, () -> euro.toMinorUnits(new BigDecimal("2.500")));
         assertEquals("2.50", euro.toMajorUnits(BigInteger.valueOf(250)).toString());
         assertThrows(MalformedException.class, () -> euro.toMinorUnits(new BigDecimal("2.505")));
 

@@ -34,9 +34,12 @@ public record CurrencyStatus(String currency, int decimals, Optional<Integer> is
                 raw.currency, raw.decimals, issuer, raw.high.shiftLeft(64).add(raw.low), raw.revision);
     }
 
-    /** Converts an amount such as 2.50 to minor units. It never rounds. */
+    /**
+     * Converts an amount such as 2.50 to minor units. More decimals than the currency has are refused even if they are
+     * zeros, since 2.500 may mean 2500.
+     */
     public BigInteger toMinorUnits(BigDecimal amount) {
-        require(amount.stripTrailingZeros().scale() <= decimals, currency + " has only " + decimals + " decimals");
+        require(amount.scale() <= decimals, currency + " has only " + decimals + " decimals");
         return amount.movePointRight(decimals).toBigIntegerExact();
     }
 

@@ -1,0 +1,121 @@
+//! A file of transfers. All of it is read and checked before anything is signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochal_input::{Amount, AmountColumn, Column, Flaw, Table};
+use epochal_protocol::{Account, AccountId, Currency, CurrencyStatus, Reference, Transfer};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::files;
+use crate::sending::SigningArgs;
+use crate::session::Session;
+use crate::values::parse_reference;
+
+const COLUMNS: &[Column] = &[
+    Column::required("from"),
+    Column::required("to"),
+    Column::money("amount"),
+    Column::optional("currency"),
+    Column::optional("reference"),
+];
+/// How many payers' accounts are read at once.
+const READS_AT_ONCE: usize = 256;
+
+pub struct Batch {
+    pub path: PathBuf,
+    pub rows: Vec<Row>,
+    amounts: AmountColumn,
+}
+
+/// A transfer as the file has it.
+pub struct Row {
+    pub line: u64,
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+    currency: Option<Currency>,
+    reference: Option<Reference>,
+}
+
+/// The accounts that a batch debits, each with its currency.
+pub type Payers = BTreeMap<AccountId, (Account, CurrencyStatus)>;
+
+impl Batch {
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = files::open(path)?;
+        let read = || {
+            let (mut table, mut rows) = (Table::new(file, COLUMNS)?, Vec::new());
+            let amounts = AmountColumn::of(&table, 2);
+            while table.advance()? {
+                rows.push(Row {
+                    line: table.line(),
+                    from: table.parse(0, AccountId::parse)?,
+                    to: table.parse(1, AccountId::parse)?,
+                    amount: amounts.read(&table)?,
+                    currency: table.parse_if_any(3, |code| code.to_ascii_uppercase().parse())?,
+                    reference: table.parse_if_any(4, parse_reference)?,
+                });
+            }
+            ensure!(!rows.is_empty(), "it has no rows below its header");
+            Ok(Self { path: path.into(), rows, amounts })
+        };
+        read().with_context(|| unusable(path))
+    }
+
+    /// It connects only if some row depends on its account's currency.
+    pub async fn transfers(&self, signing: &SigningArgs) -> Result<Vec<Transfer>> {
+        let is_plain = |row: &Row| row.currency.is_none() && row.amount.as_minor().is_some();
+        let payers = match self.rows.iter().all(is_plain) {
+            true => Payers::new(),
+            false => signing.network.session(async |session| self.payers(session).await).await?,
+        };
+        self.transfers_of(&payers, |given, nth| signing.reference(given, nth))
+    }
+
+    pub async fn payers(&self, session: &Session) -> Result<Payers> {
+        let ids = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
+        let read = async |id| {
+            let line = || self.rows.iter().find(|row| row.from == id).map_or(0, |row| row.line);
+            let account = session.account(id).await;
+            account.map(|it| (id, it)).with_context(|| format!("{}: line {}", unusable(&self.path), line()))
+        };
+        let accounts: Vec<_> = stream::iter(ids).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        let mut currencies = BTreeMap::new();
+        for code in BTreeSet::from_iter(accounts.iter().map(|(_, account)| account.currency)) {
+            currencies.insert(code, session.currency(code).await?);
+        }
+        Ok(accounts.into_iter().map(|(id, account)| (id, (account, currencies[&account.currency]))).collect())
+    }
+
+    /// `reference` makes the `nth` transfer's from the one that its row gives, if any.
+    pub fn transfers_of(
+        &self,
+        payers: &Payers,
+        reference: impl Fn(Option<Reference>, usize) -> Reference,
+    ) -> Result<Vec<Transfer>> {
+        let transfer = |(nth, row): (usize, &Row)| {
+            let amount = self.minor_units(row, payers).map_err(|why| Flaw { line: row.line, why })?;
+            Ok(Transfer { from: row.from, to: row.to, amount, reference: reference(row.reference, nth) })
+        };
+        let transfers: Result<_, Flaw> = self.rows.iter().enumerate().map(transfer).collect();
+        transfers.with_context(|| unusable(&self.path))
+    }
+
+    fn minor_units(&self, row: &Row, payers: &Payers) -> Result<u64, String> {
+        let Some(&(_, CurrencyStatus { currency, decimals, .. })) = payers.get(&row.from) else {
+            return Ok(row.amount.as_minor().expect("the payer is read for any other amount"));
+        };
+        match row.currency {
+            Some(stated) if stated != currency => {
+                Err(format!("the row says {stated}, but account {} is in {currency}", row.from))
+            }
+            _ => self.amounts.minor_units(&row.amount, currency, decimals),
+        }
+    }
+}
+
+fn unusable(path: &Path) -> String {
+    format!("nothing was signed from {}", path.display())
+}
