@@ -3,20 +3,27 @@
 
 #![warn(missing_docs)]
 
+mod listing;
+mod settings;
+
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use epochal_storage::{Advice, Archive, Disk, DiskFile, FsDisk};
-use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
+use tokio::task::spawn_blocking;
+
+use crate::listing::PlainKeysConnector;
+pub use crate::settings::Purpose;
+use crate::settings::Settings;
 
 /// The file that makes a folder an archive. A mount point lacks it while its disk is not mounted, whatever else it holds.
 pub const MARKER: &str = "epochal-archive";
@@ -31,6 +38,8 @@ const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest that a folder may take over one step of an upload or a listing. On a network file system that has gone,
 /// a call never returns, and the node would go on vouching for the archive. The client for S3 has timeouts of its own.
 const FOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The entries of a folder that one step of a listing examines.
+const ENTRIES_PER_STEP: usize = 1024;
 /// The size of the runtime's blocking pool: one thread to write and one to read. Without a limit the pool grows,
 /// and each thread keeps some memory.
 const THREADS: usize = 2;
@@ -43,22 +52,28 @@ pub struct Bucket {
     /// Unless this is S3, the path that must exist for the folder to be the archive.
     marker: Option<PathBuf>,
     part_bytes: u64,
+    /// Whether its requests go to S3 with no credentials.
+    is_anonymous: bool,
     runtime: Runtime,
     timed_out: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
-    /// Opens `s3://bucket/prefix` or a folder. S3 is configured from the usual `AWS_*` variables, and then from `settings`,
-    /// such as `endpoint` or `region`. A folder is out of reach while it lacks the [`MARKER`].
-    pub fn open(location: &str, settings: &BTreeMap<String, String>) -> io::Result<Self> {
+    /// Opens `s3://bucket/prefix` or a folder. S3 is configured from `settings`, such as `endpoint` or `region`, and from those
+    /// `AWS_*` variables that belong with them. A folder is out of reach while it lacks the [`MARKER`].
+    pub fn open(location: &str, settings: &BTreeMap<String, String>, purpose: Purpose) -> io::Result<Self> {
+        let mut is_anonymous = false;
         let (store, prefix, part_bytes): (Box<dyn ObjectStore>, _, _) = match location.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let variables = std::env::vars_os()
+                    .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+                let settings =
+                    Settings::of_table(settings)?.over(Settings::of_environment(variables), purpose)?;
+                is_anonymous = settings.signs() == Some(false);
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-                let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                for (key, value) in settings {
-                    builder = builder.with_config(key.parse()?, value);
-                }
+                let builder =
+                    settings.builder(bucket)?.with_retry(retry).with_http_connector(PlainKeysConnector);
                 (Box::new(builder.build()?), Path::from(prefix), S3_PART_BYTES)
             }
             Some(_) => return Err(io::Error::other(format!("{location} is neither s3://… nor a folder"))),
@@ -76,6 +91,7 @@ impl Bucket {
             prefix,
             marker: (!location.contains("://")).then(|| PathBuf::from(location).join(MARKER)),
             part_bytes,
+            is_anonymous,
             runtime,
             timed_out: Mutex::new(None),
         })
@@ -83,7 +99,7 @@ impl Bucket {
 
     /// Like [`Self::open`], for a tool that only reads. A folder may be a copy of a bucket, and needs no marker.
     pub fn open_copy(location: &str) -> io::Result<Self> {
-        let bucket = Self::open(location, &BTreeMap::new())?;
+        let bucket = Self::open(location, &BTreeMap::new(), Purpose::Read)?;
         Ok(Self { marker: bucket.marker.as_ref().map(|_| location.into()), ..bucket })
     }
 
@@ -104,7 +120,7 @@ impl Bucket {
             match request.await {
                 Ok(answer) => Ok(Some(answer)),
                 Err(object_store::Error::NotFound { .. }) => self.confirm_exists(name).await.map(|()| None),
-                Err(error) => Err(io::Error::other(error)),
+                Err(error) => Err(self.explain(&error)),
             }
         };
         self.runtime.block_on(async { tokio::time::timeout(READ_TIMEOUT, read).await }).unwrap_or_else(|_| {
@@ -124,7 +140,7 @@ impl Bucket {
                 .list_with_delimiter(Some(&self.path(name)))
                 .await
                 .map(drop)
-                .map_err(io::Error::other),
+                .map_err(|error| self.explain(&error)),
         }
     }
 
@@ -139,16 +155,58 @@ impl Bucket {
                 marker.display()
             ))),
         };
-        tokio::task::spawn_blocking(look).await?
+        spawn_blocking(look).await?
     }
 
     /// Takes one step of an upload or a listing, within [`FOLDER_TIMEOUT`] if the archive is a folder.
-    async fn step<T, E: Into<io::Error>>(&self, step: impl Future<Output = Result<T, E>>) -> io::Result<T> {
+    async fn step<T, E: Error>(&self, step: impl Future<Output = Result<T, E>>) -> io::Result<T> {
         let outcome = match self.marker {
             Some(_) => tokio::time::timeout(FOLDER_TIMEOUT, step).await.map_err(|_| self.silence())?,
             None => step.await,
         };
-        outcome.map_err(Into::into)
+        outcome.map_err(|error| self.explain(&error))
+    }
+
+    /// Adds the causes that the client leaves out of its message, such as a certificate that is not trusted.
+    fn explain(&self, error: &dyn Error) -> io::Error {
+        let mut text = error.to_string();
+        for cause in std::iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string) {
+            if !text.contains(&cause) {
+                text = format!("{text}: {cause}");
+            }
+        }
+        if self.is_anonymous && text.contains("403 Forbidden") {
+            text += "; no credentials were sent, so give this archive keys, or set `skip_signature` \
+                     (AWS_SKIP_SIGNATURE) to \"false\" to send it the environment's or the machine's role";
+        }
+        io::Error::other(text)
+    }
+
+    async fn list_folder(&self) -> io::Result<Vec<(String, u64)>> {
+        self.step(self.confirm_folder()).await?;
+        let (folder, mut objects) = (self.location.clone(), Vec::new());
+        let mut entries = self.step(spawn_blocking(|| std::fs::read_dir(folder))).await??;
+        loop {
+            let examine = move || {
+                let some = entries.by_ref().take(ENTRIES_PER_STEP).map(|entry| listing::object_at(&entry?));
+                some.collect::<io::Result<Vec<_>>>().map(|found| (found, entries))
+            };
+            let (found, rest) = self.step(spawn_blocking(examine)).await??;
+            if found.is_empty() {
+                return Ok(objects);
+            }
+            objects.extend(found.into_iter().flatten());
+            entries = rest;
+        }
+    }
+
+    async fn list_bucket(&self) -> io::Result<Vec<(String, u64)>> {
+        let listed = self.step(self.store.list_with_delimiter(Some(&self.prefix))).await?;
+        let named = listed.objects.into_iter().filter_map(|object| {
+            let name = object.location.filename()?;
+            (object.location == self.path(name)).then(|| (name.to_owned(), object.size))
+        });
+        Ok(named.collect())
     }
 
     fn silence(&self) -> io::Error {
@@ -206,19 +264,12 @@ impl Archive for Bucket {
     }
 
     fn objects(&self) -> io::Result<Vec<(String, u64)>> {
-        let objects = self.runtime.block_on(async {
-            self.step(self.confirm_folder()).await?;
-            let (mut listing, mut objects) = (self.store.list(Some(&self.prefix)), Vec::new());
-            while let Some(object) = self.step(listing.try_next()).await? {
-                objects.push(object);
-            }
-            io::Result::Ok(objects)
-        })?;
-        let named = objects.into_iter().filter_map(|object| {
-            let name = object.location.filename()?;
-            (object.location == self.path(name) && name != MARKER).then(|| (name.to_owned(), object.size))
-        });
-        Ok(named.collect())
+        let mut objects = match self.marker {
+            Some(_) => self.runtime.block_on(self.list_folder())?,
+            None => self.runtime.block_on(self.list_bucket())?,
+        };
+        objects.retain(|(name, _)| name != MARKER);
+        Ok(objects)
     }
 
     fn location(&self) -> &str {
@@ -235,7 +286,7 @@ impl Archive for Bucket {
             Ok(())
         };
         // The read that follows meets any error too.
-        _ = self.read(name, async { Ok(tokio::task::spawn_blocking(advise).await) });
+        _ = self.read(name, async { Ok(spawn_blocking(advise).await) });
     }
 }
 

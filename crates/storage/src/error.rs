@@ -14,7 +14,7 @@ pub enum StoreError {
     #[error("the disk failed ({0}); check it, then start again")]
     Io(io::Error),
     /// The archive could not be reached, or refused a request. This says nothing about what it holds.
-    #[error("the archive failed ({0}); check its address and credentials")]
+    #[error("the archive failed: {0}")]
     Archive(io::Error),
     /// The folder holds no valid state.
     #[error("the folder holds no whole state; use a node that has caught up, or a backup that finished")]

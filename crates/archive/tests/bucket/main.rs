@@ -1,18 +1,19 @@
 //! The archive in a folder, and in S3.
 
 mod s3;
+mod strict;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 
-use epochal_archive::Bucket;
+use epochal_archive::{Bucket, Purpose};
 use epochal_storage::{Archive, Disk, FaultyDisk};
 
 fn s3(address: SocketAddr, location: &str, secret: &str) -> Bucket {
     let mut settings = s3::settings(address);
     settings.insert("secret_access_key".into(), secret.into());
-    Bucket::open(location, &settings).unwrap()
+    Bucket::open(location, &settings, Purpose::Own).unwrap()
 }
 
 fn assert_round_trip(bucket: &Bucket) {
@@ -39,7 +40,7 @@ fn assert_round_trip(bucket: &Bucket) {
 fn begin(folder: &std::path::Path) -> Bucket {
     std::fs::create_dir_all(folder).unwrap();
     std::fs::write(folder.join(epochal_archive::MARKER), "").unwrap();
-    Bucket::open(folder.to_str().unwrap(), &BTreeMap::new()).unwrap()
+    Bucket::open(folder.to_str().unwrap(), &BTreeMap::new(), Purpose::Own).unwrap()
 }
 
 #[test]
@@ -68,7 +69,7 @@ fn an_empty_mount_point_is_not_taken_for_an_archive_that_has_lost_everything() {
 
     std::fs::rename(&folder, &disk).unwrap();
     std::fs::create_dir(&folder).unwrap();
-    let restarted = Bucket::open(location, &BTreeMap::new()).unwrap();
+    let restarted = Bucket::open(location, &BTreeMap::new(), Purpose::Own).unwrap();
     for bucket in [&running, &restarted] {
         assert!(bucket.size_of("object").is_err() && bucket.objects().is_err());
         assert_ne!(bucket.get("object", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
@@ -132,6 +133,29 @@ fn a_server_that_never_answers_holds_up_one_read_and_not_the_next() {
 
 #[test]
 fn an_unknown_scheme_or_setting_is_refused() {
-    assert!(Bucket::open("ftp://host", &BTreeMap::new()).is_err());
-    assert!(Bucket::open("s3://history", &[("colour".into(), "red".into())].into()).is_err());
+    assert!(Bucket::open("ftp://host", &BTreeMap::new(), Purpose::Own).is_err());
+    assert!(Bucket::open("s3://history", &[("colour".into(), "red".into())].into(), Purpose::Read).is_err());
+}
+
+#[test]
+fn a_folder_is_listed_whatever_else_it_holds() {
+    use std::os::unix::ffi::OsStrExt;
+    use std::os::unix::fs::{DirBuilderExt, symlink};
+
+    let folder = tempfile::tempdir().unwrap();
+    let (bucket, path) =
+        (begin(folder.path()), |name: &[u8]| folder.path().join(std::ffi::OsStr::from_bytes(name)));
+    std::fs::DirBuilder::new().mode(0o000).create(path(b"lost+found")).unwrap();
+    for name in [&b"Icon\r"[..], b"caf\xe9.txt", b"object#1"] {
+        std::fs::write(path(name), "stray").unwrap();
+    }
+    for (target, name) in [(".", "here"), ("loop", "loop"), ("gone", "dangling")] {
+        symlink(target, path(name.as_bytes())).unwrap();
+    }
+    let expected = Vec::from_iter((1000..3100).map(|number| (format!("log-{number}"), 1)));
+    expected.iter().for_each(|(name, _)| std::fs::write(path(name.as_bytes()), "x").unwrap());
+    let mut objects = bucket.objects().unwrap();
+    objects.sort();
+    assert_eq!(objects, expected);
+    std::fs::remove_dir(path(b"lost+found")).unwrap();
 }

@@ -91,7 +91,7 @@ pub struct History {
     pub archive: Option<String>,
     /// Prunes archived segments beyond this many.
     pub keep_segments: Option<usize>,
-    /// Settings such as `endpoint` and `region`, over those in the environment.
+    /// Settings such as `endpoint` and `region`. `docs/storage.md` says what the environment adds to them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub s3: BTreeMap<String, String>,
     /// The network's public archives, each written like `archive`.

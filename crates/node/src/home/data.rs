@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use epochal_archive::{Bucket, MARKER};
+use epochal_archive::{Bucket, MARKER, Purpose};
 use epochal_protocol::LedgerHead;
 use epochal_replica::Trust;
 use epochal_storage::{
@@ -98,7 +98,7 @@ impl Home {
     /// A folder is begun only while `data/` records no upload.
     pub fn archive(&self, history: &History) -> Result<Option<Arc<dyn Archive>>> {
         let Some(location) = &history.archive else { return Ok(None) };
-        let archive = self.open_bucket(location, &history.s3)?;
+        let archive = self.open_bucket(location, &history.s3, Purpose::Own)?;
         if !self.data().is_dir() || !epochal_storage::has_archived(&existing(&self.data())?)? {
             self.begin_folder(location).map_err(StoreError::Archive)?;
         }
@@ -116,7 +116,8 @@ impl Home {
         let open = |location: &String| {
             let is_published_to = history.publish_to.contains(location);
             let s3 = history.public_s3.get(location).cloned().unwrap_or_default();
-            let opened = self.open_bucket(location, &s3);
+            let purpose = if is_published_to { Purpose::Publish } else { Purpose::Read };
+            let opened = self.open_bucket(location, &s3, purpose);
             if is_published_to
                 && opened.is_ok()
                 && !location.contains("://")
@@ -162,7 +163,12 @@ impl Home {
         File::open(self.path())?.sync_all()
     }
 
-    fn open_bucket(&self, location: &str, s3: &BTreeMap<String, String>) -> Result<Arc<dyn Archive>> {
+    fn open_bucket(
+        &self,
+        location: &str,
+        s3: &BTreeMap<String, String>,
+        purpose: Purpose,
+    ) -> Result<Arc<dyn Archive>> {
         let folder = self.path().join(location);
         if !location.contains("://") && is_within(&folder, &self.data()) {
             return Err(Error::bad_file(
@@ -171,7 +177,7 @@ impl Home {
             ));
         }
         let location = if location.contains("://") { location.into() } else { folder.to_string_lossy() };
-        Ok(Arc::new(Bucket::open(&location, s3).map_err(StoreError::Archive)?))
+        Ok(Arc::new(Bucket::open(&location, s3, purpose).map_err(StoreError::Archive)?))
     }
 
     /// Checks the stored log and state against what is trusted. The node must be stopped.
