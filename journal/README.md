@@ -140,6 +140,8 @@ a transfer's. The files and types that they name may have moved.
 | 099 | [Keys in hardware modules and encrypted files](099-keys-in-modules.md) | |
 | 100 | [Two wire versions at once](100-two-wire-versions.md) | |
 | 101 | [A release that was run, and a port that can be scraped](101-a-release-that-was-run.md) | |
+| 1060 | [What an archive takes from the environment](1060-what-an-archive-takes-from-the-environment.md) | |
+| 1061 | [Access ends with a removal](1061-access-ends-with-a-removal.md) | |
 
 ## Testing
 

@@ -108,18 +108,17 @@ impl Settings {
             Purpose::Read => false,
         };
         let borrows = may_borrow && !self.has_credentials();
-        for (key, value) in environment.values {
-            let is_taken = match key {
+        let mut taken = environment.values;
+        taken.retain(|key, _| {
+            match key {
                 Key::Bucket => false,
                 Key::Endpoint | Key::Region | Key::Client(_) => true,
-                _ if key == Key::SkipSignature || is_credential(&key) => borrows,
+                _ if *key == Key::SkipSignature || is_credential(key) => borrows,
                 // These include the keys for encryption.
                 _ => borrows || purpose == Purpose::Own,
-            };
-            if is_taken {
-                self.values.entry(key).or_insert(value);
             }
-        }
+        });
+        self.values = taken.into_iter().chain(self.values).collect();
         // A client that has no credentials and signs asks the cloud's metadata service for the machine's role.
         let takes_role = borrows && purpose != Purpose::Read;
         if !self.has_credentials() && !takes_role {

@@ -73,7 +73,7 @@ impl ApplyArgs {
 
 #[derive(clap::Args)]
 pub struct InviteArgs {
-    /// From `epochal apply`. Its token can read the whole ledger at this node from now on
+    /// From `epochal apply`. Its token can read the whole ledger at this node, until the governors remove the bank
     application: PathBuf,
     /// Your node's folder
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
@@ -93,15 +93,18 @@ impl InviteArgs {
             Endpoint::of(&home)?.context("set `api_url` in config.toml, to say where clients reach it")?;
         let latest = async |session: &Session| {
             session.client.refresh(session.timeout).await?;
-            Ok(session.client.network().light_client().latest().clone())
+            let members = session.node_status().await?.members;
+            let member =
+                members.iter().find(|member| member.node_key == node_key.key).map(|member| member.id);
+            Ok((session.client.network().light_client().latest().clone(), member))
         };
-        let checkpoint = self.network.or_home(&self.home).session(latest).await?;
+        let (checkpoint, member) = self.network.or_home(&self.home).session(latest).await?;
 
         let config = home.config()?;
         // Listing the first token would shut everyone else out of an open localnet.
         let is_open = config.localnet && config.credentials.is_empty();
         if let Some(digest) = token_digest.filter(|_| !is_open) {
-            let name = credentials::list_bank(&home, &name, node_key.key, digest, output)?;
+            let name = credentials::list_bank(&home, &name, node_key.key, member, digest, output)?;
             output.remark(format_args!("Listed the credential {name:?}."));
         }
         let invitation = Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest() };

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use epochal_node::{Credential, Grant, Home};
-use epochal_protocol::{Hash, PublicKey, Time};
+use epochal_node::{Credential, Grant, Home, bank_credential_name};
+use epochal_protocol::{Hash, MemberId, PublicKey, Time};
 use serde_json::json;
 
 use crate::files;
@@ -17,7 +17,7 @@ use crate::values::parse_deadline;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("action").required(true))]
+#[command(group = clap::ArgGroup::new("action"))]
 pub struct Args {
     /// Who it is for
     name: String,
@@ -33,6 +33,9 @@ pub struct Args {
     /// From when the token is refused: a duration such as 90days, or a date
     #[arg(long, value_name = "WHEN", value_parser = parse_deadline)]
     expires: Option<Time>,
+    /// Whose it is. It is refused once the governors remove that member. By itself, this ties a credential that is listed
+    #[arg(long, value_name = "NUMBER", required_unless_present = "action", conflicts_with = "revoke")]
+    member: Option<u32>,
     /// Edit this node's config.toml, in place of printing the line for it. A credential with that name is replaced
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
     home: Option<PathBuf>,
@@ -41,20 +44,26 @@ pub struct Args {
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         let (name, home) = (&self.name, self.home.as_ref().map(Home::at));
+        let mut listed = None;
         if let Some(home) = &home {
             // Fail before a token is written that nothing lists.
-            home.config()?;
+            listed = home.config()?.credentials.get(name).copied();
             if self.revoke {
                 set(home, name, None, output)?;
                 return output.show(json!({ "name": name }), format!("Revoked {name:?}."));
             }
         }
-        let grant = self.grant()?;
+        let grant = self.grant(listed)?;
         let text = match &home {
             Some(home) => {
                 set(home, name, Some(grant), output)?;
+                if self.digest.is_some() && grant.member.is_none() {
+                    output.remark(
+                        "If it is another member's, add --member, or it will outlast that member's removal.",
+                    );
+                }
                 format!(
-                    "Listed {name:?}. Other nodes can list the same credential with --digest {}",
+                    "Listed {name:?}. Other nodes can list the same credential with --member NUMBER --digest {}",
                     grant.digest
                 )
             }
@@ -64,18 +73,29 @@ impl Args {
                 format!("[credentials]\n{name:?} = {}", grant.to_toml())
             }
         };
-        output.show(json!({ "name": name, "digest": grant.digest, "expires": self.expires }), text)
+        let since_1970 = grant.expires.and_then(|expires| expires.duration_since(UNIX_EPOCH).ok());
+        let expires = since_1970.map(|elapsed| Time(0) + elapsed);
+        output.show(
+            json!({ "name": name, "digest": grant.digest, "expires": expires, "member": grant.member }),
+            text,
+        )
     }
 
-    fn grant(&self) -> Result<Grant> {
+    /// A credential that replaces the `listed` one keeps its member, so that a renewal never outlasts a removal.
+    fn grant(&self, listed: Option<Grant>) -> Result<Grant> {
         const YEAR_10000: Time = Time(253_402_300_800_000_000);
         ensure!(self.expires.is_none_or(|expires| expires < YEAR_10000), "--expires is too far ahead");
         let expires = self.expires.map(|time| UNIX_EPOCH + Duration::from_micros(time.0));
-        let digest = match &self.out {
-            Some(path) => new_token(path)?,
-            None => self.digest.context("give --out or --digest")?,
+        let (digest, expires) = match (&self.out, self.digest) {
+            (Some(path), _) => (new_token(path)?, expires),
+            (None, Some(digest)) => (digest, expires),
+            (None, None) => {
+                let listed = listed.context("give --out or --digest, or a --home that lists that name")?;
+                (listed.digest, expires.or(listed.expires))
+            }
         };
-        Ok(Grant { digest, expires })
+        let member = self.member.map(MemberId).or(listed.and_then(|listed| listed.member));
+        Ok(Grant { digest, expires, member })
     }
 }
 
@@ -119,12 +139,13 @@ pub fn list_bank(
     home: &Home,
     bank: &str,
     node_key: PublicKey,
+    member: Option<MemberId>,
     digest: Hash,
     output: Output,
 ) -> Result<String> {
-    let name = format!("{bank} ({node_key:.16})");
+    let name = bank_credential_name(bank, node_key);
     match home.config()?.credentials.get(&name) {
-        None => set(home, &name, Some(digest.into()), output)?,
+        None => set(home, &name, Some(Grant { member, ..digest.into() }), output)?,
         Some(listed) => ensure!(
             listed.digest == digest,
             "{name:?} is listed with another token; if that bank confirms the change, revoke the old one first"

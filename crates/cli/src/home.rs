@@ -8,7 +8,7 @@ use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use epochal_node::{ApiTls, Config, Home};
+use epochal_node::{ApiTls, Config, Credential, Home};
 use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
 use zeroize::Zeroizing;
@@ -78,7 +78,9 @@ impl ConfigArgs {
             }
             _ => self_signed(home, config.api_url.as_deref().map_or("localhost", host_of))?,
         });
-        config.credentials.insert("own".into(), credentials::new_token(&home.path().join(OWN_TOKEN))?.into());
+        config
+            .credentials
+            .insert(Credential::OWN.into(), credentials::new_token(&home.path().join(OWN_TOKEN))?.into());
         Ok(home.set_config(&config)?)
     }
 

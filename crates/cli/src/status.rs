@@ -227,6 +227,7 @@ fn notes(member: &MemberStatus, seat: Option<&SeatStatus>, is_ready: bool) -> Ve
     note_if(member.evicted, "evicted on evidence");
     note_if(member.accused, "accused with a retired key; its deposit is frozen until the governors decide");
     note_if(member.being_removed, "being removed by the governors");
+    note_if(member.removed, "removed by the governors");
     note_if(member.awaited, "its stake is awaited");
     note_if(
         member.withdrew,

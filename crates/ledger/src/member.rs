@@ -412,6 +412,7 @@ impl Member {
             withdrew: self.awaited.is_withdrawn(),
             absences: self.absences,
             being_removed: self.removal.is_some(),
+            removed: self.sanction == Some(Sanction::Removed),
             evicted: self.evicted,
             accused: self.accused,
             frozen: self.freeze,

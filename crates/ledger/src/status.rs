@@ -137,6 +137,9 @@ pub struct MemberStatus {
     pub absences: u32,
     /// Whether the governors have decided to take its seat, unless it answers first.
     pub being_removed: bool,
+    /// Whether their removal has taken effect, and they have not set it a ceiling since.
+    #[serde(default)]
+    pub removed: bool,
     /// Whether it was convicted of equivocation. It has forfeited its deposit, and can never sit again.
     pub evicted: bool,
     /// Whether evidence against a retired voting key has frozen its deposit, until the governors evict or acquit it.

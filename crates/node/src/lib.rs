@@ -31,7 +31,7 @@ mod run;
 mod runtime;
 mod telemetry;
 
-pub use api::outcome_name;
+pub use api::{bank_credential_name, outcome_name};
 pub use error::{Error, Result};
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};

@@ -155,6 +155,7 @@ fn run_once<M: Machine>(
         client_runtime.spawn(index.run(network, dispatcher.caller()));
     }
     client_runtime.spawn(health::watch(dispatcher.caller()));
+    client_runtime.spawn(auth.clone().follow_members(dispatcher.caller()));
     client_runtime.spawn(Reloader::new(home, &config, auth.clone()).run(hangups));
     client_runtime.spawn(api::serve(
         within(&client_runtime, || api_port.open())?,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use epochal_ledger::{Founder, Genesis};
 use epochal_node::Home;
-use epochal_protocol::{ClientId, Hash, VotingSecret};
+use epochal_protocol::{ClientId, Hash, MemberId, VotingSecret};
 use zeroize::Zeroizing;
 
 use super::founder::{FOUNDING_KEY, FounderFile, OWN_FILE};
@@ -97,7 +97,10 @@ fn connect(
     let mut endpoints = Vec::from_iter(Endpoint::of(home)?);
     for file in founders.into_iter().filter(|file| file.founder.node_key != own_key) {
         if let Some(digest) = file.token_digest.filter(|_| !is_localnet) {
-            credentials::list_bank(home, &file.founder.name, file.founder.node_key, digest, output)?;
+            let member =
+                genesis.founders.iter().position(|founder| founder.node_key == file.founder.node_key);
+            let member = member.map(|member| MemberId(member as u32));
+            credentials::list_bank(home, &file.founder.name, file.founder.node_key, member, digest, output)?;
         }
         endpoints.extend(file.endpoint);
     }

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Error, Network, Options, Rejection};
-use epochal_node::{ApiTls, Config, Credential, Home};
+use epochal_node::{ApiTls, Config, Credential, Grant, Home};
 use epochal_protocol::{AccountId, LightClient};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -85,9 +85,13 @@ fn options(cluster: &Cluster, token: &str) -> Options {
 }
 
 fn sdk(cluster: &Cluster, token: &str) -> Client {
+    sdk_at(cluster, urls(cluster), token)
+}
+
+fn sdk_at(cluster: &Cluster, urls: Vec<String>, token: &str) -> Client {
     let genesis = Home::at(cluster.path().join("node-0")).trusted().unwrap().checkpoint;
     let _entered = cluster.runtime.enter();
-    Client::new(Network::new(LightClient::new(genesis).unwrap()), urls(cluster), options(cluster, token))
+    Client::new(Network::new(LightClient::new(genesis).unwrap()), urls, options(cluster, token))
 }
 
 fn read(cluster: &Cluster, client: &Client) -> Result<(), Error> {
@@ -161,6 +165,91 @@ fn tokens_come_and_go_without_a_restart_and_take_their_open_streams_with_them() 
     cluster.succeeds("status");
     read(&cluster, &first).unwrap();
     assert_eq!(log().matches("started").count(), 1);
+}
+
+#[test]
+fn a_removed_member_loses_its_access_at_every_node_with_no_edit() {
+    let mut cluster = secured();
+    let home = |cluster: &Cluster, node: usize| Home::at(cluster.path().join(format!("node-{node}")));
+    // The first release wrote only this name, and the bank has changed its node key by the time that it is removed.
+    let name = format!("Bank 3 ({:.16})", home(&cluster, 3).node_key().unwrap().public());
+    let digest =
+        cluster.json("credential named --out named.token")["digest"].as_str().unwrap().parse().unwrap();
+    for node in 0..3 {
+        home(&cluster, node)
+            .set_credential(&name, Some(Grant { digest, expires: None, member: None }))
+            .unwrap();
+    }
+    grant(&cluster, "tied", 0..3, "--member 3");
+    fs::remove_file(cluster.path().join("tied.token")).unwrap();
+    grant(&cluster, "tied", 0..3, "");
+    grant(&cluster, "by-hand", 0..1, "");
+    grant(&cluster, "staying", 0..3, "--member 2");
+
+    cluster.as_operator(3, "validator leave");
+    cluster.resolve("close");
+    until("it has left", || cluster.json("status")["members"][3]["stake"].is_null());
+    cluster.kill(3);
+    cluster.as_operator(3, &format!("validator rotate-node-key {}", cluster.keygen_for("next", "node:3")));
+    let connected = ["named", "tied"].map(|token| sdk_at(&cluster, urls(&cluster)[..3].to_vec(), token));
+    connected.iter().for_each(|client| read(&cluster, client).unwrap());
+    let mut stream = follow_log(&cluster, "tied");
+    assert!(cluster.runtime.block_on(stream.message()).unwrap().is_some());
+
+    cluster.resolve("remove 3");
+    let ends = async { while let Ok(Some(_)) = stream.message().await {} };
+    cluster
+        .runtime
+        .block_on(async { tokio::time::timeout(AT_ONCE, ends).await })
+        .expect("the stream goes on");
+    for client in &connected {
+        until("it is refused", || {
+            matches!(read(&cluster, client), Err(Error::Rejected { why: Rejection::Token, .. }))
+        });
+    }
+    let warning =
+        cluster.warnings(0).into_iter().find(|line| line.contains("may still have access")).unwrap();
+    assert!(warning.contains("by-hand") && !warning.contains("staying"), "{warning}");
+
+    for node in 0..3 {
+        cluster.kill(node);
+        cluster.start(node);
+    }
+    for url in &urls(&cluster)[..3] {
+        for token in ["named", "tied"] {
+            let status = format!("status --endpoint {url} --token-file {token}.token");
+            until("it says why", || {
+                let (code, _, said) = command::run(cluster.path(), &status);
+                assert_ne!(code, 0, "a restart let {token} in");
+                said.contains("removed or evicted")
+            });
+        }
+    }
+    cluster.fails(
+        &format!("{PAY} --token-file tied.token --endpoint {}", urls(&cluster)[0]),
+        1,
+        "removed or evicted",
+    );
+    cluster.succeeds(&format!("{PAY} --token-file staying.token"));
+    cluster.succeeds("credential by-hand --member 3 --home node-0");
+    cluster.fails("status --token-file by-hand.token", 1, "removed or evicted");
+
+    cluster.resolve("set-ceiling 3 1000");
+    until("it is readmitted", || works(&cluster, "balance 0 --token-file named.token"));
+}
+
+/// A bare stream of the log from the first node, which nothing reopens.
+fn follow_log(cluster: &Cluster, token: &str) -> tonic::Streaming<epochal_api::LogResponse> {
+    use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+    let (url, options) = (urls(cluster).remove(0), options(cluster, token));
+    let mut request = tonic::Request::new(epochal_api::GetLogRequest { from: 1, ..Default::default() });
+    let bearer = format!("Bearer {}", options.token_for(&url).unwrap().unwrap());
+    request.metadata_mut().insert("authorization", bearer.parse().unwrap());
+    let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(options.ca_pem.unwrap()));
+    cluster.runtime.block_on(async {
+        let channel = Channel::from_shared(url).unwrap().tls_config(tls).unwrap().connect().await.unwrap();
+        epochal_api::ledger_client::LedgerClient::new(channel).follow_log(request).await.unwrap().into_inner()
+    })
 }
 
 #[test]

@@ -44,6 +44,7 @@ pub fn found_and_join(manual: &Manual) {
     });
     banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1minor");
 
+    banks.list_one_another_by_member();
     banks.cannot_pass_for_one_another();
 
     // Each profile fails over to the other banks' nodes.
@@ -113,6 +114,12 @@ impl Banks<'_> {
 
         let again = self.run(NEWCOMER, &format!("{enrol} 2>&1"));
         assert!(again.contains(account), "a rerun opened another account: {again}");
+    }
+
+    fn list_one_another_by_member(&self) {
+        let config = epochal_node::Home::at(self.folder.path().join("c/home")).config().unwrap();
+        let members = config.credentials.values().map(|grant| grant.member.map(|member| member.0));
+        assert_eq!(Vec::from_iter(members), [Some(0), Some(1), Some(3), Some(4), None]);
     }
 
     /// Bank b is Byzantine. It leaves a's node with b's certificate, which names the same host.

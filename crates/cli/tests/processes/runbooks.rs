@@ -91,7 +91,11 @@ impl Banks {
         let home = ("DIR", "node-0");
         self.step("credential payroll", &[home]);
         let listed = self.field("epochal credential other --out other.token", "digest");
-        self.step("credential NAME --digest", &[("NAME", "other"), ("DIGEST", &listed), home]);
+        self.step(
+            "credential NAME --digest",
+            &[("NAME", "other"), ("DIGEST", &listed), ("NUMBER", "1"), home],
+        );
+        self.step("credential NAME --member", &[("NAME", "other"), ("NUMBER", "2"), home]);
         self.step("credential NAME --revoke", &[("NAME", "other"), home]);
         let door = [("node.bank.example:7200", &*a), ("bank-ca.pem", "api.pem")];
         self.step("status --endpoint https", &door);

@@ -1,7 +1,8 @@
 //! Who may call the API, and how much each may hold. On a localnet anyone may call; elsewhere it takes TLS and a token.
 //!
 //! The tokens and the certificate can be replaced while the node runs. A token that stays keeps its budgets and its
-//! connections. One that is revoked or has expired loses its connections, so that an open stream cannot outlive it.
+//! connections. One that is revoked, has expired or is a removed member's loses its connections, so that an open stream
+//! cannot outlive it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,14 +21,17 @@ use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::budget::{Budget, Charge, Resource};
+use super::members::{Members, Standing, Tie};
 use crate::home::key_file::read_secret;
 use crate::runtime::credit::Groups;
+use crate::runtime::dispatcher::Caller;
 use crate::{ApiTls, Config, Credential, Error, Grant, Home, Result, limits};
 
 const NO_CREDENTIAL: &str =
     "this node serves only callers with a credential; send `Authorization: Bearer TOKEN`";
 const UNKNOWN_CREDENTIAL: &str =
     "this node does not know that token; ask its operator to list the credential";
+const UNKNOWN_MEMBER: &str = "this node has yet to find that token's member on its ledger; retry, or ask its operator to check `member` in config.toml";
 const KEY_AS_TOKEN: &str = "that is a credential's secret key, so have it replaced; send the token that `epochal token` makes from it";
 
 /// Authenticates callers, and owns each credential's budgets.
@@ -50,6 +54,7 @@ struct Current {
     certificate_expiry: Option<i64>,
     /// By the digest of the credential.
     credentials: BTreeMap<Hash, Listing>,
+    members: Members,
     /// If anyone may call, they all count as this one credential.
     anyone: Option<Arc<Budgets>>,
     /// How many budgets have been made. Each has its own number.
@@ -59,10 +64,34 @@ struct Current {
 struct Listing {
     name: String,
     grant: Grant,
-    /// Absent once the token has expired.
+    /// One for each of its names that says whose it is.
+    ties: Vec<Tie>,
+    /// Absent while the token is refused.
     budgets: Option<Arc<Budgets>>,
     /// The digest of the last signed token that was verified, so that a call costs no signature.
     verified: Mutex<Option<Hash>>,
+}
+
+impl Listing {
+    fn standing(&self, members: &Members) -> Standing {
+        self.ties.iter().map(|tie| members.standing(tie)).max().unwrap_or(Standing::Untied)
+    }
+
+    /// Why its token is refused at this time, if it is.
+    fn refusal(&self, members: &Members, now: SystemTime) -> Option<Status> {
+        if let Some(at) = self.grant.has_expired(now).then(|| self.grant.expiry_text()).flatten() {
+            return Some(Status::unauthenticated(format!(
+                "that token expired at {at}; ask for a new credential"
+            )));
+        }
+        match self.standing(members) {
+            Standing::Untied | Standing::Welcome => None,
+            Standing::Unknown => Some(Status::unavailable(UNKNOWN_MEMBER)),
+            Standing::Expelled(member) => Some(Status::unauthenticated(format!(
+                "that token is member {member}'s, which was removed or evicted, and so has no access"
+            ))),
+        }
+    }
 }
 
 /// What one credential may hold of the node.
@@ -72,7 +101,7 @@ pub struct Budgets {
     pub memory: Budget,
     /// Credit for calls on the replica.
     pub credit: Groups,
-    /// Set when the credential is revoked or expires.
+    /// Set when the credential is revoked or expires, or its member is removed.
     pub ended: SetOnce<()>,
 }
 
@@ -137,13 +166,12 @@ impl Auth {
             let listing = current.credentials.entry(grant.digest).or_insert_with(|| Listing {
                 name: name.clone(),
                 grant: *grant,
+                ties: Vec::new(),
                 budgets: old.get_mut(&grant.digest).and_then(|listing| listing.budgets.take()),
                 verified: Mutex::default(),
             });
             listing.grant.expires = listing.grant.expires.zip(grant.expires).map(|(a, b)| a.max(b));
-            if listing.budgets.is_none() && !grant.has_expired(now) {
-                listing.budgets = Some(self.new_budgets(&mut current.issued));
-            }
+            listing.ties.extend(Tie::of(name, grant));
         }
         for Listing { name, budgets, .. } in old.into_values() {
             if let Some(budgets) = budgets {
@@ -159,18 +187,67 @@ impl Auth {
         } else if grants.is_empty() {
             tracing::warn!("config.toml lists no `credentials`, so the client API will refuse every call");
         }
-        self.divide(current);
+        self.review(current, now);
     }
 
     /// Closes the connections of the credentials that have expired, and lets in those that only seemed to, by a wrong clock.
     pub fn expire(&self, now: SystemTime) {
+        self.review(&mut self.current.write(), now);
+    }
+
+    /// Keeps the credentials in step with the ledger's members, for as long as the node runs.
+    pub async fn follow_members(self: Arc<Self>, caller: Caller) {
+        let mut members = Members::default();
+        loop {
+            let ties =
+                Vec::from_iter(self.current.read().credentials.values().flat_map(|it| it.ties.clone()));
+            let status = caller.status().await;
+            if let Some(status) = &status {
+                members.learn(status, &ties, &caller).await;
+                self.set_members(&members);
+            }
+            // A node that is catching up should know the members by the time that it answers.
+            let is_urgent = !ties.is_empty() && status.is_none_or(|status| !status.ready);
+            tokio::time::sleep(limits::RELOAD_PERIOD / if is_urgent { 10 } else { 1 }).await;
+        }
+    }
+
+    fn set_members(&self, members: &Members) {
+        if self.current.read().members == *members {
+            return;
+        }
         let current = &mut *self.current.write();
-        for Listing { name, grant, budgets, .. } in current.credentials.values_mut() {
-            if let Some(budgets) = budgets.take_if(|_| grant.has_expired(now)) {
-                tracing::warn!(credential = name, "a credential has expired");
+        let before = std::mem::replace(&mut current.members, members.clone());
+        self.review(current, SystemTime::now());
+        let names = |standing| {
+            let listings =
+                current.credentials.values().filter(|listing| listing.standing(members) == standing);
+            Vec::from_iter(listings.map(|listing| &listing.name).filter(|name| *name != Credential::OWN))
+        };
+        for (id, name) in members.expelled.iter().filter(|(id, _)| !before.expelled.contains_key(id)) {
+            let (refused, untied) = (names(Standing::Expelled(*id)), names(Standing::Untied));
+            tracing::info!(
+                "member {id}, {name:?}, was removed or evicted; refusing its credentials {refused:?}"
+            );
+            if !untied.is_empty() {
+                tracing::warn!(
+                    "member {id}, {name:?}, may still have access: the credentials {untied:?} are tied to no member. \
+                     Say whose each is, with `epochal credential NAME --member NUMBER --home DIR`"
+                );
+            }
+        }
+    }
+
+    /// Gives budgets to just those credentials that are valid now.
+    fn review(&self, current: &mut Current, now: SystemTime) {
+        for listing in current.credentials.values_mut() {
+            if listing.refusal(&current.members, now).is_none() {
+                listing.budgets.get_or_insert_with(|| self.new_budgets(&mut current.issued));
+            } else if let Some(budgets) = listing.budgets.take() {
+                if listing.grant.has_expired(now) {
+                    tracing::warn!(credential = listing.name, "a credential has expired");
+                }
                 _ = budgets.ended.set(());
-            } else if budgets.is_none() && !grant.has_expired(now) {
-                *budgets = Some(self.new_budgets(&mut current.issued));
             }
         }
         self.divide(current);
@@ -222,7 +299,7 @@ impl Auth {
         let (shown, signed) = (Credential::digest(token), AccessToken::parse(token));
         let digest = signed.as_ref().map_or(shown, |signed| Credential::digest_of_key(signed.key));
         let current = self.current.read();
-        let Listing { grant, budgets, verified, .. } =
+        let listing @ Listing { budgets, verified, .. } =
             current.credentials.get(&digest).ok_or_else(|| Status::unauthenticated(UNKNOWN_CREDENTIAL))?;
         if let Some(signed) = signed
             && *verified.lock() != Some(shown)
@@ -234,12 +311,11 @@ impl Auth {
             }
             *verified.lock() = Some(shown);
         }
-        match budgets {
-            Some(budgets) if !grant.has_expired(SystemTime::now()) => Ok(budgets.clone()),
-            _ => {
-                let at = humantime::format_rfc3339_seconds(grant.expires.unwrap_or(SystemTime::UNIX_EPOCH));
-                Err(Status::unauthenticated(format!("that token expired at {at}; ask for a new credential")))
-            }
+        match listing.refusal(&current.members, SystemTime::now()) {
+            Some(refusal) => Err(refusal),
+            None => budgets
+                .clone()
+                .ok_or_else(|| Status::unavailable("this node's clock has just changed; retry")),
         }
     }
 }

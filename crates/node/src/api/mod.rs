@@ -11,6 +11,7 @@ pub mod codes;
 mod grpc;
 mod index_methods;
 mod json;
+mod members;
 mod metering;
 mod methods;
 pub mod reload;
@@ -39,6 +40,7 @@ pub use self::auth::Auth;
 use self::auth::{Budgets, ConnectionGuard};
 use self::budget::Charge;
 pub use self::codes::outcome_name;
+pub use self::members::bank_credential_name;
 use self::metering::{Kind, Meter, Refusals};
 pub use self::responses::account_in;
 use crate::limits;
@@ -109,7 +111,7 @@ pub async fn serve(listener: TcpListener, strangers: usize, auth: Arc<Auth>, dis
     }
 }
 
-/// Returns when any of these credentials is revoked or expires.
+/// Returns when any of these credentials stops being valid.
 async fn any_ends(mut credentials: UnboundedReceiver<Arc<Budgets>>) {
     let shown = stream::poll_fn(|context| credentials.poll_recv(context));
     let ends = shown.map(|budgets| async move { _ = budgets.ended.wait().await });

@@ -30,7 +30,7 @@ pub struct Config {
     pub localnet: bool,
     /// The client API's certificate and key. Required unless `localnet` is set.
     pub api_tls: Option<ApiTls>,
-    /// Who may call the client API: for each name, the digest of a token and perhaps its expiry.
+    /// Who may call the client API: for each name, the digest of a token and perhaps its expiry and its member.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub credentials: BTreeMap<String, Grant>,
     /// Authenticated connections to the client API at once, divided among the credentials.

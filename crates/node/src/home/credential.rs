@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::SystemTime;
 
-use epochal_protocol::{AccessKey, Hash, PublicKey, SecretKey};
+use epochal_protocol::{AccessKey, Hash, MemberId, PublicKey, SecretKey};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
@@ -17,6 +17,9 @@ use crate::Error;
 pub struct Credential(Zeroizing<String>);
 
 impl Credential {
+    /// The name under which a home lists the credential of its own profile.
+    pub const OWN: &str = "own";
+
     /// Makes a random key.
     pub fn generate() -> Self {
         Self(AccessKey(SecretKey::generate(&mut crate::rng())).text())
@@ -41,13 +44,15 @@ impl Credential {
     }
 }
 
-/// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z" }`.
+/// One line of `[credentials]`: `"DIGEST"`, or `{ digest = "DIGEST", expires = "2027-01-31T00:00:00Z", member = 2 }`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The [digest](Credential::digest) of the credential.
     pub digest: Hash,
     /// From when the token is refused, by the node's own clock.
     pub expires: Option<SystemTime>,
+    /// The member whose removal ends it.
+    pub member: Option<MemberId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +60,7 @@ pub struct Grant {
 struct GrantTable {
     digest: Hash,
     expires: Option<String>,
+    member: Option<MemberId>,
 }
 
 impl Grant {
@@ -70,26 +76,28 @@ impl Grant {
 
     /// What follows the `=` on its line.
     pub fn to_toml(&self) -> Value {
-        let digest = self.digest.to_string();
-        match self.expiry_text() {
-            None => digest.into(),
-            Some(expires) => InlineTable::from_iter([("digest", digest), ("expires", expires)]).into(),
+        let digest = Value::from(self.digest.to_string());
+        let expires = self.expiry_text().map(|text| ("expires", text.into()));
+        let member = self.member.map(|member| ("member", i64::from(member.0).into()));
+        if expires.is_none() && member.is_none() {
+            return digest;
         }
+        InlineTable::from_iter([("digest", digest)].into_iter().chain(expires).chain(member)).into()
     }
 }
 
-/// A grant that never expires.
+/// A grant that never expires, and is no member's.
 impl From<Hash> for Grant {
     fn from(digest: Hash) -> Self {
-        Self { digest, expires: None }
+        Self { digest, expires: None, member: None }
     }
 }
 
 impl Serialize for Grant {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.expiry_text() {
-            None => self.digest.serialize(serializer),
-            expires => GrantTable { digest: self.digest, expires }.serialize(serializer),
+        match (self.expiry_text(), self.member) {
+            (None, None) => self.digest.serialize(serializer),
+            (expires, member) => GrantTable { digest: self.digest, expires, member }.serialize(serializer),
         }
     }
 }
@@ -101,11 +109,12 @@ impl<'de> Deserialize<'de> for Grant {
         if !value.is_table() {
             return Hash::deserialize(value).map(Self::from).map_err(D::Error::custom);
         }
-        let GrantTable { digest, expires } = GrantTable::deserialize(value).map_err(D::Error::custom)?;
+        let GrantTable { digest, expires, member } =
+            GrantTable::deserialize(value).map_err(D::Error::custom)?;
         let expires = expires.map(|text| humantime::parse_rfc3339(&text)).transpose();
         let expires =
             expires.map_err(|_| D::Error::custom("write `expires` like \"2027-01-31T00:00:00Z\""))?;
-        Ok(Self { digest, expires })
+        Ok(Self { digest, expires, member })
     }
 }
 

@@ -84,7 +84,7 @@ fn the_metrics_say_when_the_first_valid_token_expires() {
     let mut solo = Solo::founded(|config| {
         for (token, seconds) in [("expired", 1), ("sooner", 8_000_000_000), ("later", 9_000_000_000)] {
             let expires = Some(std::time::UNIX_EPOCH + Duration::from_secs(seconds));
-            config.credentials.insert(token.into(), Grant { digest: Credential::digest(token), expires });
+            config.credentials.insert(token.into(), Grant { expires, ..Credential::digest(token).into() });
         }
     });
     solo.start();

@@ -1,0 +1,114 @@
+//! Whose each credential is, and whether that member is still welcome.
+//!
+//! The config says whose a credential is, and the ledger says whom the governors have removed. This module joins the two, so
+//! that a removal takes effect at every node with no edit. It asks the replica as any caller could.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochal_ledger::MemberStatus;
+use epochal_protocol::{Epoch, MemberId, PublicKey};
+use epochal_replica::{Call, Response, Role, Status};
+
+use crate::Grant;
+use crate::runtime::dispatcher::Caller;
+
+/// The digits of a node key that a bank's credential has in its name.
+const KEY_DIGITS: usize = 16;
+
+/// The name of another bank's credential. It ties the credential to whichever member has, or once had, that node key.
+pub fn bank_credential_name(bank: &str, node_key: PublicKey) -> String {
+    format!("{bank} ({node_key:.KEY_DIGITS$})")
+}
+
+/// What a line of the config says of its credential's member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Tie {
+    Member(MemberId),
+    /// The first digits of a node key. An applicant has no number yet, and the first release wrote none.
+    NodeKey(String),
+}
+
+impl Tie {
+    pub fn of(name: &str, grant: &Grant) -> Option<Self> {
+        let digits = name.strip_suffix(')').and_then(|name| name.rsplit_once(" (")).map(|(_, digits)| digits);
+        let digits =
+            digits.filter(|it| it.len() == KEY_DIGITS && it.bytes().all(|byte| byte.is_ascii_hexdigit()));
+        grant.member.map(Self::Member).or(digits.map(|digits| Self::NodeKey(digits.into())))
+    }
+}
+
+/// What the ledger says of a credential, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// It is no member's, so only an edit can revoke it.
+    Untied,
+    Welcome,
+    /// The node cannot tell yet. It is refused meanwhile, or each restart would let a removed member in.
+    Unknown,
+    Expelled(MemberId),
+}
+
+/// What the node has learnt of the members since it started.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct Members {
+    /// The names of those that were removed or evicted, and have no seat. A node never shuts out its own member.
+    pub expelled: BTreeMap<MemberId, String>,
+    admitted: BTreeSet<MemberId>,
+    /// By the first digits of each node key that has been seen. A key keeps the member that it was first seen with.
+    by_node_key: BTreeMap<String, MemberId>,
+    /// The first checkpoint whose seats have not been read.
+    unread: Epoch,
+    /// Whether they were once read to the end, so that a key which is not among them has never had a seat.
+    has_read_all: bool,
+}
+
+impl Members {
+    pub fn standing(&self, tie: &Tie) -> Standing {
+        let member = match tie {
+            Tie::Member(member) => member,
+            Tie::NodeKey(digits) => match self.by_node_key.get(digits) {
+                Some(member) => member,
+                None if self.has_read_all => return Standing::Untied,
+                None => return Standing::Unknown,
+            },
+        };
+        match (self.expelled.contains_key(member), self.admitted.contains(member)) {
+            (true, _) => Standing::Expelled(*member),
+            (false, true) => Standing::Welcome,
+            (false, false) => Standing::Unknown,
+        }
+    }
+
+    /// Takes in a status, and reads the checkpoints if one of these ties names a node key that no member has now.
+    pub async fn learn(&mut self, status: &Status, ties: &[Tie], caller: &Caller) {
+        // The ledger of a node that starts far behind may be from before a removal.
+        let is_far_behind = matches!(status.role, Role::StateSync | Role::Replaying);
+        if status.members.is_empty() || (is_far_behind && self.admitted.is_empty()) {
+            return;
+        }
+        let is_expelled = |it: &&MemberStatus| (it.removed || it.evicted) && it.stake.is_none();
+        let expelled = status.members.iter().filter(is_expelled).filter(|it| Some(it.id) != status.member);
+        self.expelled = expelled.map(|member| (member.id, member.name.clone())).collect();
+        for member in &status.members {
+            self.admitted.insert(member.id);
+            for key in [&member.node_key].into_iter().chain(&member.next_node_key).chain(&member.observers) {
+                self.note(*key, member.id);
+            }
+        }
+        let is_open = |members: &Self, tie: &Tie| matches!(tie, Tie::NodeKey(digits) if !members.by_node_key.contains_key(digits));
+        while self.unread < status.epoch && ties.iter().any(|tie| is_open(self, tie)) {
+            let reply = caller.ask(Call::Checkpoints { from: self.unread }).await;
+            let Ok(Response::Checkpoints { page, .. }) = reply.answer else { return };
+            let Some(last) = page.last() else { return };
+            self.unread = last.checkpoint.epoch().next();
+            for seat in page.iter().flat_map(|certified| &certified.checkpoint.next) {
+                self.note(seat.node_key, seat.member);
+            }
+        }
+        self.has_read_all |= self.unread >= status.epoch;
+    }
+
+    fn note(&mut self, node_key: PublicKey, member: MemberId) {
+        self.by_node_key.entry(format!("{node_key:.KEY_DIGITS$}")).or_insert(member);
+    }
+}
