@@ -170,6 +170,7 @@ impl Driver {
                 Action::Peers(peers) => self.peers.admit(peers),
                 Action::HearStrangers(hears) => self.peers.hear_strangers(hears),
                 Action::Cosign(request) => self.cosigner.send(&request),
+                Action::Released(_) => {}
                 Action::Work(job) => self.threads.work(job),
                 Action::Execute(command) => commands.push(command),
                 Action::Store(task) => {
