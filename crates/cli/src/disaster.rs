@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Network, now};
 use epochal_disaster::{
-    Approval, Loss, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
+    Approval, CosignerLink, Loss, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
 };
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
@@ -28,7 +28,7 @@ const NO_TRUST_FILE: &str = "No trust file was found, so see for yourself that n
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Erase a stopped node's voting keys, for good, and then write down what it knows
+    /// Erase a stopped node's voting keys for good, here and at its running cosigner, and then write down what it knows
     Report {
         /// The home of a stopped node
         #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
@@ -181,8 +181,20 @@ impl SurvivorArgs {
 fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Result<()> {
     files::check_replaceable(out, REPORT_MAGIC)?;
     let StoppedNode { store, recovered, trust, lock: _lock } = home.open_stopped()?;
-    let signed =
-        stand_down(&store, recovered, trust.latest(), &home.node_key()?, options, now(), &mut keygen::rng())?;
+    let mut cosigner = home.reach_cosigner()?;
+    let link = CosignerLink {
+        pairing: cosigner.pairing(),
+        exchange: &mut |request| cosigner.ask(request).map_err(|error| error.to_string()),
+    };
+    let signed = stand_down(
+        &store,
+        recovered,
+        trust.latest(),
+        (&home.node_key()?, link),
+        options,
+        now(),
+        &mut keygen::rng(),
+    )?;
     write(out, REPORT_MAGIC, &signed)?;
     let report = &signed.report;
     if let Some((first, last)) = report.entries.first().zip(report.entries.last()) {

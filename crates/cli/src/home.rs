@@ -13,14 +13,18 @@ use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
 use zeroize::Zeroizing;
 
+use crate::cosigner::PairingArgs;
 use crate::{credentials, files};
 
 /// The file in a home with the token of its own profile.
 pub const OWN_TOKEN: &str = "own.token";
+/// In a founder's home until `install` moves it to `keys/`, beside its signing record.
+pub const FOUNDING_KEY: &str = "founding.key";
 /// Is in a home until its keys and its config are all there.
 const UNFINISHED: &str = "home.unfinished";
 /// What making a home may write.
-const OWN_FILES: [&str; 5] = ["node.key", "config.toml", "api.key", "api.pem", OWN_TOKEN];
+const OWN_FILES: [&str; 7] =
+    ["node.key", "cosigner.pairing", FOUNDING_KEY, "config.toml", "api.key", "api.pem", OWN_TOKEN];
 
 /// What goes into a new home's `config.toml`.
 #[derive(clap::Args)]
@@ -45,17 +49,32 @@ pub struct ConfigArgs {
     /// Its PEM key
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
-    /// Serve clients with no TLS and no credentials. Only for trying things out
+    /// Serve clients with no TLS and no credentials, and allow a cosigner on this machine. Only for trying things out
     #[arg(long, conflicts_with = "tls_certificate")]
     localnet: bool,
+    #[command(flatten)]
+    pub pairing: PairingArgs,
 }
 
 impl ConfigArgs {
     /// Makes a home whose API is ready for use: it has a certificate, and lists a token of its own. `host` is the name
     /// by which others reach the machine, if that is known.
     pub fn create(&self, home: &Home, node_key: &SecretKey, host: Option<&str>) -> Result<()> {
+        self.create_with(home, node_key, host, || Ok(()))
+    }
+
+    /// Like [`Self::create`]. If `complete` fails, the home stays unfinished, and the command can be run again.
+    pub fn create_with<T>(
+        &self,
+        home: &Home,
+        node_key: &SecretKey,
+        host: Option<&str>,
+        complete: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let cosigner = self.pairing.read()?;
         let mut config = Config::new(self.peer_listen, self.api_listen);
         (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
+        config.cosigner_shares_machine = self.localnet;
         config.api_url = self.api_url.clone().or_else(|| self.usual_url(host));
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.
@@ -63,11 +82,13 @@ impl ConfigArgs {
         if !self.localnet {
             self.secure(home, config)?;
         }
+        cosigner.pair(home)?;
+        let completed = complete()?;
         let finish = || {
             fs::remove_file(home.path().join(UNFINISHED))
                 .and_then(|()| fs::File::open(home.path())?.sync_all())
         };
-        finish().with_context(|| format!("cannot write to {}", home.path().display()))
+        finish().map(|()| completed).with_context(|| format!("cannot write to {}", home.path().display()))
     }
 
     /// Gives the API a certificate and a credential.
@@ -150,13 +171,18 @@ pub struct NodeArgs {
     pub stop_with_stdin: bool,
 }
 
+/// Sends this process SIGTERM when its standard input ends.
+pub fn stop_with_stdin() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        kill_process(getpid(), Signal::TERM)
+    });
+}
+
 impl NodeArgs {
     pub fn run(self) -> Result<()> {
         if self.stop_with_stdin {
-            std::thread::spawn(|| {
-                let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                kill_process(getpid(), Signal::TERM)
-            });
+            stop_with_stdin();
         }
         match epochal_node::run(&Home::at(&self.home)) {
             Err(error @ epochal_node::Error::ClockSetBack) => {

@@ -54,7 +54,7 @@ impl Args {
         let home = Home::at(&self.node.home);
         if !matches!(home.trusted(), Err(epochal_node::Error::NoTrust(_))) {
             output.remark(format_args!("{} has its checkpoint already; resuming.", self.node.home.display()));
-            return Ok(self.node);
+            return self.config.pairing.read()?.pair(&home).map(|()| self.node);
         }
         let invitations: Vec<Invitation> =
             self.invitations.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
@@ -70,6 +70,8 @@ impl Args {
             let node_key =
                 self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?;
             self.config.create(&home, &node_key, None)?;
+        } else {
+            self.config.pairing.read()?.pair(&home)?;
         }
         add_seeds(&home, &light_client)?;
         if !home.path().join(FILE_NAME).exists() {

@@ -5,6 +5,7 @@ mod applying;
 mod audit;
 mod batch;
 mod contact;
+mod cosigner;
 mod credentials;
 mod currencies;
 mod data;
@@ -132,6 +133,10 @@ enum Command {
     Genesis(founding::Command),
     /// Run a validator or an observer
     Node(home::NodeArgs),
+    /// Run, make or pair a cosigner: the second machine without which a validator cannot vote
+    Cosigner(cosigner::Args),
+    /// Bring a stopped validator's home from the release before to this one
+    Migrate(cosigner::MigrateArgs),
     /// Make a new bank's home, and its application to join a network
     Apply(applying::ApplyArgs),
     /// Let an applicant use your node's API, and tell it which checkpoint to trust
@@ -231,6 +236,8 @@ fn run(command: Command, output: Output) -> Result<()> {
         Command::Keygen(args) => args.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Node(args) => args.run(),
+        Command::Cosigner(args) => args.run(output),
+        Command::Migrate(args) => args.run(output),
         Command::Apply(args) => args.run(output),
         Command::Invite(args) => block_on(args.run(output)),
         Command::Join(args) => block_on(args.prepare(output))?.run(),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use epochal_ledger::{Governance, KeyChange, MemberStatus};
-use epochal_replica::{Activity, SeatStatus, Status};
+use epochal_replica::{Activity, CosignerState, SeatStatus, Status};
 use serde_json::Value;
 
 use crate::exit::NoStatus;
@@ -90,6 +90,7 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
             status.total_stake()
         ),
         format!("margin      {}", margin(status)),
+        format!("cosigner    {}", cosigner(status.cosigner)),
     ];
     lines.extend(status.roll_call.iter().map(|roll_call| {
         let awaited: Vec<_> =
@@ -171,6 +172,17 @@ fn describe(status: &Status, detail: &Value, endpoint: &str) -> String {
         );
     }
     lines.join("\n")
+}
+
+fn cosigner(state: CosignerState) -> &'static str {
+    match state {
+        CosignerState::Ready => "ready",
+        CosignerState::Opening => "agreeing on the signing record",
+        CosignerState::Unpaired => "none, so this node can only observe",
+        CosignerState::Unreachable => "UNREACHABLE",
+        CosignerState::Busy => "held by ANOTHER COPY of this node",
+        CosignerState::Foreign => "holds the record of ANOTHER HOME",
+    }
 }
 
 fn governance(governance: &Governance) -> Vec<String> {

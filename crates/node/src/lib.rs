@@ -33,9 +33,9 @@ mod run;
 mod runtime;
 mod telemetry;
 
+pub use api::{bank_credential_name, outcome_name};
 pub use cosigner::exchange::{Exchange, read_founding_key, write_founding_key};
 pub use cosigner::home::{CosignerConfig, CosignerHome};
-pub use api::{bank_credential_name, outcome_name};
 pub use error::{Error, Result};
 pub use home::config::{ApiTls, Config, History, LogFormat, Seed, Statements};
 pub use home::credential::{Credential, Grant};

@@ -147,7 +147,8 @@ fn run_once<M: Machine>(
     peer_runtime
         .spawn(peers.clone().listen(within(&peer_runtime, || peer_port.open())?, descriptors.pending));
     peers.admit(Vec::new());
-    let (cosigner, cosigner_runtime) = (Arc::<Link>::default(), runtime("cosigner", 1).build().map_err(Error::System)?);
+    let (cosigner, cosigner_runtime) =
+        (Arc::<Link>::default(), runtime("cosigner", 1).build().map_err(Error::System)?);
     if let Some(paired) = &paired {
         cosigner_runtime.spawn(cosigner.clone().keep_up(paired, &config, inbox.clone()));
     }
@@ -195,8 +196,8 @@ fn run_once<M: Machine>(
         let home = home.clone();
         move |trust: &Trust| home.save_trust(trust)
     });
-    let outcome =
-        Driver { trust_file, clock, inbox, peers, cosigner, threads, metrics, dispatcher, replies }.run(machine);
+    let outcome = Driver { trust_file, clock, inbox, peers, cosigner, threads, metrics, dispatcher, replies }
+        .run(machine);
     let outcome = match outcome {
         Err(Error::Conflict(_)) => Err(Error::Unsettled(home.conflict_file())),
         other => other,

@@ -4,22 +4,19 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use epochal_ledger::Founder;
-use epochal_node::Home;
-use epochal_protocol::{
-    Epoch, Hash, MemberId, NetworkId, OfferedKey, PublicKey, Stake, VotingSecret, is_address, is_name,
-};
+use epochal_node::{Home, write_founding_key};
+use epochal_protocol::{BlsSignature, Hash, OfferedKey, PublicKey, Stake, VotingSecret, is_address, is_name};
 use serde::{Deserialize, Serialize};
 
 use crate::contact::{self, Endpoint};
-use crate::home::{ConfigArgs, host_of};
+use crate::home::{ConfigArgs, FOUNDING_KEY, host_of};
 use crate::output::Output;
 use crate::{files, keygen};
 
-/// In a founder's home until `install` moves it to `keys/`, beside its signing record.
-pub const FOUNDING_KEY: &str = "founding.key";
-
 /// In a founder's home: a copy of the file that it handed over, to hold the genesis against.
 pub const OWN_FILE: &str = "founder.json";
+
+const COSIGNER_HELP: &str = "The pairing file from `epochal cosigner init`. That cosigner must be running";
 
 /// What a founder hands over. Only `founder` and `client_key` go into the genesis, and so into its digest.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +31,7 @@ pub struct FounderFile {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("cosigner", |arg| arg.required(true).help(COSIGNER_HELP)))]
 pub struct FounderArgs {
     /// A new folder for the node
     #[arg(long, value_name = "DIR")]
@@ -65,10 +63,12 @@ impl FounderArgs {
         let Self { name, address, stake, operator_key, .. } = self;
         ensure!(is_name(&name), "a name is 1 to 64 printable bytes");
         ensure!(is_address(&address), "`{address}` is not an address; write host:port");
-        let (node_key, voting) = (keygen::generate(), VotingSecret::generate(&mut keygen::rng()));
-        let home = Home::at(&self.home);
-        self.config.create(&home, &node_key, Some(host_of(&address)))?;
-        files::write_secret(&self.home.join(FOUNDING_KEY), voting.seed())?;
+        let (home, node_key) = (Home::at(&self.home), keygen::generate());
+        let voting = self.config.create_with(&home, &node_key, Some(host_of(&address)), || {
+            let voting = home.reach_cosigner()?.make_founding_key()?;
+            write_founding_key(&self.home.join(FOUNDING_KEY), &voting.0)?;
+            Ok(voting)
+        })?;
         let founder = founder(name, address, stake, operator_key.key, node_key.public(), &voting);
         let (endpoint, token_digest) = (Endpoint::of(&home)?, contact::own_token_digest(&home)?);
         let file = FounderFile { founder, client_key: self.client_key, endpoint, token_digest };
@@ -84,15 +84,14 @@ pub fn founder(
     stake: Stake,
     operator_key: PublicKey,
     node_key: PublicKey,
-    voting: &VotingSecret,
+    (voting, possession): &(VotingSecret, BlsSignature),
 ) -> Founder {
-    let possession = voting.prove_possession(NetworkId::ZERO, MemberId(0), Epoch(0));
     Founder {
         name,
         operator_key,
         node_key,
         voting_key: voting.public(),
-        possession,
+        possession: *possession,
         address,
         stake,
         ceiling: None,

@@ -4,14 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use epochal_ledger::{Founder, Genesis};
-use epochal_node::Home;
-use epochal_protocol::{ClientId, Hash, MemberId, VotingSecret};
-use zeroize::Zeroizing;
+use epochal_node::{Home, read_founding_key};
+use epochal_protocol::{ClientId, Hash, MemberId};
 
-use super::founder::{FOUNDING_KEY, FounderFile, OWN_FILE};
+use super::founder::{FounderFile, OWN_FILE};
 use super::genesis_files::GenesisFiles;
 use crate::contact::{self, Endpoint};
-use crate::home::{NodeArgs, OWN_TOKEN};
+use crate::home::{FOUNDING_KEY, NodeArgs, OWN_TOKEN};
 use crate::output::Output;
 use crate::{credentials, files, profile};
 
@@ -48,7 +47,17 @@ impl InstallArgs {
         read_founder(&own, genesis)?;
         // An earlier run may have got this far, and left the key.
         if !home.trusted().is_ok_and(|trusted| trusted.checkpoint.network == summary.checkpoint.network) {
-            home.found(genesis, self.files.import(genesis, output)?, read_founding_key(&key_file)?)?;
+            ensure!(
+                key_file.exists(),
+                "{} is missing; run `epochal genesis founder` first",
+                key_file.display()
+            );
+            let key = read_founding_key(&key_file)?;
+            // The first release made its founders' keys whole.
+            if key.other_half().is_none() {
+                home.reach_cosigner()?.enrol_founder(summary.checkpoint.clone(), key.clone())?;
+            }
+            home.found(genesis, self.files.import(genesis, output)?, key)?;
         }
         if key_file.exists() {
             files::erase(&key_file)?;
@@ -113,11 +122,4 @@ fn connect(
         ..Default::default()
     };
     contact::write_profile(home, &endpoints, digest, OWN_TOKEN.as_ref(), own)
-}
-
-fn read_founding_key(path: &Path) -> Result<VotingSecret> {
-    let seed = Zeroizing::new(files::read(path).context("run `epochal genesis founder` first")?);
-    Ok(VotingSecret::from_seed(
-        seed[..].try_into().with_context(|| format!("{} is damaged", path.display()))?,
-    ))
 }

@@ -1,4 +1,4 @@
-//! A localnet's folder: the genesis, a profile, everyone's keys, and a home for each validator.
+//! A localnet's folder: the genesis, a profile, everyone's keys, and a home for each validator and each cosigner.
 
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochal_ledger::{AccountRun, Genesis, GenesisClient, GenesisCurrency, Rules};
-use epochal_node::{Config, Home, Statements, write_key};
-use epochal_protocol::{ClientId, MemberId, PublicKey, Stake, VotingSecret};
+use epochal_node::{Config, CosignerHome, Home, Statements, write_key};
+use epochal_protocol::{ClientId, MemberId, PublicKey, Stake};
 
 use crate::profile::{self, Profile};
 use crate::{files, founding, keygen};
@@ -40,6 +40,41 @@ impl Folder {
         Home::at(self.0.join(format!("validator-{validator}")))
     }
 
+    pub fn cosigner(&self, validator: usize) -> CosignerHome {
+        CosignerHome::at(self.0.join(format!("cosigner-{validator}")))
+    }
+
+    /// Gives a validator a new cosigner.
+    fn pair(&self, validator: usize, address: SocketAddr) -> Result<()> {
+        let home = self.home(validator);
+        home.allow_cosigner_on_this_machine()?;
+        Ok(home.pair(&self.cosigner(validator).create(&address.to_string(), address, None)?)?)
+    }
+
+    /// Migrates a localnet from before there were cosigners, and returns whether it was one. It can be repeated after a crash.
+    pub fn migrate(&self, validators: usize) -> Result<bool> {
+        let configs = (0..validators).map(|nth| self.home(nth).config()).collect::<Result<Vec<_>, _>>()?;
+        let mut listeners = Vec::new();
+        for (nth, config) in configs.iter().enumerate() {
+            listeners.extend([config.peer_listen, config.api_listen].into_iter().chain(config.admin_listen));
+            listeners.extend(self.cosigner(nth).config().map(|cosigner| cosigner.listen));
+        }
+        let mut last = listeners.into_iter().max_by_key(SocketAddr::port).context("it has no validator")?;
+        let mut has_migrated = false;
+        for (home, nth) in (0..validators).map(|nth| (self.home(nth), nth)) {
+            if home.pairing()?.is_none() {
+                // A run that was cut short may have left a cosigner of which no home knows. It has no keys.
+                if !self.cosigner(nth).keys().exists() {
+                    _ = fs::remove_dir_all(self.cosigner(nth).path());
+                }
+                last = free_addresses((last.ip(), last.port().saturating_add(1)).into(), 1)?[0];
+                self.pair(nth, last)?;
+            }
+            has_migrated |= home.migrate(|| self.cosigner(nth).open_stopped(&home))?;
+        }
+        Ok(has_migrated)
+    }
+
     pub fn found(
         &self,
         validators: usize,
@@ -63,13 +98,13 @@ impl Folder {
             (1..TRUSTING_SECONDS).contains(&rules.epoch_seconds),
             "an epoch lasts from a second to ten years"
         );
-        let addresses = free_addresses(first, 3 * validators)?;
+        let addresses = free_addresses(first, 4 * validators)?;
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
 
         let (mut founders, mut voting_keys) = (Vec::new(), Vec::new());
         for nth in 0..validators {
-            let [api, peer, admin] = [0, 1, 2].map(|kind| addresses[kind * validators + nth]);
-            let (node_key, voting) = (keygen::generate(), VotingSecret::generate(&mut keygen::rng()));
+            let [api, peer, admin, cosigner] = [0, 1, 2, 3].map(|kind| addresses[kind * validators + nth]);
+            let node_key = keygen::generate();
             let config = Config {
                 admin_listen: Some(admin),
                 localnet: true,
@@ -79,6 +114,8 @@ impl Folder {
                 ..Config::new(peer, api)
             };
             self.home(nth).create(&config, &node_key)?;
+            self.pair(nth, cosigner)?;
+            let voting = self.cosigner(nth).open_stopped(&self.home(nth))?.make_founding_key()?;
             let operator = new_key(&self.0.join(format!("operator-{nth}.key")))?;
             founders.push(founding::founder(
                 format!("bank-{nth}"),
@@ -88,7 +125,7 @@ impl Folder {
                 node_key.public(),
                 &voting,
             ));
-            voting_keys.push(voting);
+            voting_keys.push(voting.0);
         }
         let (currency, first_owner) = (rules.stake_currency, ClientId(0));
         let genesis = Genesis {

@@ -1,4 +1,4 @@
-//! `epochal localnet`: a whole network on this machine, each validator a process of its own.
+//! `epochal localnet`: a whole network on this machine, each validator and each cosigner a process of its own.
 
 mod folder;
 mod validators;
@@ -20,7 +20,7 @@ use crate::sending::{Draft, Settled, random_reference};
 use crate::session::Session;
 use crate::{files, receipt};
 use folder::Folder;
-use validators::Validators;
+use validators::{Kind, Validators};
 
 const DEFAULT_DIR: &str = "localnet";
 const DEFAULT_VALIDATORS: u8 = 4;
@@ -74,10 +74,14 @@ impl Args {
         let (mut started, mut lines) = (Vec::new(), String::new());
         for nth in 0..self.found_or_resume(folder, output)? {
             let (home, config) = (folder.home(nth), folder.home(nth).config()?);
-            let (pid, api) = (validators.start(&home)?, format!("http://{}", config.api_listen));
+            let cosigner = validators.start(Kind::Cosigner, folder.cosigner(nth).path())?;
+            let (pid, api) =
+                (validators.start(Kind::Node, home.path())?, format!("http://{}", config.api_listen));
             let console = config.admin_listen.map_or("none".into(), |address| format!("http://{address}"));
-            lines += &format!("  validator {nth}   api {api}   console {console}   pid {pid}\n");
-            started.push(json!({ "api": api, "console": console, "pid": pid }));
+            lines += &format!(
+                "  validator {nth}   api {api}   console {console}   pid {pid}   cosigner {cosigner}\n"
+            );
+            started.push(json!({ "api": api, "console": console, "pid": pid, "cosigner_pid": cosigner }));
         }
         output.show(json!({ "validators": started }), lines)?;
 
@@ -113,6 +117,9 @@ impl Args {
             "{dir} holds a localnet with {count} validators and epochs of {}; delete it, or give another --dir",
             humantime::format_duration(epoch),
         );
+        if folder.migrate(count)? {
+            output.remark("Gave each validator a cosigner, and migrated its home.");
+        }
         output.remark(format_args!("Resuming the network of {count} validators in {dir}.\n"));
         Ok(count)
     }

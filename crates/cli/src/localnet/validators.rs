@@ -1,12 +1,11 @@
 //! A localnet's processes.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use epochal_node::Home;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -18,7 +17,14 @@ const WATCH_GAP: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Validators(Vec<Running>);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Node,
+    Cosigner,
+}
+
 struct Running {
+    kind: Kind,
     child: Child,
     home: PathBuf,
     log: PathBuf,
@@ -26,12 +32,12 @@ struct Running {
 
 impl Validators {
     /// Returns the process id.
-    pub fn start(&mut self, home: &Home) -> Result<u32> {
-        let log = home.path().with_extension("log");
+    pub fn start(&mut self, kind: Kind, home: &Path) -> Result<u32> {
+        let log = home.with_extension("log");
         let file = File::options().create(true).append(true).open(&log)?;
         let child = Command::new(std::env::current_exe()?)
-            .args(["node", "--stop-with-stdin", "--home"])
-            .arg(home.path())
+            .args([if kind == Kind::Node { "node" } else { "cosigner" }, "--stop-with-stdin", "--home"])
+            .arg(home)
             .stdin(Stdio::piped())
             .stdout(file.try_clone()?)
             .stderr(file)
@@ -41,12 +47,13 @@ impl Validators {
             .spawn()
             .context("cannot start a validator")?;
         let id = child.id().unwrap_or_default();
-        self.0.push(Running { child, home: home.path().into(), log });
+        self.0.push(Running { kind, child, home: home.into(), log });
         Ok(id)
     }
 
+    /// Whether no node is left.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.iter().all(|running| running.kind == Kind::Cosigner)
     }
 
     /// Waits for one to stop of its own accord, and says why it did.

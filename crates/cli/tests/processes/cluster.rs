@@ -1,14 +1,14 @@
-//! A network that is founded as real banks would found it, each with its own home, keys and address.
+//! A network that is founded as real banks would found it, each with its own home, cosigner, keys and address.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use epochal_client::{Client, Network, Options, Signer, VerifiedReceipt};
-use epochal_node::{Config, Home, read_key};
+use epochal_node::{Config, CosignerConfig, CosignerHome, Home, read_key};
 use epochal_protocol::{ClientId, Epoch, Hash, Sender, Sequence};
 use epochal_replica::{Role, Status};
 use rustix::process::{Pid, Signal, kill_process};
@@ -29,6 +29,7 @@ const ACCOUNTS: [&str; 4] = [
 
 pub struct Cluster {
     nodes: BTreeMap<usize, Child>,
+    cosigners: BTreeMap<usize, Child>,
     pub runtime: Runtime,
     folder: TempDir,
     host: Ipv4Addr,
@@ -38,11 +39,19 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    fn empty() -> Self {
+    pub fn empty() -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let (folder, host) = (TempDir::new().unwrap(), own_address());
-        Self { nodes: BTreeMap::new(), runtime, folder, host, genesis: Hash::ZERO, calls: 0 }
+        Self {
+            nodes: BTreeMap::new(),
+            cosigners: BTreeMap::new(),
+            runtime,
+            folder,
+            host,
+            genesis: Hash::ZERO,
+            calls: 0,
+        }
     }
 
     /// Three governors, of whom two must agree. `rules` are more options for `genesis assemble`.
@@ -53,9 +62,10 @@ impl Cluster {
         for (n, stake) in stakes.iter().enumerate() {
             let (key, address, listen) =
                 (this.keygen(&format!("operator-{n}")), this.address(n), this.listen(n));
+            let cosigner = this.new_cosigner(n);
             this.succeeds(&format!(
                 "genesis founder --home node-{n} --name bank-{n} --address {address} --stake {stake} \
-                 --operator-key {key} --out bank-{n}.json {listen}"
+                 --operator-key {key} --out bank-{n}.json {listen} {cosigner}"
             ));
             assemble += &format!(" bank-{n}.json");
         }
@@ -79,7 +89,7 @@ impl Cluster {
         this
     }
 
-    /// A second network, not yet started, from copies of all the founders' files. Its nodes reach only one another.
+    /// A second network, not yet started, from copies of all the founders' files, their cosigners' too. Its nodes reach only one another.
     pub fn copy(&self, founders: usize) -> Self {
         let mut this = Self::empty();
         this.genesis = self.genesis;
@@ -94,6 +104,14 @@ impl Cluster {
                 ..home.config().unwrap()
             };
             home.set_config(&config).unwrap();
+            let (cosigner, mut pairing) = (this.cosigner(n), home.pairing().unwrap().unwrap());
+            pairing.address = this.cosigner_address(n);
+            home.pair(&pairing).unwrap();
+            let listen = pairing.address.parse().unwrap();
+            cosigner
+                .set_config(&CosignerConfig { listen, admin_listen: None, ..cosigner.config().unwrap() })
+                .unwrap();
+            this.start_cosigner(n);
         }
         this.use_nodes(0..founders);
         this
@@ -109,6 +127,41 @@ impl Cluster {
 
     pub fn api_address(&self, node: usize) -> String {
         format!("{}:{}", self.host, 17200 + node)
+    }
+
+    pub fn cosigner_address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 17400 + node)
+    }
+
+    pub fn cosigner(&self, node: usize) -> CosignerHome {
+        CosignerHome::at(self.path().join(format!("cosigner-{node}")))
+    }
+
+    /// Makes and starts a cosigner, in place of any that the node had. Returns the option that pairs a home with it.
+    pub fn new_cosigner(&mut self, node: usize) -> String {
+        self.kill_cosigner(node);
+        let (address, file) = (self.cosigner_address(node), format!("cosigner-{node}.pairing"));
+        _ = (fs::remove_dir_all(self.cosigner(node).path()), fs::remove_file(self.path().join(&file)));
+        self.succeeds(&format!(
+            "cosigner init --home cosigner-{node} --address {address} --listen {address} --out {file}"
+        ));
+        self.start_cosigner(node);
+        format!("--cosigner {file}")
+    }
+
+    /// Returns once it listens.
+    pub fn start_cosigner(&mut self, node: usize) {
+        self.cosigners.insert(node, self.logged("cosigner", &format!("cosigner-{node}")));
+        until("the cosigner listens", || TcpStream::connect(self.cosigner_address(node)).is_ok());
+    }
+
+    /// With SIGKILL.
+    pub fn kill_cosigner(&mut self, node: usize) {
+        self.cosigners.remove(&node);
+    }
+
+    pub fn signal_cosigner(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.cosigners[&node].0), signal).unwrap();
     }
 
     pub fn endpoint(&self, node: usize) -> String {
@@ -177,27 +230,28 @@ impl Cluster {
         self.spawn(node, "node");
     }
 
-    /// Starts a node from an empty folder, with the key in `node-N.key`.
+    /// Starts a node from an empty folder, with the key in `node-N.key` and a new cosigner.
     pub fn join(&mut self, node: usize, peer: usize) {
         let (peer, digest, listen) =
             (self.endpoint(peer), self.json("trust show")["digest"].take(), self.listen(node));
-        let digest = digest.as_str().unwrap();
+        let (digest, cosigner) = (digest.as_str().unwrap(), self.new_cosigner(node));
         self.spawn(
             node,
-            &format!("join --peer {peer} --digest {digest} --node-key node-{node}.key {listen}"),
+            &format!("join --peer {peer} --digest {digest} --node-key node-{node}.key {listen} {cosigner}"),
         );
     }
 
     /// Runs a command that becomes the node.
     pub fn spawn(&mut self, node: usize, line: &str) {
-        let log = File::options()
-            .create(true)
-            .append(true)
-            .open(self.path().join(format!("node-{node}.log")))
-            .unwrap();
-        let mut command = epochal(self.path(), &format!("{line} --home node-{node} --stop-with-stdin"));
+        self.nodes.insert(node, self.logged(line, &format!("node-{node}")));
+    }
+
+    fn logged(&self, line: &str, home: &str) -> Child {
+        let log =
+            File::options().create(true).append(true).open(self.path().join(format!("{home}.log"))).unwrap();
+        let mut command = epochal(self.path(), &format!("{line} --home {home} --stop-with-stdin"));
         command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
-        self.nodes.insert(node, Child(command.spawn().unwrap()));
+        Child(command.spawn().unwrap())
     }
 
     /// With SIGKILL.
@@ -207,8 +261,16 @@ impl Cluster {
 
     /// The parts of a running node's memory that it can write.
     pub fn memory(&self, node: usize) -> Vec<Vec<u8>> {
+        Self::memory_of(&self.nodes[&node])
+    }
+
+    pub fn cosigner_memory(&self, node: usize) -> Vec<Vec<u8>> {
+        Self::memory_of(&self.cosigners[&node])
+    }
+
+    fn memory_of(child: &Child) -> Vec<Vec<u8>> {
         use std::os::unix::fs::FileExt;
-        let process = Path::new("/proc").join(self.nodes[&node].0.id().to_string());
+        let process = Path::new("/proc").join(child.0.id().to_string());
         let memory = fs::File::open(process.join("mem")).unwrap();
         let read = |line: &str| {
             let (range, _) = line.split_once(" rw")?;
@@ -290,6 +352,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.nodes.clear();
+        self.cosigners.clear();
         if std::thread::panicking() {
             let logs = fs::read_dir(self.path()).unwrap().flatten().map(|file| file.path());
             for log in logs.filter(|path| path.extension().is_some_and(|extension| extension == "log")) {

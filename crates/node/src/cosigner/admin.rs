@@ -47,10 +47,18 @@ impl Metrics {
     fn render(&self) -> String {
         let mut registry = Registry::with_prefix("epochal_cosigner");
         registry.register("build", "The software", Info::new([("version", SOFTWARE.to_owned())]));
-        registry.register("nodes", "Connections of its node. More than one means that a copy runs", self.nodes.clone());
+        registry.register(
+            "nodes",
+            "Connections of its node. More than one means that a copy runs",
+            self.nodes.clone(),
+        );
         registry.register("requests", "Requests of its node, pings included", self.requests.clone());
         registry.register("turned_away", "Those that came from a copy of the node", self.turned_away.clone());
-        registry.register("strangers", "Connections that did not prove its node's key", self.strangers.clone());
+        registry.register(
+            "strangers",
+            "Connections that did not prove its node's key",
+            self.strangers.clone(),
+        );
         registry.register("sync_seconds", "One fsync", self.syncs.clone());
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any writing");
@@ -67,9 +75,11 @@ pub async fn serve(listener: TcpListener, metrics: Arc<Metrics>) {
         .with_state(metrics);
     let mut open = PendingConnections::new(limits::COSIGNER_CONNECTIONS, Duration::MAX);
     loop {
-        let ((socket, from), routes) = (listen::accept(&listener, limits::CLIENT_KEEPALIVE).await, routes.clone());
+        let ((socket, from), routes) =
+            (listen::accept(&listener, limits::CLIENT_KEEPALIVE).await, routes.clone());
         let respond = move |request| Verdict::Answer(routes.clone().oneshot(request));
-        open.spawn(&Handle::current(), from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond)).await;
+        open.spawn(&Handle::current(), from.ip(), |_| http::serve(socket, limits::ADMIN_STREAMS, respond))
+            .await;
     }
 }
 

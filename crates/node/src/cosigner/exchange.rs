@@ -61,7 +61,9 @@ impl Exchange {
             Way::Network(connection) => connection.ask(request),
             Way::Folder(opened) => match opened.cosigner.take(0, Time(0), request) {
                 Taken::Now(answer) => Ok(answer),
-                Taken::Deferred(deferred) => Ok(deferred.persist(|halves, register| opened.folder.save(halves, register))?),
+                Taken::Deferred(deferred) => {
+                    Ok(deferred.persist(|halves, register| opened.folder.save(halves, register))?)
+                }
             },
         }
     }
@@ -80,7 +82,10 @@ impl Exchange {
 impl CosignerHome {
     /// Works on the files of a cosigner that is not running, for the node that is paired with it.
     pub fn open_stopped(&self, node: &Home) -> Result<Exchange> {
-        Ok(Exchange { pairing: node.must_be_paired()?.pairing, way: Way::Folder(Box::new(self.open(|disk| disk)?)) })
+        Ok(Exchange {
+            pairing: node.must_be_paired()?.pairing,
+            way: Way::Folder(Box::new(self.open(|disk| disk)?)),
+        })
     }
 }
 
@@ -113,7 +118,10 @@ impl Home {
 /// Keeps the node's half of a founding key until the home is founded: its seed, and then the other half's public key.
 pub fn write_founding_key(path: &Path, key: &VotingSecret) -> Result<()> {
     let other = key.other_half();
-    write_secret(path, &Zeroizing::new([&key.seed()[..], other.as_ref().map_or(&[], |half| &half.0)].concat()))
+    write_secret(
+        path,
+        &Zeroizing::new([&key.seed()[..], other.as_ref().map_or(&[], |half| &half.0)].concat()),
+    )
 }
 
 /// Reads it. A file with only a seed holds a whole key.

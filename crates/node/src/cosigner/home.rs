@@ -1,6 +1,5 @@
 //! A cosigner's directory: `cosigner.toml`, `cosigner.key`, `keys/` and `lock`. It must never be backed up or restored.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,7 +9,7 @@ use epochal_protocol::{PublicKey, SecretKey};
 use epochal_storage::{CosignerFolder, Disk, FsDisk};
 use serde::{Deserialize, Serialize};
 
-use crate::home::{create_private, lock_folder, replace};
+use crate::home::{create_private, lock_folder, read_text, replace};
 use crate::{Error, HomeLock, LogFormat, PairingFile, Result, read_key, write_key};
 
 /// The path of a cosigner's directory, with the operations on it.
@@ -68,7 +67,12 @@ impl CosignerHome {
 
     /// Creates a cosigner that its node will dial at `address`, and returns what that node needs. The directory must be
     /// new or empty.
-    pub fn create(&self, address: &str, listen: SocketAddr, admin_listen: Option<SocketAddr>) -> Result<PairingFile> {
+    pub fn create(
+        &self,
+        address: &str,
+        listen: SocketAddr,
+        admin_listen: Option<SocketAddr>,
+    ) -> Result<PairingFile> {
         create_private(&self.path)?;
         let mut files = self.path.read_dir().map_err(Error::file("read", &self.path))?.flatten();
         if files.any(|file| file.file_name() != "lost+found") {
@@ -84,7 +88,7 @@ impl CosignerHome {
     /// Reads `cosigner.toml`.
     pub fn config(&self) -> Result<CosignerConfig> {
         let path = self.config_file();
-        match fs::read_to_string(&path) {
+        match read_text(&path) {
             Ok(text) => toml::from_str(&text).map_err(|flaw| Error::bad_file(&path, flaw)),
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::bad_file(
                 &self.path,

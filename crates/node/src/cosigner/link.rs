@@ -8,11 +8,12 @@ use std::io;
 use std::sync::Arc;
 
 use epochal_consensus::cosigning::Request;
-use epochal_replica::Event;
+use epochal_replica::{Event, Status};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
+use super::advice::advice;
 use super::wire::{self, Dialler, Stream};
 use crate::home::pairing::Paired;
 use crate::p2p::Frame;
@@ -40,8 +41,13 @@ impl Link {
         }
     }
 
+    /// What the operator must do about the cosigner, if anything.
+    pub fn advice(&self, status: &Status) -> Option<String> {
+        advice(status, self.failure())
+    }
+
     /// Why there is no connection.
-    pub fn failure(&self) -> Option<String> {
+    fn failure(&self) -> Option<String> {
         match &*self.0.lock() {
             State::Down(why) => Some(why.clone()),
             State::Untried | State::Up(_) => None,
@@ -49,7 +55,12 @@ impl Link {
     }
 
     /// Dials whenever there is no connection, for as long as the node runs.
-    pub fn keep_up(self: Arc<Self>, paired: &Paired, config: &Config, inbox: Inbox) -> impl Future<Output = ()> + use<> {
+    pub fn keep_up(
+        self: Arc<Self>,
+        paired: &Paired,
+        config: &Config,
+        inbox: Inbox,
+    ) -> impl Future<Output = ()> + use<> {
         let dialler = Dialler::new(paired, config);
         async move {
             let mut pause = limits::COSIGNER_FIRST_REDIAL;
@@ -59,9 +70,9 @@ impl Link {
                     Ok(stream) => self.serve(stream, &inbox).await,
                     Err(error) => error,
                 };
-                let why = format!("cannot use the cosigner at {}: {error}", dialler.address);
+                let why = format!("its cosigner at {} cannot be used: {error}", dialler.address);
                 if self.failure().as_ref() != Some(&why) {
-                    tracing::info!("{why}");
+                    tracing::info!(address = dialler.address, %error, "no link to the cosigner");
                 }
                 *self.0.lock() = State::Down(why);
                 if began.elapsed() > limits::COSIGNER_SILENCE {
@@ -85,7 +96,11 @@ impl Link {
     }
 }
 
-async fn carry(stream: Stream, mut requests: UnboundedReceiver<Frame>, inbox: &Inbox) -> io::Result<Infallible> {
+async fn carry(
+    stream: Stream,
+    mut requests: UnboundedReceiver<Frame>,
+    inbox: &Inbox,
+) -> io::Result<Infallible> {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let sending = async {
         loop {

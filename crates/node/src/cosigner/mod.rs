@@ -2,12 +2,13 @@
 //!
 //! - [`home`] is the cosigner's folder, [`server`] its process, and [`admin`] its metrics.
 //! - [`link`] is a running node's connection to it, and [`exchange`] that of a command while the node is stopped.
-//! - [`wire`] is what crosses a connection.
+//! - [`wire`] is what crosses a connection, and [`advice`] what an operator is told when there is none.
 //!
 //! The rules, and all retries and checks of answers, are in the pure crates. Nothing here bears on safety but the order of
 //! the cosigner's writes.
 
 mod admin;
+mod advice;
 pub mod exchange;
 pub mod home;
 pub mod link;

@@ -44,7 +44,10 @@ impl CosignerHome {
     /// Runs the cosigner on this thread, until SIGTERM or SIGINT, or until a write fails.
     pub fn run(&self) -> Result<()> {
         logging::start(self.config()?.log_format);
-        self.run_until(async { stop_signal().map_err(Error::System)?.await; Ok(()) })
+        self.run_until(async {
+            stop_signal().map_err(Error::System)?.await;
+            Ok(())
+        })
     }
 
     /// Like [`Self::run`], but it sets up no log, and ends with `stop`.
@@ -54,10 +57,12 @@ impl CosignerHome {
         let report = Arc::new(move |took: Duration| syncs.observe(took.as_secs_f64()));
         let Opened { cosigner, folder, lock: _lock } = self.open(|disk| disk.reporting_syncs(report))?;
         let port = Port::claim("listen", config.listen)?;
-        let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
+        let admin_port =
+            config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;
 
         let (key, halves) = (self.key()?, cosigner.halves().len());
-        let ((writes, unwritten), (_writing, has_failed)) = (channel(limits::COSIGNER_QUEUE), oneshot::channel::<()>());
+        let ((writes, unwritten), (_writing, has_failed)) =
+            (channel(limits::COSIGNER_QUEUE), oneshot::channel::<()>());
         let server = Server {
             cosigner: Mutex::new(cosigner),
             started: Instant::now(),

@@ -64,7 +64,10 @@ impl Dialler {
                 break;
             }
         }
-        within(limits::COSIGNER_SILENCE, self.greet(socket?)).await
+        let advise = |error| {
+            io::Error::other(format!("{error}; start `epochal cosigner` there, and check the firewall"))
+        };
+        within(limits::COSIGNER_SILENCE, self.greet(socket.map_err(advise)?)).await
     }
 
     async fn greet(&self, socket: TcpStream) -> io::Result<Stream> {
@@ -72,7 +75,9 @@ impl Dialler {
         let name = ServerName::from(socket.peer_addr()?.ip());
         let mut stream = Stream::from(self.connector.connect(name, socket).await?);
         if raw_keys::proven_key(&stream)? != self.cosigner {
-            return Err(io::Error::other("another cosigner answers there than the one that this home is paired with"));
+            return Err(io::Error::other(
+                "it is not the one that this home is paired with; correct the address, or run `epochal cosigner pair --replace`",
+            ));
         }
         let Greeting { machine } = receive(&mut stream).await?;
         if machine.is_some() && machine == self.refused_machine {

@@ -133,15 +133,9 @@ impl Home {
         let folder = File::open(&self.path).map_err(Error::file("open", &self.path))?;
         folder.lock().map_err(Error::file("lock", &self.path))?;
         let path = self.config_file();
-<<<<<<< HEAD
-        let text = fs::read_to_string(&path).map_err(Error::file("read", &path))?;
+        let text = read_text(&path).map_err(Error::file("read", &path))?;
         let config = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?;
         replace(&path, edit(&path, &text, config)?.as_bytes())
-=======
-        let text = read_text(&path).map_err(Error::file("read", &path))?;
-        let listed = Config::parse(&text).map_err(|flaw| Error::bad_file(&path, flaw))?.credentials;
-        replace(&path, credential::edit(&path, &text, &listed, name, grant)?.as_bytes())
->>>>>>> main
     }
 
     /// Whether the running node has loaded the credentials of `config.toml` as it is now. It is `None` if no node runs.
@@ -212,6 +206,24 @@ impl Home {
         lock_folder(&self.path)
     }
 
+    /// Keeps a node from starting, for a command that only reads, and so must work on a read-only disk. It gives no lock if
+    /// the file is missing and cannot be made, since no node is running then.
+    pub(crate) fn lock_to_read(&self) -> Result<Option<HomeLock>> {
+        let path = self.path.join("lock");
+        let file = match File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => match self.lock() {
+                Err(error @ Error::HomeInUse(_)) => return Err(error),
+                lock => return Ok(lock.ok()),
+            },
+            file => file.map_err(Error::file("open", &path))?,
+        };
+        match file.try_lock_shared() {
+            Ok(()) => Ok(Some(HomeLock(file))),
+            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(self.path.clone())),
+            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
+        }
+    }
+
     /// Opens `data/` and `keys/`, in that order. Either is created empty if it has been lost.
     pub(crate) fn disks(&self) -> Result<(Arc<dyn Disk>, Arc<dyn Disk>)> {
         let (data, keys) = self.folders()?;
@@ -254,42 +266,24 @@ impl Home {
 
 /// Takes the lock of a node's or a cosigner's directory.
 pub(crate) fn lock_folder(folder: &Path) -> Result<HomeLock> {
-        let path = folder.join("lock");
-        let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
-        let file = file.map_err(Error::file("create", &path))?;
-        let began = Instant::now();
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(HomeLock(file)),
-                // A shared lock is that of `has_applied_config`, which only looks.
-                Err(TryLockError::WouldBlock)
-                    if began.elapsed() < PROBE_PATIENCE && file.try_lock_shared().is_ok() =>
-                {
-                    file.unlock().map_err(Error::file("lock", &path))?;
-                    std::thread::sleep(PROBE_PATIENCE / 1000);
-                }
-                Err(TryLockError::WouldBlock) => return Err(Error::HomeInUse(folder.into())),
-                Err(TryLockError::Error(error)) => return Err(Error::file("lock", &path)(error)),
+    let path = folder.join("lock");
+    let file = File::options().append(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&path);
+    let file = file.map_err(Error::file("create", &path))?;
+    let began = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(HomeLock(file)),
+            // A shared lock is that of `has_applied_config`, which only looks.
+            Err(TryLockError::WouldBlock)
+                if began.elapsed() < PROBE_PATIENCE && file.try_lock_shared().is_ok() =>
+            {
+                file.unlock().map_err(Error::file("lock", &path))?;
+                std::thread::sleep(PROBE_PATIENCE / 1000);
             }
+            Err(TryLockError::WouldBlock) => return Err(Error::HomeInUse(folder.into())),
+            Err(TryLockError::Error(error)) => return Err(Error::file("lock", &path)(error)),
         }
     }
-
-    /// Keeps a node from starting, for a command that only reads, and so must work on a read-only disk. It gives no lock if
-    /// the file is missing and cannot be made, since no node is running then.
-    pub(crate) fn lock_to_read(&self) -> Result<Option<HomeLock>> {
-        let path = folder.join("lock");
-        let file = match File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => match self.lock() {
-                Err(error @ Error::HomeInUse(_)) => return Err(error),
-                lock => return Ok(lock.ok()),
-            },
-            file => file.map_err(Error::file("open", &path))?,
-        };
-        match file.try_lock_shared() {
-            Ok(()) => Ok(Some(HomeLock(file))),
-            Err(TryLockError::WouldBlock) => Err(Error::HomeInUse(folder.into())),
-            Err(TryLockError::Error(error)) => Err(Error::file("lock", &path)(error)),
-        }
 }
 
 /// Empties the folders if a founding that was cut short has filled them. `marker` exists from when a founding finds them

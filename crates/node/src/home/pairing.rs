@@ -59,7 +59,8 @@ impl Serialize for Secret {
 
 impl<'de> Deserialize<'de> for Secret {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (text, mut secret) = (Zeroizing::new(String::deserialize(deserializer)?), Self(Zeroizing::default()));
+        let (text, mut secret) =
+            (Zeroizing::new(String::deserialize(deserializer)?), Self(Zeroizing::default()));
         let decoded = hex::decode_to_slice(&*text, &mut *secret.0);
         decoded.map(|()| secret).map_err(|_| de::Error::custom("a secret is 64 hexadecimal digits"))
     }
@@ -77,12 +78,19 @@ impl PairingFile {
 
     /// Reads one. It refuses a file that other users can read.
     pub fn read(path: &Path) -> Result<Self> {
+        let bytes = read_secret(path)?;
+        let text = epochal_input::text(&bytes).map_err(|flaw| Error::bad_file(path, flaw))?;
         // The whole error would quote the line, which may hold a secret.
-        let file = toml::from_slice::<Self>(&read_secret(path)?).map_err(|flaw| {
-            Error::bad_file(path, format!("it is no pairing file of `epochal cosigner init`: {}", flaw.message()))
+        let file = toml::from_str::<Self>(&text).map_err(|flaw| {
+            Error::bad_file(
+                path,
+                format!("it is no pairing file of `epochal cosigner init`: {}", flaw.message()),
+            )
         })?;
         match &file {
-            Self { format, .. } if *format != FORMAT => Err(Error::bad_file(path, "it is of another version of epochal")),
+            Self { format, .. } if *format != FORMAT => {
+                Err(Error::bad_file(path, "it is of another version of epochal"))
+            }
             Self { address, .. } if !is_address(address) => {
                 Err(Error::bad_file(path, format!("`{address}` is not an address; write host:port")))
             }
@@ -116,7 +124,8 @@ impl Home {
 
     pub(crate) fn paired(&self) -> Result<Option<Paired>> {
         let Some(file) = self.pairing()? else { return Ok(None) };
-        let unpaired = || Error::bad_file(&self.pairing_file(), "move it away, and give it to `epochal cosigner pair`");
+        let unpaired =
+            || Error::bad_file(&self.pairing_file(), "move it away, and give it to `epochal cosigner pair`");
         let mac_secret = *file.mac_secret.as_ref().ok_or_else(unpaired)?.0;
         let pairing = Pairing { cosigner: file.cosigner_key, mac_secret };
         Ok(Some(Paired { link_key: file.link_key(), address: file.address, pairing }))
@@ -135,7 +144,8 @@ impl Home {
     /// Sets `cosigner_shares_machine` in `config.toml`, and keeps the file's comments.
     pub fn allow_cosigner_on_this_machine(&self) -> Result<()> {
         self.edit_config(|path, text, _| {
-            let mut config: toml_edit::DocumentMut = text.parse().map_err(|flaw| Error::bad_file(path, flaw))?;
+            let mut config: toml_edit::DocumentMut =
+                text.parse().map_err(|flaw| Error::bad_file(path, flaw))?;
             config["cosigner_shares_machine"] = toml_edit::value(true);
             Ok(config.to_string())
         })

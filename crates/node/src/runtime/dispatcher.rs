@@ -174,6 +174,7 @@ impl Caller {
         match self.ask(Call::Status).await.answer {
             Ok(Response::Status(mut status)) => {
                 self.dispatcher.stalls.amend(&mut status);
+                status.trouble = status.trouble.take().or_else(|| self.dispatcher.cosigner.advice(&status));
                 Some(status)
             }
             _ => None,

@@ -214,6 +214,7 @@ fn log(milestone: Milestone) {
         Milestone::Answered => info!("answered the roll call with a fresh voting key"),
         Milestone::EnteredEpoch(epoch) => info!(epoch = epoch.0, "entered an epoch"),
         Milestone::FoundEvidence => warn!("found evidence that a validator signed twice"),
+        Milestone::CosignerOpened => info!("the cosigner has confirmed the signing record"),
         Milestone::HistoryComplete => info!("holds the whole history"),
         Milestone::Committed(position) => trace!(position = position.0, "committed"),
         _ => debug!(?milestone),

@@ -1,5 +1,5 @@
-//! Warns in the log when the quorum is lost, when it returns, when a peer follows a rival history, and while one of
-//! this member's offline keys is to be replaced.
+//! Warns in the log when the quorum is lost, when it returns, when a peer follows a rival history, while the
+//! cosigner cannot be used, and while one of this member's offline keys is to be replaced.
 //!
 //! It looks at the replica's [`Status`] once a second, as any caller could, so the replica knows nothing of it.
 
@@ -27,7 +27,9 @@ pub async fn watch(caller: Caller) {
     let mut monitor = Monitor::default();
     loop {
         if let Some(status) = caller.status().await {
-            for warning in monitor.observe(&status, Instant::now()) {
+            let cosigner =
+                monitor.observe_cosigner(caller.dispatcher.cosigner.advice(&status), Instant::now());
+            for warning in monitor.observe(&status, Instant::now()).into_iter().chain(cosigner) {
                 tracing::warn!("{warning}");
             }
         }
@@ -39,6 +41,7 @@ pub async fn watch(caller: Caller) {
 #[derive(Default)]
 struct Monitor {
     outage: Option<Outage>,
+    cosigner: Option<Outage>,
     /// When each was last reported.
     rivals: BTreeMap<PublicKey, Instant>,
     /// The changes of key that were last reported, and when.
@@ -47,8 +50,22 @@ struct Monitor {
 
 struct Outage {
     since: Instant,
-    /// When it was last reported, and who was missing then.
+    /// When it was last reported, and what was missing then.
     reported: Option<(Instant, String)>,
+}
+
+impl Outage {
+    /// Whether a warning that this is missing is due. If so, it counts as given.
+    fn report(&mut self, missing: &str, now: Instant) -> bool {
+        let is_due = match &self.reported {
+            None => now - self.since >= OUTAGE_DELAY,
+            Some((at, before)) => before != missing && now - *at >= OUTAGE_REPEAT,
+        };
+        if is_due {
+            self.reported = Some((now, missing.into()));
+        }
+        is_due
+    }
 }
 
 impl Monitor {
@@ -68,6 +85,14 @@ impl Monitor {
         warnings.extend(self.observe_quorum(status, now));
         warnings.extend(self.observe_key_changes(status, now));
         warnings
+    }
+
+    fn observe_cosigner(&mut self, advice: Option<String>, now: Instant) -> Option<String> {
+        let Some(advice) = advice else {
+            return self.cosigner.take()?.reported.map(|_| "the cosigner is back".into());
+        };
+        let outage = self.cosigner.get_or_insert(Outage { since: now, reported: None });
+        outage.report(&advice, now).then_some(advice)
     }
 
     /// The delay before a key is replaced protects only a member that notices.
@@ -109,16 +134,8 @@ impl Monitor {
         }
         let outage = self.outage.get_or_insert(Outage { since: now, reported: None });
         let missing = names(status, |seat| seat.activity == Activity::Silent);
-        let is_due = match &outage.reported {
-            None => now - outage.since >= OUTAGE_DELAY,
-            Some((at, before)) => *before != missing && now - *at >= OUTAGE_REPEAT,
-        };
-        if !is_due {
-            return None;
-        }
-        let warning = format!("no quorum is voting, as this node sees it: {stake}. Silent: {missing}");
-        outage.reported = Some((now, missing));
-        Some(warning)
+        let is_due = outage.report(&missing, now);
+        is_due.then(|| format!("no quorum is voting, as this node sees it: {stake}. Silent: {missing}"))
     }
 }
 

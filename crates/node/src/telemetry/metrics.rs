@@ -186,6 +186,7 @@ fn code_name(error: CallError) -> &'static str {
 fn milestone_name(milestone: Milestone) -> &'static str {
     match milestone {
         Milestone::Recovered => "recovered",
+        Milestone::CosignerOpened => "cosigner_opened",
         Milestone::EnteredView(_) => "entered_view",
         Milestone::TimedOut { declined: false, .. } => "timed_out",
         Milestone::TimedOut { declined: true, .. } => "turn_declined",

@@ -1,4 +1,4 @@
-//! A network of one validator, one client and two accounts, run on a thread of the test.
+//! A network of one validator, one client and two accounts. Its node and its cosigner run on threads of the test.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -8,11 +8,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
-use epochal_node::{Config, Home, Machine};
+use epochal_node::{Config, CosignerHome, Home, Machine};
 use epochal_protocol::*;
 use epochal_replica::{Action, Call, Event, Replica};
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::sync::oneshot;
 
 pub const BALANCE: u64 = 1_000_000;
 /// A submission with this sequence never reaches the replica, as if every leader were censoring it.
@@ -27,6 +28,9 @@ pub struct Solo {
     halt: Arc<AtomicBool>,
     overheard: Arc<Mutex<Vec<Event>>>,
     running: Option<JoinHandle<epochal_node::Result<()>>>,
+    pub cosigner: CosignerHome,
+    /// The cosigner runs until the sender is dropped.
+    cosigning: Option<(oneshot::Sender<()>, JoinHandle<epochal_node::Result<()>>)>,
     _folder: TempDir,
 }
 
@@ -53,13 +57,17 @@ fn free_address() -> SocketAddr {
 impl Solo {
     /// A home that has not been founded.
     pub fn new(adjust: impl FnOnce(&mut Config)) -> Self {
-        let [peer, api, admin] = [(); 3].map(|()| free_address());
+        let [peer, api, admin, cosigner_at, cosigner_admin] = [(); 5].map(|()| free_address());
         let mut config =
             Config { admin_listen: Some(admin), localnet: true, threads: Some(1), ..Config::new(peer, api) };
+        config.cosigner_shares_machine = true;
         adjust(&mut config);
         let folder = TempDir::new().unwrap();
         let home = Home::at(folder.path().join("home"));
         home.create(&config, &key(1)).unwrap();
+        let cosigner = CosignerHome::at(folder.path().join("cosigner"));
+        home.pair(&cosigner.create(&cosigner_at.to_string(), cosigner_at, Some(cosigner_admin)).unwrap())
+            .unwrap();
         let rules = Rules::default();
         let founder = Founder {
             name: "Solo".into(),
@@ -97,6 +105,8 @@ impl Solo {
             halt: Arc::default(),
             overheard: Arc::default(),
             running: None,
+            cosigner,
+            cosigning: None,
             _folder: folder,
         }
     }
@@ -113,8 +123,29 @@ impl Solo {
         solo
     }
 
+    /// Returns at once. The first start gives the cosigner the founding key, which is whole so that tests can sign with it.
+    pub fn start_cosigner(&mut self) {
+        if !self.cosigner.keys().exists() {
+            let genesis = self.home.trusted().unwrap().checkpoint;
+            self.cosigner.open_stopped(&self.home).unwrap().enrol_founder(genesis, voting_key()).unwrap();
+        }
+        let ((stop, stopped), cosigner) = (oneshot::channel(), self.cosigner.clone());
+        let run = move || cosigner.run_until(async { stopped.await.or(Ok(())) });
+        self.cosigning = Some((stop, std::thread::spawn(run)));
+    }
+
+    pub fn stop_cosigner(&mut self) {
+        if let Some((stop, running)) = self.cosigning.take() {
+            drop(stop);
+            running.join().unwrap().unwrap();
+        }
+    }
+
     /// Returns at once.
     pub fn launch(&mut self) {
+        if self.cosigning.is_none() {
+            self.start_cosigner();
+        }
         self.halt = Arc::default();
         let (home, halt, overheard) = (self.home.clone(), self.halt.clone(), self.overheard.clone());
         let log_end = self.log_end.clone();
@@ -187,6 +218,9 @@ impl Drop for Solo {
     fn drop(&mut self) {
         if self.running.is_some() {
             self.halt();
+        }
+        if !std::thread::panicking() {
+            self.stop_cosigner();
         }
     }
 }

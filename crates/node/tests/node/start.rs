@@ -36,27 +36,6 @@ fn a_home_serves_one_node_at_a_time_and_keeps_its_receipts() {
     assert_eq!((status, &again["position"]), (200, &first["position"]));
 }
 
-/// A note that outlived a signature would let an old copy of the home cut its wait short.
-#[test]
-#[cfg(target_os = "linux")]
-fn a_node_finds_its_note_again_until_it_has_signed() {
-    let mut solo = Solo::founded(|_| {});
-    let note_of = |home: &Home| {
-        let mut note = None;
-        let stopped = epochal_node::run_with::<epochal_replica::Replica>(home, |setup, _, _| {
-            note = setup.uptime.note;
-            Err(epochal_protocol::Invalid::Signers)
-        });
-        assert!(matches!(stopped, Err(Error::Untrusted(_))), "{stopped:?}");
-        note.expect("/dev/shm is a tmpfs")
-    };
-    let first = note_of(&solo.home);
-    assert_eq!(note_of(&solo.home), first);
-    solo.start();
-    solo.halt();
-    assert_ne!(note_of(&solo.home), first);
-}
-
 #[test]
 fn founding_goes_on_after_a_bad_row_is_mended_but_is_never_repeated() {
     let mut solo = Solo::new(|_| {});

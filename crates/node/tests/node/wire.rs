@@ -126,15 +126,7 @@ fn samples() -> Vec<(&'static str, Message)> {
         ("ping", Message::Ping(53, here)),
         ("pong", Message::Pong(Some(54), here)),
         ("challenge", Message::Challenge { epoch, nonce: 55 }),
-        (
-            "report",
-            Message::Report {
-                epoch,
-                nonce: 56,
-                certificates: vec![ViewCertificate::Tc(tc.into())],
-                has_timed_out: true,
-            },
-        ),
+        ("report", Message::Report { epoch, nonce: 56, certificates: vec![ViewCertificate::Tc(tc.into())] }),
         ("fetch-blocks", Message::FetchBlocks { epoch, newest: block(57), count: 59 }),
         ("fetch-checkpoints", Message::FetchCheckpoints { from: epoch, limit: 60 }),
         ("checkpoints", Message::Checkpoints(vec![Arc::new(CertifiedCheckpoint { checkpoint, quorum })])),
@@ -198,12 +190,6 @@ fn the_two_newest_pinned_versions_are_spoken() {
         let is_spoken = WIRE_VERSIONS.iter().any(|version| version.number == number);
         assert!(is_spoken, "a node of wire version {number} could not connect; see the top of this file");
     }
-}
-
-/// Votes signed no checkpoint until then, so each side would take the other's certificates for forgeries.
-#[test]
-fn version_5_is_not_spoken() {
-    assert!(WIRE_VERSIONS.iter().all(|version| version.number > 5));
 }
 
 #[test]

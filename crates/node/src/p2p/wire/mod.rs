@@ -11,7 +11,7 @@ mod version;
 use self::version::CURRENT;
 pub use self::version::WireVersion;
 
-/// The versions that this build speaks, oldest first. The first release has no version before its own.
+/// The versions that this build speaks, oldest first. The first release, whose validators had no cosigners, spoke 6.
 #[cfg(not(feature = "next-wire"))]
 pub const WIRE_VERSIONS: &[WireVersion] = &[CURRENT];
 /// The versions that this build speaks, oldest first.

@@ -78,10 +78,14 @@ async fn live(State(caller): State<Caller>) -> Result<&'static str, Failure> {
     status(&caller).await.map(|_| "live\n")
 }
 
-async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
+/// A node that cannot vote still serves its clients, so it is ready, and says what is wrong.
+async fn ready(State(caller): State<Caller>) -> Result<String, Failure> {
     let status = status(&caller).await?;
     let why = match &status.trouble {
-        _ if caller.dispatcher.is_ready(&status) => return Ok("ready\n"),
+        _ if caller.dispatcher.is_ready(&status) => {
+            let advice = caller.dispatcher.cosigner.advice(&status);
+            return Ok(advice.map_or("ready\n".into(), |advice| format!("ready, but {advice}\n")));
+        }
         _ if status.ready => "it is stopping",
         Some(trouble) => trouble,
         None => "it has no recent certificate",

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use epochal_protocol::MemberId;
-use epochal_replica::{Activity, Status};
+use epochal_replica::{Activity, CosignerState, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -31,6 +31,11 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
         ("ready", "1 if the node has a recent certificate", dispatcher.is_ready(status).into()),
         ("seated", "1 if the node has a seat in this epoch", seated.into()),
         ("voting", "1 if the node votes", status.role.votes().into()),
+        (
+            "cosigner_ready",
+            "1 if its cosigner answers, and has confirmed the record",
+            (status.cosigner == CosignerState::Ready).into(),
+        ),
         ("whole", "1 if the node has made up for anything that its disk lost", status.whole.into()),
         ("trouble", "1 if the node waits for its operator", status.trouble.is_some().into()),
         (

@@ -1,0 +1,190 @@
+//! `epochal cosigner`, which makes, runs and pairs a validator's second machine, and `epochal migrate`.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use epochal_node::{CosignerHome, Home, PairingFile};
+use epochal_protocol::is_address;
+use serde_json::json;
+
+use crate::output::Output;
+use crate::{home, owner};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The cosigner's folder, which `epochal cosigner init` made
+    #[arg(long, value_name = "DIR", required = true)]
+    home: Option<PathBuf>,
+    /// Stop when standard input ends, so as not to outlive the process that started it
+    #[arg(long)]
+    stop_with_stdin: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// On the second machine: make a cosigner's folder, and a pairing file to carry to its node
+    Init(InitArgs),
+    /// On the node's machine: give a stopped node its cosigner
+    #[command(mut_arg("cosigner", |arg| arg.required(true)))]
+    Pair {
+        /// The node's folder
+        #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
+        home: PathBuf,
+        #[command(flatten)]
+        pairing: PairingArgs,
+        /// Give up the cosigner that it has, and so its voting key. It votes again after the next roll call
+        #[arg(long)]
+        replace: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct InitArgs {
+    /// A new folder for the cosigner. Never back it up
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// Where its node will reach it, as host:port
+    #[arg(long)]
+    address: String,
+    /// Where to listen for that node [default: 0.0.0.0, with the port of --address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to serve metrics and health. Keep it off public networks
+    #[arg(long, value_name = "IP:PORT")]
+    admin_listen: Option<SocketAddr>,
+    /// Where to write the pairing file. It holds a secret
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+/// The options with which a command pairs a home.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct PairingArgs {
+    /// The pairing file from `epochal cosigner init`. A node needs a cosigner to vote
+    #[arg(long, value_name = "FILE")]
+    cosigner: Option<PathBuf>,
+    /// Allow that cosigner to run on this machine, which must then never be restored from a snapshot or cloned
+    #[arg(long)]
+    cosigner_shares_machine: bool,
+}
+
+/// What those options ask for, once the file has been read.
+pub struct Offered {
+    file: Option<PairingFile>,
+    shares_machine: bool,
+}
+
+impl Args {
+    pub fn run(self, output: Output) -> Result<()> {
+        match self.command {
+            None => {
+                if self.stop_with_stdin {
+                    home::stop_with_stdin();
+                }
+                Ok(CosignerHome::at(self.home.expect("it is required")).run()?)
+            }
+            Some(Command::Init(args)) => args.run(output),
+            Some(Command::Pair { home, pairing, replace }) => {
+                let (home, offered) = (Home::at(home), pairing.read()?);
+                if replace { offered.replace(&home) } else { offered.pair(&home) }?;
+                let PairingFile { address, cosigner_key, .. } = home.pairing()?.expect("it was just written");
+                output.show(
+                    json!({ "address": address, "cosigner_key": cosigner_key }),
+                    format!(
+                        "Paired with the cosigner at {address}. Delete the pairing file on both machines."
+                    ),
+                )
+            }
+        }
+    }
+}
+
+impl InitArgs {
+    fn run(self, output: Output) -> Result<()> {
+        let Self { home, address, out, .. } = self;
+        let port =
+            address.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).filter(|_| is_address(&address));
+        let port: u16 = port.with_context(|| format!("`{address}` is not an address; write host:port"))?;
+        ensure!(!owner::on_file(&out, || out.exists()), "{} exists already; name a new file", out.display());
+        let (listen, cosigner) =
+            (self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()), CosignerHome::at(&home));
+        let file = cosigner.create(&address, listen, self.admin_listen)?;
+        let unusable = || format!("nothing can pair with {}; empty it, and run this again", home.display());
+        owner::on_file(&out, || file.write(&out)).with_context(unusable)?;
+        output.show(
+            json!({ "address": address, "cosigner_key": file.cosigner_key }),
+            format!(
+                "Start it with `epochal cosigner --home {}`. Carry {} to the node's machine, as you would a secret key.",
+                home.display(),
+                out.display()
+            ),
+        )
+    }
+}
+
+impl PairingArgs {
+    /// Reads the file, so that a wrong path is refused before the command has done anything.
+    pub fn read(&self) -> Result<Offered> {
+        let read = |path: &Path| owner::on_file(path, || PairingFile::read(path));
+        Ok(Offered {
+            file: self.cosigner.as_deref().map(read).transpose()?,
+            shares_machine: self.cosigner_shares_machine,
+        })
+    }
+}
+
+impl Offered {
+    /// Pairs the home, unless that would cost it another cosigner.
+    pub fn pair(&self, home: &Home) -> Result<()> {
+        if let Some((offered, held)) = self.file.as_ref().zip(home.pairing()?) {
+            ensure!(
+                offered.cosigner_key == held.cosigner_key,
+                "{} has a cosigner already, at {}, which holds half of its voting key; if that one is lost for good, run \
+                 `epochal cosigner pair` with --replace",
+                home.path().display(),
+                held.address
+            );
+        }
+        self.replace(home)
+    }
+
+    fn replace(&self, home: &Home) -> Result<()> {
+        self.file.iter().try_for_each(|file| home.pair(file))?;
+        if self.shares_machine {
+            home.allow_cosigner_on_this_machine()?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Stop every validator, migrate each, and start them all. The cosigner must be running, and new. Migrate only the home that \
+last ran, never a copy of it. It is safe to run this again.")]
+pub struct MigrateArgs {
+    /// The home of a stopped node
+    #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
+    home: PathBuf,
+    #[command(flatten)]
+    pairing: PairingArgs,
+}
+
+impl MigrateArgs {
+    pub fn run(self, output: Output) -> Result<()> {
+        let home = Home::at(self.home);
+        self.pairing.read()?.pair(&home)?;
+        let migrated = home.migrate(|| home.reach_cosigner())?;
+        let text = match migrated {
+            true => {
+                "Migrated. The voting key is under the cosigner, and is split at the next close. Start the node."
+            }
+            false => "This home needs no migration. Start the node.",
+        };
+        output.show(json!({ "migrated": migrated }), text)
+    }
+}
