@@ -222,7 +222,7 @@ fn a_key_that_is_mistyped_secret_or_zeros_is_refused_before_anything_is_signed_o
         format!("validator rotate-node-key KEY {signing}"),
         format!("validator add-observer KEY {signing}"),
         format!("apply {bank} --operator-key KEY"),
-        format!("genesis founder {bank} --stake 1 --operator-key KEY"),
+        format!("genesis founder {bank} --cosigner cosigner-0.pairing --stake 1 --operator-key KEY"),
         "genesis assemble bank-0.json --name new --governor KEY --out out.json".into(),
     ] {
         let weak = format!("{zeros}.{zeros}{zeros}");

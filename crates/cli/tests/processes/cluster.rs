@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -96,7 +96,7 @@ impl Cluster {
         let copied = Command::new("cp").arg("-a").arg(self.path().join(".")).arg(this.path()).status();
         assert!(copied.unwrap().success());
         for n in 0..founders {
-            let home = Home::at(this.path().join(format!("node-{n}")));
+            let home = this.home(n);
             let config = Config {
                 peer_listen: this.address(n).parse().unwrap(),
                 api_listen: this.api_address(n).parse().unwrap(),
@@ -131,6 +131,38 @@ impl Cluster {
 
     pub fn cosigner_address(&self, node: usize) -> String {
         format!("{}:{}", self.host, 17400 + node)
+    }
+
+    pub fn home(&self, node: usize) -> Home {
+        Home::at(self.path().join(format!("node-{node}")))
+    }
+
+    /// Copies a folder of this network, in place of any at `to`.
+    pub fn copy_folder(&self, from: &str, to: &str) {
+        _ = fs::remove_dir_all(self.path().join(to));
+        assert!(
+            Command::new("cp").args(["-a", from, to]).current_dir(self.path()).status().unwrap().success()
+        );
+    }
+
+    /// Compiles C functions that are to stand in front of a process's C library, by `LD_PRELOAD`.
+    pub fn compile(&self, source: &str) -> PathBuf {
+        fs::write(self.path().join("faults.c"), source).unwrap();
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", "-o", "faults.so", "faults.c"]).current_dir(self.path());
+        assert!(compile.status().unwrap().success());
+        self.path().join("faults.so")
+    }
+
+    /// Gives a home of the first release a new cosigner.
+    pub fn migrate(&mut self, node: usize) {
+        let cosigner = self.new_cosigner(node);
+        self.succeeds(&format!("migrate --home node-{node} {cosigner} --cosigner-shares-machine"));
+    }
+
+    /// Makes and starts a cosigner for a founder that is no node of this network, and returns the options that name it.
+    pub fn founders_cosigner(&mut self, nth: usize) -> String {
+        self.new_cosigner(50 + nth) + " --cosigner-shares-machine"
     }
 
     pub fn cosigner(&self, node: usize) -> CosignerHome {
@@ -288,7 +320,14 @@ impl Cluster {
 
     /// With SIGTERM. Returns its exit status.
     pub fn terminate(&mut self, node: usize) -> Option<i32> {
-        let mut child = self.nodes.remove(&node).unwrap();
+        Self::stop(self.nodes.remove(&node).unwrap())
+    }
+
+    pub fn terminate_cosigner(&mut self, node: usize) -> Option<i32> {
+        Self::stop(self.cosigners.remove(&node).unwrap())
+    }
+
+    fn stop(mut child: Child) -> Option<i32> {
         kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
         eventually("it stops", || child.0.try_wait().unwrap()).code()
     }

@@ -21,6 +21,7 @@ fn no_output_replaces_a_secret_key_and_each_replaces_its_own_kind() {
     let (folder, key) = (cluster.path().to_owned(), cluster.keygen("other"));
     let secret = fs::read(folder.join("operator-0.key")).unwrap();
     let bank = format!("--name new --address a:1 --operator-key {key}");
+    let cosigner = cluster.founders_cosigner(0);
     let mut outputs = 0;
     let mut check = |line: &str| {
         let (status, _, said) = run(&folder, &line.replace("OUT", "operator-0.key"));
@@ -35,7 +36,7 @@ fn no_output_replaces_a_secret_key_and_each_replaces_its_own_kind() {
         output
     };
     check("validator leave --as 0 --key operator-0.key --sequence 9 --sign-to OUT");
-    check(&format!("genesis founder --home new {bank} --stake 1 --out OUT"));
+    check(&format!("genesis founder --home new {bank} {cosigner} --stake 1 --out OUT"));
     check(&format!("genesis assemble bank-0.json --name new --governor {key} --out OUT"));
     let application = check(&format!("apply --home new {bank} --out OUT"));
     check(&format!("invite {application} --home node-0 --profile epochal.toml --out OUT"));
@@ -55,14 +56,15 @@ fn no_output_replaces_a_secret_key_and_each_replaces_its_own_kind() {
 
 #[test]
 fn a_bank_refuses_a_genesis_in_which_the_assembler_has_swapped_one_of_its_keys() {
-    let folder = tempfile::tempdir().unwrap();
+    let mut folder = Cluster::empty();
+    let cosigners = [0, 1].map(|nth| folder.founders_cosigner(nth));
     let command = |line: &str| succeeds(folder.path(), line);
     let [operator, client, thief] =
         ["operator", "client", "thief"].map(|name| command(&format!("keygen {name}.key")));
-    for name in ["a", "b"] {
+    for (name, cosigner) in ["a", "b"].into_iter().zip(cosigners) {
         command(&format!(
             "genesis founder --home {name} --name {name} --address {name}:1 --stake 10 --operator-key {operator} \
-             --client-key {client} --out {name}.json"
+             --client-key {client} --out {name}.json {cosigner}"
         ));
     }
     let assemble = |first: &str| {
@@ -101,11 +103,12 @@ fn no_rule_of_a_genesis_can_change_without_its_summary() {
             _ => Vec::new(),
         }
     }
-    let folder = tempfile::tempdir().unwrap();
+    let mut folder = Cluster::empty();
+    let cosigner = folder.founders_cosigner(0);
     let command = |line: &str| succeeds(folder.path(), line);
     let key = command("keygen the.key");
     command(&format!(
-        "genesis founder --home a --name a --address a:1 --stake 10 --operator-key {key} --out a.json"
+        "genesis founder --home a --name a --address a:1 --stake 10 --operator-key {key} --out a.json {cosigner}"
     ));
     command(&format!("genesis assemble a.json --name x --governor {key}"));
     let genesis: Value =
@@ -251,8 +254,9 @@ fn root_uses_no_profile_that_another_user_slips_in_once_the_command_has_begun() 
 fn a_founding_or_a_join_that_was_cut_short_can_be_run_again() {
     let mut cluster = Cluster::running(&[1000], "");
     let (folder, key) = (cluster.path().to_owned(), cluster.keygen("other"));
+    let cosigner = cluster.founders_cosigner(0);
     cluster.succeeds(&format!(
-        "genesis founder --home a --name a --address a:1 --stake 1 --operator-key {key} --out a.json"
+        "genesis founder --home a --name a --address a:1 --stake 1 --operator-key {key} --out a.json {cosigner}"
     ));
     cluster.succeeds(&format!("genesis assemble a.json --name x --governor {key} --out x.json"));
     let digest = cluster.json("genesis digest x.json")["digest"].take();
@@ -305,12 +309,13 @@ fn a_backup_that_may_only_be_read_is_restored() {
 
 #[test]
 fn no_output_of_json_replaces_one_of_another_kind() {
-    let cluster = Cluster::found(&[1000], "");
+    let mut cluster = Cluster::found(&[1000], "");
+    let cosigner = cluster.founders_cosigner(0);
     let bank = format!("--name new --address a:1 --operator-key {}", cluster.keygen("other"));
     let network = "0".repeat(64);
     let lines = [
         format!("genesis assemble bank-0.json --name new --governor {} --out", cluster.keygen("third")),
-        format!("genesis founder --home new {bank} --stake 1 --out"),
+        format!("genesis founder --home new {bank} {cosigner} --stake 1 --out"),
         format!("apply --home new {bank} --out"),
         format!("validator leave --as 0 --key operator-0.key --network {network} --sequence 0 --sign-to"),
     ];
@@ -350,10 +355,11 @@ fn root_does_not_keep_its_rights_in_a_home_that_another_user_has_swapped_for_a_l
 
 #[test]
 fn root_follows_no_link_that_takes_a_homes_place_once_the_command_has_begun() {
-    let Some(cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let Some(mut cluster) = given_away() else { return println!("not checked, since this is not root") };
+    let cosigner = cluster.founders_cosigner(0);
     let (path, key) = (|name: &str| cluster.path().join(name), cluster.keygen("other"));
     cluster.succeeds(&format!(
-        "genesis founder --home roots --name a --address a:1 --stake 10 --operator-key {key} --out a.json"
+        "genesis founder --home roots --name a --address a:1 --stake 10 --operator-key {key} --out a.json {cosigner}"
     ));
     let made = cluster.json(&format!("genesis assemble a.json --name x --governor {key} --out x.json"));
     assert!(Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());

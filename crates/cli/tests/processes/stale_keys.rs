@@ -1,16 +1,17 @@
 //! Retired keys: that they are erased, and what a whole quorum can do that kept them.
 //!
-//! The rival history is a real one. Every founder's home is copied at genesis, keys and all, and the copies
+//! The rival history is a real one. Every founder's home and cosigner are copied at genesis, keys and all, and the copies
 //! run a network of their own, which settles other transfers and closes other epochs.
 
 use std::fs;
 use std::path::Path;
 
-use epochal_byzantine::RetiredKeys;
+use epochal_consensus::Keyring;
+use epochal_consensus::cosigning::Halves;
 use epochal_node::{Config, Home, read_key};
 use epochal_protocol::{CertifiedCheckpoint, Epoch, VotingSecret};
-use epochal_replica::{Activity, Role};
-use epochal_storage::{FsDisk, Store};
+use epochal_replica::{Activity, CosignerState, Role};
+use epochal_storage::{CosignerFolder, FsDisk, Store};
 
 use crate::cluster::Cluster;
 use crate::command::{self, DEADLINE, until};
@@ -215,6 +216,10 @@ fn a_validator_that_has_voted_in_a_rival_history_obeys_a_digest() {
         fs::remove_dir_all(ours.path().join(name)).unwrap();
         fs::rename(theirs.path().join(name), ours.path().join(name)).unwrap();
     }
+    truth.kill_cosigner(MISLED);
+    fs::remove_dir_all(truth.cosigner(MISLED).keys()).unwrap();
+    fs::rename(rival.cosigner(MISLED).keys(), truth.cosigner(MISLED).keys()).unwrap();
+    truth.start_cosigner(MISLED);
     truth.fails(&format!("node --home node-{MISLED}"), 1, "rules out");
 
     fs::rename(theirs.path().join("trusted.checkpoint"), ours.path().join("trusted.checkpoint")).unwrap();
@@ -307,6 +312,74 @@ fn it_does_once_half_of_them_are_out_of_doubt() {
     truth.succeeds("transfer --from 0 --to 1 --amount 1");
 }
 
+/// The thief runs every home, node keys included. Cosigners of his own, and the banks' own after the close, are no help.
+#[test]
+fn homes_that_were_stolen_from_every_validator_certify_nothing() {
+    let mut truth = Cluster::found(&[1000; FOUNDERS], "");
+    let mut rival = truth.copy(FOUNDERS);
+    (0..FOUNDERS).for_each(|n| truth.start(n));
+    (0..FOUNDERS).for_each(|n| truth.await_role(n, Role::Voting));
+    truth.close_epoch();
+    for n in 0..FOUNDERS {
+        let founding = keyring(&rival, n).unwrap().public_keys().next().unwrap();
+        until("the retired half is erased", || {
+            halves(&truth, n).is_some_and(|it| it.secret(founding).is_none())
+        });
+    }
+
+    for has_the_banks_cosigners in [true, false] {
+        for n in 0..FOUNDERS {
+            if has_the_banks_cosigners {
+                truth.kill(n);
+                truth.kill_cosigner(n);
+                rival.kill_cosigner(n);
+                rival.copy_folder(truth.cosigner(n).keys().to_str().unwrap(), &format!("cosigner-{n}/keys"));
+                rival.start_cosigner(n);
+            } else {
+                let cosigner = rival.new_cosigner(n);
+                rival.succeeds(&format!("cosigner pair --home node-{n} {cosigner} --replace"));
+            }
+            rival.start(n);
+        }
+        until("all have met, and have cosigners", || {
+            let mut all = (0..FOUNDERS).map(|n| rival.status(n));
+            all.all(|it| {
+                it.cosigner == CosignerState::Ready && it.committee.iter().all(|seat| seat.connected)
+            })
+        });
+        let (status, out, err) =
+            command::run(rival.path(), "transfer --from 0 --to 1 --amount 900 --sequence 0 --timeout 5s");
+        assert_eq!(status, 4, "{out}{err}");
+        assert!(
+            (0..FOUNDERS)
+                .map(|n| rival.status(n))
+                .all(|it| !it.ready && !it.role.votes() && it.position.0 == 0)
+        );
+        (0..FOUNDERS).for_each(|n| rival.kill(n));
+    }
+}
+
+fn keyring(cluster: &Cluster, node: usize) -> Option<Keyring> {
+    Store::read_keyring(&FsDisk::open(home(cluster, node).keys()).unwrap()).unwrap()
+}
+
+fn halves(cluster: &Cluster, node: usize) -> Option<Halves> {
+    CosignerFolder::read_halves(&FsDisk::open(cluster.cosigner(node).keys()).unwrap()).unwrap()
+}
+
+/// Both secrets of a node's key for the present epoch: its own, and its cosigner's.
+fn both_halves(cluster: &Cluster, node: usize) -> [VotingSecret; 2] {
+    let seated = cluster.status(0).checkpoint;
+    command::eventually("the checkpoint is recorded", || {
+        let keyring = keyring(cluster, node)?;
+        let checkpoint = Some(&keyring.checkpoint().checkpoint).filter(|it| it.digest() == seated)?;
+        let own = keyring
+            .secrets()
+            .find(|secret| checkpoint.next.iter().any(|seat| seat.voting_key == secret.public()))?;
+        Some([own.clone(), halves(cluster, node)?.secret(own.public())?.clone()])
+    })
+}
+
 /// The files under `folder` that hold any 16 bytes of the secret, raw or in hexadecimal.
 fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
     let pieces: Vec<_> =
@@ -326,21 +399,17 @@ fn traces(folder: &Path, secret: &VotingSecret) -> Vec<String> {
 fn a_retired_validator_leaves_nothing_behind_that_could_sign_for_any_epoch() {
     const LEAVER: usize = 3;
     let mut cluster = Cluster::running(&[1000; FOUNDERS], "");
-    let keyring = |cluster: &Cluster| {
-        Store::read_keyring(&FsDisk::open(home(cluster, LEAVER).keys()).unwrap()).unwrap()
-    };
-    let mut retired_keys = RetiredKeys::default();
+    let mut secrets = Vec::new();
     for epoch in 1..=3 {
-        let seated = cluster.status(0).checkpoint;
-        let is_current =
-            |keyring: &_| epochal_consensus::Keyring::checkpoint(keyring).checkpoint.digest() == seated;
-        retired_keys.steal(&command::eventually("the checkpoint is recorded", || {
-            keyring(&cluster).filter(is_current)
-        }));
+        secrets.extend(both_halves(&cluster, LEAVER));
         if epoch == 1 {
-            assert!(
-                !traces(cluster.path(), retired_keys.secrets().next().unwrap()).is_empty(),
-                "the search finds a live key"
+            let folders =
+                [home(&cluster, LEAVER).path().to_owned(), cluster.cosigner(LEAVER).path().to_owned()];
+            let found = folders.map(|folder| [0, 1].map(|half| !traces(&folder, &secrets[half]).is_empty()));
+            assert_eq!(
+                found,
+                [[true, false], [false, true]],
+                "the search finds each live half, on its own machine"
             );
         }
         if epoch == 3 {
@@ -352,35 +421,39 @@ fn a_retired_validator_leaves_nothing_behind_that_could_sign_for_any_epoch() {
     cluster.kill(LEAVER);
     cluster.start(LEAVER);
     cluster.await_role(LEAVER, Role::Observing);
+    until("the cosigner has erased", || {
+        halves(&cluster, LEAVER).is_some_and(|it| it.public_keys().count() == 0)
+    });
     (0..FOUNDERS).for_each(|n| cluster.kill(n));
+    // It finishes a write that is under way.
+    assert_eq!(cluster.terminate_cosigner(LEAVER), Some(0));
 
-    assert_eq!(keyring(&cluster).unwrap().public_keys().count(), 0);
-    assert_eq!(retired_keys.secrets().count(), 3);
-    for secret in retired_keys.secrets() {
+    assert_eq!(keyring(&cluster, LEAVER).unwrap().public_keys().count(), 0);
+    assert_eq!(secrets.len(), 6);
+    for secret in &secrets {
         assert_eq!(traces(cluster.path(), secret), [""; 0]);
     }
 }
 
 #[test]
-fn a_running_validator_has_nothing_of_its_erased_voting_keys_in_memory() {
+fn a_running_validator_and_its_cosigner_have_nothing_of_their_erased_halves_in_memory() {
     let mut cluster = Cluster::running(&[1000], "");
-    let (mut stolen, mut keys) = (RetiredKeys::default(), Vec::new());
+    let mut keys = Vec::new();
     for epoch in 1..=6 {
         if epoch > 1 {
             cluster.close_epoch();
         }
         cluster.succeeds("transfer --from 0 --to 1 --amount 1");
-        let keyring = Store::read_keyring(&FsDisk::open(home(&cluster, 0).keys()).unwrap()).unwrap().unwrap();
-        stolen.steal(&keyring);
-        keys.extend(keyring.public_keys());
+        keys.push(both_halves(&cluster, 0));
     }
-    let memory = cluster.memory(0);
-    let copies = |piece: &[u8]| {
-        memory.iter().map(|part| memchr::memmem::find_iter(part, piece).count()).sum::<usize>()
-    };
-    let mut found = Vec::from_iter(
-        keys.iter().map(|key| stolen.get(key).unwrap().seed().chunks(16).map(copies).sum::<usize>()),
-    );
-    assert!(found.pop().unwrap() > 0, "the search finds the key that is in use");
-    assert_eq!(found, [0; 5]);
+    for (own, memory) in [cluster.memory(0), cluster.cosigner_memory(0)].into_iter().enumerate() {
+        let copies = |piece: &[u8]| {
+            memory.iter().map(|part| memchr::memmem::find_iter(part, piece).count()).sum::<usize>()
+        };
+        let found = |half: usize| {
+            Vec::from_iter(keys.iter().map(|key| key[half].seed().chunks(16).map(copies).sum::<usize>()))
+        };
+        assert!(found(own)[5] > 0, "the search finds the half that is in use");
+        assert_eq!((&found(own)[..5], &found(1 - own)[..]), (&[0; 5][..], &[0; 6][..]), "on machine {own}");
+    }
 }

@@ -139,12 +139,8 @@ int fdatasync(int file) {
 fn with_a_faulty_node(fault: &str, prepare: impl FnOnce(&Cluster)) -> (Child, Cluster) {
     let mut cluster = Cluster::found(&[1000; 4], "");
     prepare(&cluster);
-    fs::write(cluster.path().join("faults.c"), FAULTS).unwrap();
-    let mut compile = Command::new("cc");
-    compile.args(["-shared", "-fPIC", "-o", "faults.so", "faults.c"]).current_dir(cluster.path());
-    assert!(compile.status().unwrap().success());
     let mut node = epochal(cluster.path(), "node --home node-3");
-    node.env("LD_PRELOAD", cluster.path().join("faults.so")).env("FAULT", fault);
+    node.env("LD_PRELOAD", cluster.compile(FAULTS)).env("FAULT", fault);
     let node =
         Child(node.stderr(fs::File::create(cluster.path().join("node-3.log")).unwrap()).spawn().unwrap());
     (0..3).for_each(|node| cluster.start(node));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochal_client::{Client, Options, Signer, VerifiedReceipt};
 use epochal_protocol::{AccountId, Outcome, Reference, Request, Transfer};
@@ -20,7 +20,7 @@ const REST: Duration = Duration::from_millis(20);
 pub struct Traffic {
     client: Client,
     lanes: Vec<JoinHandle<()>>,
-    saved: Arc<Mutex<Vec<VerifiedReceipt>>>,
+    saved: Arc<Mutex<Vec<(Instant, VerifiedReceipt)>>>,
     stopping: Arc<AtomicBool>,
 }
 
@@ -50,7 +50,7 @@ impl Traffic {
             traffic.lanes.push(cluster.runtime.spawn(async move {
                 while !stopping.load(Relaxed) {
                     let settled = client.submit(&transfer(&signer), DEADLINE).await.unwrap();
-                    saved.lock().unwrap().push(settled);
+                    saved.lock().unwrap().push((Instant::now(), settled));
                     tokio::time::sleep(REST).await;
                 }
             }));
@@ -65,11 +65,18 @@ impl Traffic {
         until("transfers settle", || settled() >= target);
     }
 
+    /// The longest time without a receipt, from then until the latest.
+    pub fn longest_gap_since(&self, then: Instant) -> Duration {
+        let saved = self.saved.lock().unwrap();
+        let gaps = saved.windows(2).filter(|pair| pair[1].0 > then).map(|pair| pair[1].0 - pair[0].0);
+        gaps.max().expect("there has been one")
+    }
+
     /// Demands that each transfer took effect exactly once, at a position of its own.
     pub fn finish(self, cluster: &Cluster) -> Vec<VerifiedReceipt> {
         self.stopping.store(true, Relaxed);
         cluster.runtime.block_on(join_all(self.lanes)).into_iter().for_each(Result::unwrap);
-        let saved = std::mem::take(&mut *self.saved.lock().unwrap());
+        let saved = Vec::from_iter(self.saved.lock().unwrap().drain(..).map(|(_, receipt)| receipt));
         let positions: BTreeSet<_> = saved.iter().map(|saved| saved.entry.position).collect();
         assert_eq!(positions.len(), saved.len());
         assert!(saved.iter().all(|saved| *saved.outcome() == Outcome::Done));
