@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 /// Every [`Milestone`](epochal_replica::Milestone), by name. Runs must reach each, and crash at each.
 #[rustfmt::skip]
-pub const MILESTONES: [&str; 20] = [
+pub const MILESTONES: [&str; 21] = [
     "Recovered", "EnteredView", "TimedOut", "Committed", "RolledBack", "FetchedBlock", "RebuiltFromShards",
     "ReplayBegan", "ReplayEnded", "RollCallOpened", "Answered", "SaidClose", "CloseProposed", "CloseCommitted",
     "SignedCheckpoint", "EnteredEpoch", "FoundEvidence", "StateSyncBegan", "StateSyncEnded", "HistoryComplete",
+    "CosignerOpened",
 ];
 
 /// All else that runs must reach.
@@ -18,7 +19,7 @@ const EXPECTED: &[&str] = &[
     "killed", "lost power", "everyone crashed", "stopped in mid-write", "stopped while recovering", "resigned",
     "disk filled", "paused", "slowed", "clock skewed",
     "data wiped", "keys lost", "old data restored", "old data and keys restored", "stopped on corruption",
-    "correct machine rolled back", "FoundRollBack",
+    "correct machine rolled back", "lost its cosigner's process", "had its cosigner paused", "had its cosigner restored",
     "keys corrupted", "burst of batches", "twinned", "block forged",
     "bare quorum, the rest Dead", "bare quorum, the rest Silent", "bare quorum, the rest Hostile",
     "asked to join", "asked to leave", "asked to change its stake", "early close called",

@@ -12,6 +12,7 @@ use epochal_storage::{FaultyDisk, Store};
 
 use crate::checkers::money::Money;
 use crate::checkers::safety::SafetyChecker;
+use crate::cluster::cosigner::{CosignerEvent, CosignerMachine};
 use crate::cluster::executor::ExecutorEvent;
 use crate::cluster::machine::Machine;
 use crate::cluster::network::Network;
@@ -38,6 +39,7 @@ pub(crate) enum SimEvent {
     Crash { id: MachineId, incarnation: u64, how: Crash },
     Delivery { from: MachineId, to: MachineId, connection: u64, message: Box<Message> },
     Relink,
+    Cosigner(CosignerEvent),
     Client(ClientEvent),
     Step { id: MachineId, incarnation: u64, step: Box<Step> },
     Traffic(TrafficEvent),
@@ -64,6 +66,9 @@ pub struct World {
     pub(crate) genesis: FaultyDisk,
     pub(crate) participants: Participants,
     pub(crate) machines: Vec<Machine>,
+    pub(crate) cosigners: Vec<CosignerMachine>,
+    /// How many connections to cosigners have been made.
+    pub(crate) connections: u64,
     /// Empty unless the plan has hardware.
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
@@ -102,6 +107,8 @@ impl World {
             event_queue: EventQueue::new(),
             network_id: checkpoint.network,
             machines: Vec::new(),
+            cosigners: Vec::new(),
+            connections: 0,
             hosts: Vec::new(),
             network: Network::default(),
             traffic: participants.traffic(&plan, checkpoint.network),
@@ -117,8 +124,11 @@ impl World {
             participants,
             plan,
         };
-        for (bank, secret) in std::mem::take(&mut world.participants.founding_keys).into_iter().enumerate() {
+        for (bank, (secret, cosigner)) in
+            std::mem::take(&mut world.participants.founders).into_iter().enumerate()
+        {
             let id = world.add_machine(bank);
+            *world.cosigner_mut(id) = cosigner;
             world.restore_genesis(id);
             let (keyring, record) = Keyring::founding(checkpoint.clone(), secret);
             Store::init_keys(Arc::new(world.machines[id].keys.clone()), &keyring, &record)
@@ -206,6 +216,7 @@ impl World {
                 self.deliver(from, to, connection, message)
             }
             SimEvent::Traffic(event) => self.on_traffic(event)?,
+            SimEvent::Cosigner(event) => self.on_cosigner_event(event),
             SimEvent::Relink => self.relink(),
             SimEvent::Client(client_event) => self.on_client_event(client_event)?,
         }

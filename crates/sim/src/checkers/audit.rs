@@ -3,21 +3,17 @@
 use std::sync::Arc;
 
 use epochal_consensus::{Safety, Signed};
-use epochal_protocol::{Checkpoint, CommitProof, Epoch, Hash, Operation, View, Vote, VoteData};
+use epochal_protocol::{CommitProof, Epoch, Operation, View, Vote, VoteData};
 use epochal_replica::{Recovered, RecoveredState};
-use epochal_storage::{FaultyDisk, Store};
+use epochal_storage::{CosignerFolder, Store};
 
 use crate::{MachineId, Verdict, World};
 
 impl World {
     /// Recovers a second store from disks that hold only what was synced. Its signing record must forbid contradicting
     /// these signatures, and its log must hold the blocks that they vote for.
-    pub(crate) fn audit(
-        &mut self,
-        id: MachineId,
-        all: &[Signed],
-        (data, keys): (FaultyDisk, FaultyDisk),
-    ) -> Verdict {
+    pub(crate) fn audit(&mut self, id: MachineId, signed: &Signed) -> Verdict {
+        let (data, keys) = (self.machines[id].data.synced_copy(), self.machines[id].keys.synced_copy());
         self.coverage.note("signatures audited");
         let opened = Store::open(Arc::new(data), Arc::new(keys), self.plan.store.clone());
         let (_, Recovered { signing, mut state, .. }) =
@@ -34,9 +30,9 @@ impl World {
         let pinned = (trust.latest().checkpoint == certified.checkpoint)
             .then(|| trust.light_client().pinned().epoch());
         // One that it has signed is beyond doubt, whatever the node makes of it.
-        let signed = self.machines[id].signing_history.last_closed();
+        let closed = self.cosigner(id).signing_history.last_closed();
         let pinned =
-            pinned.max(signed.filter(|&epoch| epoch <= certified.checkpoint.epoch())).unwrap_or(Epoch(0));
+            pinned.max(closed.filter(|&epoch| epoch <= certified.checkpoint.epoch())).unwrap_or(Epoch(0));
         let sat_in = |epoch, key| self.history.seats(epoch).iter().any(|seat| seat.voting_key == key);
         let may_wait = |key| {
             (pinned.0 + 1..=certified.checkpoint.epoch().0).any(|epoch| sat_in(Epoch(epoch), key))
@@ -46,58 +42,83 @@ impl World {
         let committee = Arc::new(certified.checkpoint.next_committee().expect("it was certified"));
         let (epoch, node_key) =
             (committee.epoch(), self.safety_checker.name_of(self.machines[id].node_key, committee.seats()));
-        let rival = Checkpoint { previous: Hash::ZERO, ..certified.checkpoint.clone() };
 
         let seated = committee.seat_of(&node_key).map(|seat| committee[seat].voting_key);
         let retired =
             (1..epoch.0).flat_map(|past| self.history.seats(Epoch(past))).map(|seat| seat.voting_key);
-        let spent = retired.filter(|&key| Some(key) != seated).any(|key| held.contains(&key));
+        let retired = Vec::from_iter(retired.filter(|&key| Some(key) != seated));
+        let spent = retired.iter().any(|key| held.contains(key));
         ensure!(!spent, Signing, "in epoch {epoch} it still holds a key of an earlier one");
 
-        let mut safety = Safety::resume(certified, committee, node_key, Some((keyring, record)));
-        let reached = (epoch, safety.view());
-        let is_past = |epoch: Epoch, view: View| reached > (epoch, view);
-        for signed in all {
+        let mut records = vec![("its own", record)];
+        let cosigner = self.cosigner(id);
+        if !cosigner.has_gone_back && !matches!(signed, Signed::Answer(_)) {
+            let (_, saved) = CosignerFolder::open(&cosigner.disk.synced_copy()).expect("a sound disk");
+            let (halves, register) = saved.ok_or_else(|| broken!(RecordFirst, "its cosigner has nothing"))?;
+            let record = register.record().and_then(|sealed| cosigner.pairing.unseal(sealed));
+            let record = record.ok_or_else(|| broken!(RecordFirst, "its cosigner has no record"))?;
+            let is_settled =
+                closed.is_some_and(|closed| closed.next() == epoch) && trust.conflict().is_none();
+            let spent = halves.public_keys().any(|key| retired.contains(&key));
+            ensure!(
+                !(spent && is_settled && record.epoch() == epoch),
+                Signing,
+                "its cosigner holds a spent half"
+            );
+            // A clone may have taken the cosigner into a later epoch since.
+            records.extend((record.epoch() <= epoch).then_some(("its cosigner's", record)));
+        }
+        for (whose, record) in records {
+            let saved = Some((keyring.clone(), record.clone()));
+            let safety = Safety::resume(certified.clone(), committee.clone(), node_key, saved, None);
             let remembered = match signed {
-                Signed::Vote(Vote { vote_data, .. }) if vote_data.is_confirmation() => {
-                    (epoch, safety.high_qc().rank()) >= (vote_data.epoch, vote_data.rank())
-                }
-                Signed::Vote(vote) => {
-                    let vote_data = &vote.vote_data;
-                    let kept = state.as_ref().is_some_and(|state| holds_block(state, vote_data));
-                    ensure!(kept, RecordFirst, "a vote left before its block was synced: {vote_data:?}");
-                    let voted = safety.last_vote().map(|last| (last.epoch, last.rank()));
-                    is_past(vote_data.epoch, vote_data.view)
-                        || voted >= Some((vote_data.epoch, vote_data.rank()))
-                }
-                Signed::Proposal(proposal) => {
-                    let header = &proposal.header;
-                    reached >= (header.epoch, header.view) && safety.propose(header.clone()).is_err()
-                }
-                Signed::Timeout(timeout) => {
-                    is_past(timeout.epoch, timeout.view)
-                        || (reached == (timeout.epoch, timeout.view) && safety.has_timed_out())
-                }
-                Signed::Checkpoint { epoch: closed, .. } => {
-                    let synced = state.as_ref().map(|state| state.ledger.tip().ledger_head.position);
-                    ensure!(
-                        synced >= self.history.close_of(*closed),
-                        RecordFirst,
-                        "a checkpoint left before its close"
-                    );
-                    let mut rival = rival.clone();
-                    rival.ledger_head.epoch = *closed;
-                    epoch >= *closed && safety.sign_checkpoint(&rival).is_err()
-                }
                 Signed::Answer(request) => match request.operation() {
                     Operation::Answer { epoch: answered, key, .. } => epoch > answered || held.contains(&key),
                     _ => false,
                 },
-                Signed::Nothing => true,
+                _ => remembers(&safety, epoch, signed),
             };
-            ensure!(remembered, RecordFirst, "the synced record does not hold {signed:?}");
+            ensure!(remembered, RecordFirst, "{whose} synced record does not hold {signed:?}");
+        }
+        match signed {
+            Signed::Vote(Vote { vote_data, .. }) if !vote_data.is_confirmation() => {
+                let kept = state.as_ref().is_some_and(|state| holds_block(state, vote_data));
+                ensure!(kept, RecordFirst, "a vote left before its block was synced: {vote_data:?}");
+            }
+            Signed::Checkpoint { epoch: closed, .. } => {
+                let synced = state.as_ref().map(|state| state.ledger.tip().ledger_head.position);
+                ensure!(
+                    synced >= self.history.close_of(*closed),
+                    RecordFirst,
+                    "a checkpoint left before its close"
+                );
+            }
+            _ => {}
         }
         Ok(())
+    }
+}
+
+/// Whether safety rules that have resumed in `epoch` would keep their voting key from contradicting this signature.
+fn remembers(safety: &Safety, epoch: Epoch, signed: &Signed) -> bool {
+    let reached = (epoch, safety.view());
+    let in_view = |place: (Epoch, View), holds: bool| reached > place || (reached == place && holds);
+    match signed {
+        Signed::Vote(Vote { vote_data, .. }) if vote_data.is_confirmation() => {
+            (epoch, safety.high_qc().rank()) >= (vote_data.epoch, vote_data.rank())
+        }
+        Signed::Vote(Vote { vote_data, .. }) => {
+            let voted = safety.last_vote().map(|last| last.rank());
+            in_view((vote_data.epoch, vote_data.view), voted >= Some(vote_data.rank()))
+        }
+        Signed::Proposal(proposal) => {
+            in_view((proposal.header.epoch, proposal.header.view), safety.has_lost_term())
+        }
+        Signed::Timeout(timeout) => in_view((timeout.epoch, timeout.view), safety.has_timed_out()),
+        Signed::Checkpoint { epoch: closed, digest, .. } => {
+            epoch > *closed || (epoch == *closed && safety.signed_checkpoint() == Some(*digest))
+        }
+        Signed::Answer(_) | Signed::Recorded(_) => true,
     }
 }
 

@@ -39,7 +39,7 @@ pub struct SafetyChecker {
     is_off: bool,
 }
 
-/// What has been signed under one signing record. It is lost, copied and restored along with that record.
+/// What has been signed by way of one cosigner. No restore takes any of it back.
 #[derive(Clone, Default)]
 pub struct SigningHistory {
     /// The latest view in which anything was signed.
@@ -52,21 +52,24 @@ pub struct SigningHistory {
     timeout: Option<Timeout>,
     checkpoint: Option<(Epoch, Hash)>,
     answer: Option<(Epoch, VotingKey)>,
-    /// The latest view in which anything was signed under a record that has since been rolled back.
-    forgotten: (Epoch, View),
+    /// The last epoch whose checkpoint was signed with the keys disk that the node has now.
+    closed: Option<Epoch>,
 }
 
 impl SigningHistory {
-    /// The last epoch whose checkpoint was signed.
+    /// The last epoch whose checkpoint the node knows that it has signed.
     pub fn last_closed(&self) -> Option<Epoch> {
-        self.checkpoint.map(|(epoch, _)| epoch)
+        self.closed
     }
 
-    /// Goes back to an older copy, and remembers how far the lost record had got. Founders do not sit out view 2, so
-    /// nothing is promised of a record that got no further.
-    pub fn roll_back_to(&mut self, old: Self) {
-        let lost = if self.view > (Epoch(1), View(2)) { self.view } else { Default::default() };
-        *self = Self { forgotten: self.forgotten.max(lost), ..old };
+    /// Half of the key that was offered may be gone, so the roll call may be answered with another.
+    pub fn forget_answer(&mut self) {
+        self.answer = None;
+    }
+
+    /// The node's keys disk has been lost, restored or copied. That excuses no signature by a voting key.
+    pub fn on_keys_replaced(&mut self) {
+        (self.answer, self.closed) = (None, None);
     }
 }
 
@@ -111,10 +114,20 @@ impl SafetyChecker {
         self.forgeries.insert(signature);
     }
 
-    /// Checks a header that an honest node stores or sends.
-    pub fn check_justify(&self, header: &Header) -> Verdict {
+    /// Checks a header that an honest node stores or sends. If no one was seen to sign it, a script has forged it.
+    pub fn check_proposal(&mut self, header: &Header, node: PublicKey, history: &History) -> Verdict {
         let is_forged = self.forgeries.contains(&header.justify.quorum.signature);
         ensure!(!is_forged, Signing, "it keeps or passes on {:?} with a forged justify", header.reference());
+        if !self.is_off && !self.headers.contains_key(&header.id()) {
+            let began =
+                history.checkpoints().iter().find(|began| began.checkpoint.epoch().next() == header.epoch);
+            let is_own =
+                began.and_then(|began| began.checkpoint.next_committee().ok()).is_some_and(|committee| {
+                    committee[committee.leader(header.view)].node_key == self.name_of(node, committee.seats())
+                });
+            ensure!(!is_own, RecordFirst, "its block {:?} is out before it was released", header.reference());
+            self.saw_header(header);
+        }
         Ok(())
     }
 
@@ -154,18 +167,6 @@ impl SafetyChecker {
         if self.is_off {
             return Ok(());
         }
-        // Rule 6.
-        let place = match signed {
-            Signed::Vote(Vote { vote_data, .. }) => Some((vote_data.epoch, vote_data.view)),
-            Signed::Proposal(proposal) => Some((proposal.header.epoch, proposal.header.view)),
-            _ => None,
-        };
-        let forgotten = signing_history.forgotten;
-        ensure!(
-            place.is_none_or(|place| place > forgotten),
-            Signing,
-            "signed in {place:?}, though it had got to {forgotten:?} before it was rolled back"
-        );
         match signed {
             Signed::Vote(Vote { vote_data, .. }) => {
                 if vote_data.commits.is_some_and(|commit| commit.block == vote_data.block) {
@@ -196,7 +197,11 @@ impl SafetyChecker {
                 self.enter(timeout.epoch, timeout.view, signing_history, history)?;
                 let hides = (timeout.epoch, timeout.high) < signing_history.lock;
                 ensure!(!hides, Signing, "{timeout:?} hides a QC of {:?}", signing_history.lock.1);
-                signing_history.timeout = Some(*timeout);
+                let before = signing_history.timeout.replace(*timeout);
+                let differs = before.is_some_and(|before| {
+                    (before.epoch, before.view) == (timeout.epoch, timeout.view) && before != *timeout
+                });
+                ensure!(!differs, Signing, "{timeout:?} after {before:?}");
                 self.saw_timeout(timeout);
             }
             Signed::Checkpoint { epoch, digest, .. } => {
@@ -214,7 +219,8 @@ impl SafetyChecker {
                     "a checkpoint of epoch {epoch} after {:?}",
                     signing_history.checkpoint
                 );
-                signing_history.checkpoint = Some((*epoch, *digest));
+                (signing_history.checkpoint, signing_history.closed) =
+                    (Some((*epoch, *digest)), Some(*epoch));
             }
             Signed::Answer(request) => {
                 if let Operation::Answer { epoch, key, .. } = request.operation() {
@@ -225,7 +231,7 @@ impl SafetyChecker {
                     signing_history.answer = Some((epoch, key));
                 }
             }
-            Signed::Nothing => {}
+            Signed::Recorded(_) => {}
         }
         Ok(())
     }

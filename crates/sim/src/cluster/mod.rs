@@ -1,5 +1,6 @@
 //! The machines, the network between them, and the keys that they run with.
 
+pub(crate) mod cosigner;
 pub(crate) mod executor;
 pub(crate) mod machine;
 pub(crate) mod network;

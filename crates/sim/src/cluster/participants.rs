@@ -1,10 +1,12 @@
 //! The banks, the governor and the clients of a run, with their keys and their genesis.
 
+use epochal_consensus::cosigning::make_founding_key;
 use epochal_ledger::{AccountRun, Founder, Genesis, GenesisClient, Rules};
 use epochal_protocol::{
-    AccountId, ClientId, Epoch, MemberId, NetworkId, SecretKey, Stake, Time, VotingSecret,
+    AccountId, ClientId, Epoch, MemberId, NetworkId, SecretKey, SeededRng, Stake, Time, VotingSecret,
 };
 
+use crate::cluster::cosigner::CosignerMachine;
 use crate::workload::traffic::{Accounts, BALANCE, RUDE_CLIENTS, Traffic};
 use crate::{Plan, Rng};
 
@@ -54,12 +56,20 @@ impl Bank {
     }
 }
 
+fn make_founder(key_rng: &mut SeededRng, cosigner_rng: &mut Rng) -> (VotingSecret, CosignerMachine) {
+    let mut cosigner = CosignerMachine::new(cosigner_rng);
+    let made =
+        make_founding_key(&cosigner.pairing.clone(), key_rng, |request| cosigner.exchange(Time(0), request));
+    (cosigner.halves().join(&made.expect("a new cosigner").0), cosigner)
+}
+
 /// Everyone who holds a key.
 pub struct Participants {
     pub banks: Vec<Bank>,
     pub governor: SecretKey,
     pub payers: Vec<SecretKey>,
-    pub founding_keys: Vec<VotingSecret>,
+    /// Each founder's first voting key, with both halves, and the cosigner that made one of them.
+    pub founders: Vec<(VotingSecret, CosignerMachine)>,
     /// The keys of the open-loop clients, polite and then rude.
     load_keys: Vec<SecretKey>,
 }
@@ -68,6 +78,7 @@ impl Participants {
     pub fn new(plan: &Plan) -> Self {
         let rng = &mut Rng::new(plan.seed, "cast");
         let key_rng = &mut rng.fork();
+        let cosigner_rng = &mut Rng::new(plan.seed, "cosigners");
         let load_clients = plan.population.map_or(0, |population| population.clients + RUDE_CLIENTS);
         let founder = |number: usize| Bank {
             member: Some(MemberId(number as u32)),
@@ -79,7 +90,7 @@ impl Participants {
             banks: (0..plan.stakes.len()).map(founder).collect(),
             governor: SecretKey::generate(key_rng),
             payers: (0..PAYERS).map(|_| SecretKey::generate(key_rng)).collect(),
-            founding_keys: plan.stakes.iter().map(|_| VotingSecret::generate(key_rng)).collect(),
+            founders: plan.stakes.iter().map(|_| make_founder(key_rng, cosigner_rng)).collect(),
             load_keys: (0..load_clients).map(|_| SecretKey::generate(key_rng)).collect(),
         }
     }
@@ -100,7 +111,7 @@ impl Participants {
             rekey_seconds: plan.rekey_seconds,
             ..Rules::default()
         };
-        let founder = |(number, key): (usize, &VotingSecret)| Founder {
+        let founder = |(number, (key, _)): (usize, &(VotingSecret, _))| Founder {
             name: format!("bank {number}"),
             operator_key: self.banks[number].operator.public(),
             node_key: self.banks[number].node.public(),
@@ -139,7 +150,7 @@ impl Participants {
             governors: vec![self.governor.public()],
             governor_threshold: 1,
             currencies: Vec::new(),
-            founders: self.founding_keys.iter().enumerate().map(founder).collect(),
+            founders: self.founders.iter().enumerate().map(founder).collect(),
             clients: payers.chain(treasurers).chain(load_clients).map(client).collect(),
             accounts,
         }

@@ -8,6 +8,7 @@ use epochal_protocol::{
 use epochal_replica::{Action, Call, Event, Message, Replica, Response};
 use epochal_storage::{FaultyDisk, Store};
 
+use crate::cluster::cosigner::CosignerMachine;
 use crate::cluster::participants::Participants;
 use crate::{MachineId, World};
 
@@ -65,7 +66,12 @@ impl World {
     /// Each founder's node key and first voting key, for a script that signs in an attacker's name.
     pub fn founders_keys(&self) -> Vec<(SecretKey, VotingSecret)> {
         let participants = Participants::new(&self.plan);
-        participants.banks.into_iter().map(|bank| bank.node).zip(participants.founding_keys).collect()
+        participants
+            .banks
+            .into_iter()
+            .map(|bank| bank.node)
+            .zip(participants.founders.into_iter().map(|(key, _)| key))
+            .collect()
     }
 
     /// Sends a request in the name of a founder's node to every machine, of which one leads.
@@ -128,7 +134,7 @@ impl World {
 pub(crate) fn take_turn(
     attacker: &mut ByzantineNode,
     replica: &mut Replica,
-    keys: &FaultyDisk,
+    (keys, cosigner): (&FaultyDisk, &CosignerMachine),
     events: impl Iterator<Item = Event>,
     now: Time,
 ) -> (Vec<Action>, Time) {
@@ -136,7 +142,7 @@ pub(crate) fn take_turn(
     if attacker.wants_keys()
         && let Ok(Some(keyring)) = Store::read_keyring(&keys.copy(0))
     {
-        attacker.steal(&keyring);
+        attacker.steal(&keyring, &cosigner.halves());
     }
     (attacker.advance(replica, now), attacker.deadline(replica))
 }

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use epochal_disaster::{
-    Approval, Error, Loss, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor, stand_down,
+    Approval, CosignerLink, Error, Loss, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor,
+    stand_down,
 };
 use epochal_protocol::{Certifiable, CertifiedCheckpoint, QuorumSignature};
 use epochal_replica::{Lane, Recovered, Task};
@@ -28,7 +29,12 @@ impl World {
         let (machine, now) = (&self.machines[id], self.clock(id));
         let node_key = &self.participants.banks[machine.bank].node;
         let options = ReportOptions { recover_again: true, ..ReportOptions::default() };
-        stand_down(&store, recovered, machine.trust.latest(), node_key, options, now, &mut self.rng.fork())
+        let cosigner = &mut self.cosigners[machine.cosigner];
+        let pairing = cosigner.pairing.clone();
+        let exchange =
+            &mut |request: &_| cosigner.exchange(self.now, request).map_err(|error| error.to_string());
+        let keys = (node_key, CosignerLink { pairing, exchange });
+        stand_down(&store, recovered, machine.trust.latest(), keys, options, now, &mut self.rng.fork())
     }
 
     /// Signs any report with a machine's node key, as a Byzantine survivor would.

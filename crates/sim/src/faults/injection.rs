@@ -4,12 +4,11 @@
 
 use std::time::Duration;
 
-use epochal_protocol::{PublicKey, Request, Signature, Time};
+use epochal_protocol::{PublicKey, Request, Signature};
 use epochal_replica::{Event, Message, Milestone, Tuning};
 use epochal_storage::Disk;
 use epochal_storage::FaultyDisk;
 
-use crate::checkers::safety::SigningHistory;
 use crate::cluster::network::Filter;
 use crate::world::SimEvent;
 use crate::{MachineId, Verdict, World};
@@ -62,10 +61,11 @@ impl World {
         }
     }
 
-    /// Stops every machine at the same instant.
+    /// Stops every machine at the same instant, and every cosigner. Each starts again with its node.
     pub fn crash_everyone(&mut self, how: Crash) {
         self.coverage.note("everyone crashed");
         self.machines().for_each(|id| self.crash(id, how));
+        self.machines().for_each(|id| self.end_cosigner(id, how));
     }
 
     /// Crashes at one of the next few writes or syncs, even if that is during recovery.
@@ -197,24 +197,6 @@ impl World {
         self.wake_by(id, self.now);
     }
 
-    /// Gives a machine a new boot, which has already lasted this long. A power loss alone leaves it the old one.
-    pub fn reboot(&mut self, id: MachineId, uptime: Duration) {
-        self.crash(id, Crash::PowerLoss);
-        self.machines[id].boot += 1;
-        self.machines[id].booted_at = Time(self.now.0 - uptime.as_micros() as u64);
-        self.lose_note(id);
-    }
-
-    /// Removes the note in a machine's memory, so that its next start makes another.
-    pub fn lose_note(&mut self, id: MachineId) {
-        self.machines[id].note.iter_mut().for_each(|note| *note += 1);
-    }
-
-    /// Gives a machine's next start this note or none, as if its disks were moved to another container. Returns the one that it had.
-    pub fn swap_note(&mut self, id: MachineId, note: Option<u32>) -> Option<u32> {
-        std::mem::replace(&mut self.machines[id].note, note)
-    }
-
     /// Makes messages from one machine to the other vanish, while their connection stays open.
     pub fn cut(&mut self, from: MachineId, to: MachineId) {
         self.note(from, "cut off one way");
@@ -286,6 +268,7 @@ impl World {
             machine.data.mend();
             machine.keys.mend();
         }
+        self.cosigners.iter().for_each(|cosigner| cosigner.disk.mend());
     }
 
     /// Kills a machine and empties its data disk. It keeps its keys.
@@ -305,8 +288,14 @@ impl World {
     pub fn lose_keys(&mut self, id: MachineId) {
         self.crash(id, Crash::Kill);
         self.note(id, "keys lost");
-        (self.machines[id].keys, self.machines[id].signing_history) =
-            (FaultyDisk::new(self.rng.seed()), SigningHistory::default());
+        self.machines[id].keys = FaultyDisk::new(self.rng.seed());
+        self.on_keys_replaced(id);
+    }
+
+    fn on_keys_replaced(&mut self, id: MachineId) {
+        let cosigner = self.cosigner_mut(id);
+        cosigner.has_node_gone_back = true;
+        cosigner.signing_history.on_keys_replaced();
     }
 
     /// Copies a machine's disks, for [`Self::restore`].
@@ -314,25 +303,21 @@ impl World {
         self.note(id, "backed up");
         let (machine, rng) = (&mut self.machines[id], &mut self.rng);
         if !machine.corrupted {
-            machine.backup = Some((
-                machine.data.copy(rng.seed()),
-                machine.keys.copy(rng.seed()),
-                machine.signing_history.clone(),
-            ));
+            machine.backup = Some((machine.data.copy(rng.seed()), machine.keys.copy(rng.seed())));
         }
     }
 
-    /// Kills a machine and puts its last backup back, if it has one. Even with its old keys disk it must not sign again
-    /// in any view that it had reached.
+    /// Kills a machine and puts its last backup back, if it has one. Even with its old keys disk it must contradict
+    /// nothing that it has signed.
     pub fn restore(&mut self, id: MachineId, keys_too: bool) {
-        let Some((data, keys, signing_history)) = self.machines[id].backup.take() else { return };
+        let Some((data, keys)) = self.machines[id].backup.take() else { return };
         self.crash(id, Crash::Kill);
         self.note(id, if keys_too { "old data and keys restored" } else { "old data restored" });
         let machine = &mut self.machines[id];
         (machine.data, machine.corrupted) = (data, false);
         if keys_too {
             machine.keys = keys;
-            machine.signing_history.roll_back_to(signing_history);
+            self.on_keys_replaced(id);
         }
     }
 
@@ -380,13 +365,24 @@ impl World {
         }
     }
 
-    /// Adds a second machine with copies of this one's disks, and does not start it. Both run honest code, and together
-    /// they behave as one Byzantine validator (Bano et al., "Twins: BFT Systems Made Robust").
+    /// Adds a second machine with copies of this one's disks and its cosigner's, and does not start it. Both run honest
+    /// code, and together they behave as one Byzantine validator (Bano et al., "Twins: BFT Systems Made Robust").
     pub fn twin(&mut self, id: MachineId) -> MachineId {
         self.note(id, "twinned");
         let twin = self.add_machine(self.machines[id].bank);
         self.copy_disks(id, twin);
         twin
+    }
+
+    /// Adds a second machine with copies of this one's disks, and does not start it. The two share one cosigner, so together
+    /// they must behave as one honest validator.
+    pub fn clone_node(&mut self, id: MachineId) -> MachineId {
+        self.note(id, "cloned");
+        let clone = self.add_machine(self.machines[id].bank);
+        self.copy_disks(id, clone);
+        self.machines[clone].cosigner = self.machines[id].cosigner;
+        self.on_keys_replaced(id);
+        clone
     }
 
     /// Kills a machine, and gives copies of its disks to the one that has its member's next node key. That is a bank
@@ -412,8 +408,8 @@ impl World {
     fn copy_disks(&mut self, from: MachineId, to: MachineId) {
         let [original, copy] = self.machines.get_disjoint_mut([from, to]).expect("two machines");
         (copy.data, copy.keys) = (original.data.copy(self.rng.seed()), original.keys.copy(self.rng.seed()));
-        (copy.trust, copy.signing_history, copy.corrupted) =
-            (original.trust.clone(), original.signing_history.clone(), original.corrupted);
+        (copy.trust, copy.corrupted) = (original.trust.clone(), original.corrupted);
+        self.cosigners[copy.cosigner] = self.cosigners[original.cosigner].copy(&mut self.rng);
         copy.keys_corrupted = original.keys_corrupted;
     }
 }

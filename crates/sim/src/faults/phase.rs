@@ -36,9 +36,12 @@ enum Fault {
     Restake,
     Join,
     CallClose,
+    CrashCosigner,
+    PauseCosigner,
     // These count against the fault bound.
     Wipe,
     Restore,
+    RestoreCosigner,
     LoseKeys,
     Corrupt,
     Twin,
@@ -47,12 +50,12 @@ enum Fault {
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 26] = {
+const FAULTS: [Fault; 29] = {
     use Fault::*;
     [
         Crash, CrashInMidWrite, CrashAtMilestone, CrashEveryone, Stop, FullDisk, Pause, SlowDown, SkewClock,
         BadLinks, Cut, Partition, IsolateLeader, CorruptKeys, Burst, Restake, Join, CallClose, FailedSync,
-        Wipe, Restore, LoseKeys, Corrupt, Twin, Lie, Attack,
+        CrashCosigner, PauseCosigner, Wipe, Restore, RestoreCosigner, LoseKeys, Corrupt, Twin, Lie, Attack,
     ]
 };
 
@@ -270,9 +273,18 @@ impl FaultPhase {
             (Fault::CallClose, _) => {
                 world.call_close();
             }
+            (Fault::CrashCosigner, _) if rng.percent(50) => world.crash_cosigner(anyone, how),
+            (Fault::CrashCosigner, _) => world.cosigner(anyone).disk.fail_after(rng.within(0..=8)),
+            (Fault::PauseCosigner, _) => world.pause_cosigner(anyone, rng.up_to(ms(600))),
+            (Fault::RestoreCosigner, Some(id)) if rng.percent(50) => world.back_up_cosigner(id),
+            (Fault::RestoreCosigner, Some(id)) if !world.cosigner(id).has_node_gone_back => {
+                world.restore_cosigner(id)
+            }
             (Fault::Wipe, Some(id)) => world.wipe(id),
             (Fault::Restore, Some(id)) if rng.percent(50) => world.back_up(id),
-            (Fault::Restore, Some(id)) => world.restore(id, rng.percent(30)),
+            (Fault::Restore, Some(id)) => {
+                world.restore(id, rng.percent(30) && !world.cosigner(id).has_gone_back)
+            }
             (Fault::LoseKeys, Some(id)) => world.lose_keys(id),
             (Fault::Corrupt, Some(id)) => world.corrupt(id),
             (Fault::Twin, Some(id)) if world.machines().len() < self.max_machines => {

@@ -218,7 +218,7 @@ impl World {
         Block { proposal: Proposal::sign(self.network_id, header, key), payload }
     }
 
-    /// Reads the machine's voting key from its own disk. The secrets are the last bytes of the encoded keyring.
+    /// Reads the machine's voting key from its own disk and its cosigner's.
     fn voting_key(&mut self, id: MachineId, epoch: Epoch) -> Option<(Arc<Committee>, VotingSecret)> {
         let machine = &mut self.machines[id];
         let known = &mut machine.liar.as_mut()?.key;
@@ -232,9 +232,8 @@ impl World {
                 .ok()
                 .filter(|seated| seated.epoch() == epoch)?;
             let seated = committee[committee.seat_of(&machine.node_key)?].voting_key;
-            let bytes = keyring.encode();
-            let secrets = bytes.as_rchunks().1.iter().rev().take(keyring.public_keys().count());
-            let secret = secrets.map(VotingSecret::from_seed).find(|secret| secret.public() == seated)?;
+            let secret = keyring.secrets().find(|secret| secret.public() == seated)?;
+            let secret = self.cosigners[machine.cosigner].halves().join(secret);
             *known = Some((Arc::new(committee), secret));
         }
         known.clone()

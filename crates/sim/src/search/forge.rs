@@ -62,7 +62,7 @@ impl Forge {
     pub fn begin_epoch(&mut self, world: &World) {
         for &id in &self.machines {
             if let Ok(Some(keyring)) = Store::read_keyring(&world.machines[id].keys.copy(0)) {
-                self.stolen_keys.steal(&keyring);
+                self.stolen_keys.steal(&keyring, &world.halves(id));
             }
         }
         let committee = world.history.latest_checkpoint().checkpoint.next_committee().expect("it sits");

@@ -48,7 +48,7 @@ impl Tap {
             }
             Event::TaskDone(TaskResult::Signed(all)) if self.never_answer.contains(&id) => {
                 for signed in all.iter_mut().filter(|signed| matches!(signed, Signed::Answer(_))) {
-                    *signed = Signed::Nothing;
+                    *signed = Signed::Recorded(Default::default());
                 }
             }
             _ => {}

@@ -33,6 +33,11 @@ impl World {
         &self.hardware().costs
     }
 
+    /// How long one sync takes on a machine's host.
+    pub(crate) fn sync_time(&mut self, id: MachineId) -> std::time::Duration {
+        self.host(id).spec.sync
+    }
+
     pub(super) fn host(&mut self, id: MachineId) -> &mut Host {
         let host = self.hardware().host_of(id);
         &mut self.hosts[host]

@@ -58,7 +58,9 @@ impl Encoder {
             Action::Conflict(conflict) => self.put((7u8, conflict)),
             Action::Trust(trust) => self.put((9u8, trust.encode())),
             Action::HearStrangers(hears) => self.put((10u8, hears)),
-            Action::RemoveNote => self.put(11u8),
+            Action::Cosign(request) => self.put((11u8, request)),
+            // The messages that carry it follow.
+            Action::Released(_) => self.put(12u8),
             // What a command brings about shows in the actions that follow.
             Action::Execute(_) => self.put(8u8),
         }
