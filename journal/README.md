@@ -15,7 +15,8 @@ a transfer's. The files and types that they name may have moved.
 | 001 | [The main job, and the number that matters](001-main-job.md) | |
 | 023 | [Where the protocol as built departs from the first design](023-departures.md) | |
 | 015 | [The shell: threads, links and the allocator](015-the-shell.md) | The allocator is superseded by [043](043-the-allocator.md) |
-| 074 | [Parts that own their state](074-parts-that-own-their-state.md) | When to replay is now decided in `mode.rs` |
+| 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
+| 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 

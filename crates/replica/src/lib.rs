@@ -2,8 +2,8 @@
 //!
 //! It has no clock, socket, thread or ambient randomness, so the simulator runs the code that ships.
 //!
-//! [`Replica`] only routes. The logic is in parts, each of which owns its state, takes its inputs as arguments, and holds
-//! no other part. A transfer passes through them in this order:
+//! [`Replica`] only routes. The logic is in subsystems, each of which keeps its state private, takes its inputs as arguments,
+//! and holds no other. A transfer passes through them in this order:
 //!
 //! | Folder | What it does with the transfer |
 //! |---|---|
@@ -13,7 +13,8 @@
 //! | `execution` | has the block executed by the [`Executor`], on another thread, commits it, and makes the receipt |
 //! | `queries` | serves balances, old receipts and the log |
 //!
-//! `epoch` ends an epoch and begins the next. `sync` brings back a node that was away. `peers` knows who is there.
+//! `epoch` ends an epoch, and `trust` decides which checkpoint begins the next. `sync` brings back a node that was away.
+//! `peers` knows who is there.
 
 #![warn(missing_docs)]
 #![allow(
@@ -29,20 +30,17 @@ pub mod limits;
 mod message;
 mod status;
 mod task;
-mod trust;
 mod tuning;
 
 // The router, and what it lends to every part.
 mod context;
-mod mode;
 mod outbox;
 mod replica;
-mod status_sources;
 #[cfg(test)]
 mod testing;
 mod watermarks;
 
-// The parts.
+// The subsystems, and their parts.
 mod blocks;
 mod epoch;
 mod execution;
@@ -51,6 +49,7 @@ mod ordering;
 mod peers;
 mod queries;
 mod sync;
+mod trust;
 
 pub use blocks::Shard;
 pub use call::*;

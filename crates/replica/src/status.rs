@@ -115,10 +115,11 @@ impl SeatStatus {
         seat: &Seat,
         connected: bool,
         whole: bool,
+        is_rival: bool,
         participation: &Participation,
         now: Time,
     ) -> Self {
-        let is_with_us = connected && !participation.rivals().contains(&seat.node_key);
+        let is_with_us = connected && !is_rival;
         Self {
             member: seat.member,
             stake: seat.stake,

@@ -11,17 +11,10 @@
 //! The first two steps are entries of the log, and the ledger decides who sits next. A node that misses any of them
 //! fetches the certified checkpoint from a peer, hears the committee out, and goes straight to the next epoch.
 
-mod carryover;
-mod checkpoints;
 mod early;
-mod evidence;
 mod handover;
-mod hearing;
 mod own_requests;
+mod reconfiguration;
 mod roll_call;
-mod state;
 
-pub(crate) use checkpoints::{CheckpointFetcher, check_version, contradicts, leavers, starting_trust};
-pub(crate) use evidence::accused_seat;
-pub(crate) use hearing::{HEARING, Heard, Hearing, Wait};
-pub(crate) use state::{EpochState, Governance};
+pub(crate) use reconfiguration::Reconfiguration;

@@ -11,10 +11,10 @@ mod name;
 pub(crate) mod overdue;
 mod pool;
 pub(crate) mod proposal_queue;
+mod requests;
 mod window;
 
-pub(crate) use admission::{Mempool, Unchecked};
-pub(crate) use allowance::{Payer, ReadAllowances, SendAllowances};
-pub(crate) use forwarder::{Forwarder, Leader};
-pub(crate) use overdue::{OverdueRequests, OverdueSender};
-pub(crate) use proposal_queue::{BatchCheck, CheckedBatch, ProposalQueue};
+pub(crate) use allowance::Payer;
+pub(crate) use forwarder::Leader;
+pub(crate) use proposal_queue::{BatchCheck, CheckedBatch};
+pub(crate) use requests::{Refusal, Requests, Route};

@@ -3,7 +3,6 @@
 mod participation;
 mod prober;
 mod stand_ins;
-mod strangers;
 mod table;
 mod weights;
 
@@ -11,7 +10,6 @@ pub use participation::Activity;
 pub(crate) use participation::Participation;
 pub(crate) use prober::Prober;
 pub(crate) use stand_ins::{LinkChange, StandIns};
-pub(crate) use strangers::Strangers;
 pub(crate) use table::{MAX_ROUND_TRIP, ONE_SITE, Peers, Service, Suspicion};
 #[cfg(test)]
 pub(crate) use weights::member;

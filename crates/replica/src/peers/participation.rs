@@ -36,13 +36,12 @@ pub enum Activity {
     Silent,
 }
 
-/// Owns what this node has seen each member sign, and which peers follow a rival history.
+/// Owns what this node has seen each member sign.
 #[derive(Debug, Default)]
 pub(crate) struct Participation {
     /// Only members that have held a seat get an entry.
     members: BTreeMap<MemberId, Sightings>,
     /// Only connected peers are in it.
-    rivals: BTreeSet<PublicKey>,
     next_announcement: Time,
     /// The connected peers that say that they are whole, and what this node last said of itself.
     whole: BTreeSet<PublicKey>,
@@ -106,16 +105,6 @@ impl Participation {
         }
     }
 
-    /// Notes that a peer has shown a checkpoint that contradicts ours.
-    pub fn add_rival(&mut self, peer: PublicKey) {
-        self.rivals.insert(peer);
-    }
-
-    /// Notes that a peer has named our checkpoint, or has gone.
-    pub fn remove_rival(&mut self, peer: &PublicKey) {
-        self.rivals.remove(peer);
-    }
-
     /// Notes whether a peer says that it is whole. One that has gone is not, until it says so again.
     pub fn set_whole(&mut self, peer: PublicKey, is_whole: bool) {
         if is_whole {
@@ -142,11 +131,6 @@ impl Participation {
             self.next_announcement = now + ANNOUNCE_PERIOD;
         }
         is_due
-    }
-
-    /// The peers that follow a rival history, by their own account.
-    pub fn rivals(&self) -> &BTreeSet<PublicKey> {
-        &self.rivals
     }
 
     /// When the member was last seen to vote.

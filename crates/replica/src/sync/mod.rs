@@ -9,19 +9,22 @@
 //! After a state sync, `backfill` fetches the entries from before it. None of these takes a retired committee's word.
 
 mod backfill;
+mod catch_up;
 mod deferred;
 mod gap_fill;
 mod headroom;
 mod history_server;
+mod mode;
 mod range_fetch;
 mod replay;
+mod serving;
 mod startup;
 pub(crate) mod state;
 
-pub(crate) use backfill::{Backfill, Vouchable};
-pub(crate) use deferred::{Asker, DeferredFetches};
-pub(crate) use history_server::{HistoryRequest, HistoryServer};
-pub(crate) use replay::Replay;
+pub(crate) use backfill::Vouchable;
+pub(crate) use catch_up::CatchUp;
+pub(crate) use history_server::HistoryRequest;
+pub(crate) use mode::ReplayEnd;
+pub(crate) use serving::Serving;
 pub use startup::Uptime;
 pub(crate) use startup::{Readiness, Startup};
-pub(crate) use state::{Repairs, StateSyncClient, StateSyncServer};

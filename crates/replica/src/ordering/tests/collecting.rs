@@ -4,7 +4,8 @@ use epochal_protocol::VoteData;
 
 use super::{extend, fail_views_until};
 use crate::Message;
-use crate::ordering::{Collector, Election, Source};
+use crate::ordering::collector::Collector;
+use crate::ordering::election::{Election, Source};
 use crate::testing::{Fixture, millis, node};
 
 /// A validator with no other at its site.

@@ -1,6 +1,7 @@
 //! The tests of the parts that order blocks, and the steps that they share.
 
 mod collecting;
+mod orderer;
 mod proposer;
 mod view_timer;
 mod voter;

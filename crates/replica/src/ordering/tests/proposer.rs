@@ -6,7 +6,9 @@ use epochal_protocol::{Block, Time};
 use super::fail_views_until;
 use crate::blocks::BlockBody;
 use crate::mempool::proposal_queue::tests::transfers;
-use crate::ordering::{Content, HandoverBlock, Proposer, Supply, Timing, ViewBudget};
+use crate::ordering::proposer::{Content, HandoverBlock, Proposer, Supply};
+use crate::ordering::timing::Timing;
+use crate::ordering::view_budget::ViewBudget;
 use crate::testing::{Fixture, millis, node};
 use crate::{Action, Message, Task};
 

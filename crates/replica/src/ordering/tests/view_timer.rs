@@ -3,7 +3,8 @@ use std::time::Duration;
 use epochal_protocol::{Header, Rank, SeatIndex, Timeout};
 
 use super::at;
-use crate::ordering::{Expiry, Timing, ViewTimer};
+use crate::ordering::timing::Timing;
+use crate::ordering::view_timer::{Expiry, ViewTimer};
 use crate::peers::Suspicion;
 use crate::testing::{Fixture, millis, voting_key};
 

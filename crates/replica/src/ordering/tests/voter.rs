@@ -2,7 +2,8 @@ use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, WINDOW};
 use epochal_protocol::{Block, View};
 
 use super::{at, extend};
-use crate::ordering::{ViewBudget, Voter};
+use crate::ordering::view_budget::ViewBudget;
+use crate::ordering::voter::Voter;
 use crate::testing::{Fixture, millis};
 
 /// Votes for what can be voted for, and returns the height of the last vote.

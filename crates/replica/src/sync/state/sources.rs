@@ -301,8 +301,8 @@ mod tests {
 
     use super::*;
     use crate::peers::{Flow, MEAN_WEIGHT, member};
+    use crate::sync::deferred::{Asker, DeferredFetches};
     use crate::sync::state::limits::BACKOFF_BUSY;
-    use crate::sync::{Asker, DeferredFetches};
     use crate::{Message, StateSyncMessage, Want};
 
     const CHUNK: Subject = Subject::Chunk(ChunkIndex::FIRST);

@@ -13,13 +13,13 @@ use std::time::Duration;
 use epochal_consensus::Safety;
 use epochal_protocol::{CommitProof, Position};
 
-use crate::blocks;
+use super::replay::Replay;
+use super::state::StateSyncClient;
+use crate::blocks::{self, HeldBlocks};
 use crate::context::Context;
-use crate::epoch::EpochState;
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::sync::{Replay, StateSyncClient};
 
 /// What the node does to keep up with the log.
 pub(crate) enum Mode {
@@ -57,7 +57,7 @@ impl Mode {
         &self,
         cx: &Context,
         safety: &Safety,
-        EpochState { tree, pending, fetcher, .. }: &EpochState,
+        HeldBlocks { tree, pending, fetcher }: HeldBlocks,
         peer_timeout: Duration,
         out: &mut Outbox,
     ) -> bool {

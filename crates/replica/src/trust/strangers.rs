@@ -6,7 +6,7 @@
 //!
 //! Its peers may also have replaced their node keys within the epoch, where no checkpoint shows it. So a stranger that proves
 //! that it holds a seat's voting key is let in as an observer would be. The node catches up from it, and its ledger then says
-//! whether that key [stands in](super::stand_ins) for the seat. That voting key may have been retired, and a peer is believed
+//! whether that key [stands in](crate::peers::StandIns) for the seat. That voting key may have been retired, and a peer is believed
 //! before a stranger. So a claim too waits for a hearing, and gives way to any later checkpoint.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,8 +18,8 @@ use epochal_protocol::{
     CertifiedCheckpoint, Conflict, Hash, PublicKey, SeatIndex, StandIn, Time, TrustError,
 };
 
+use super::hearing::HEARING;
 use crate::context::Context;
-use crate::epoch::HEARING;
 use crate::outbox::Outbox;
 use crate::{Action, Message, Trust, limits};
 

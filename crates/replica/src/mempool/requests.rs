@@ -1,0 +1,491 @@
+//! Requests as a whole: those that this node holds for its clients, and those that it queues as a leader.
+//!
+//! [`Requests`] knows nothing of views or certificates. It is told who leads, is asked for a block's worth, and hears
+//! what has been executed and committed. No request is dropped silently: its call gets a receipt or a [`Refusal`].
+
+use std::time::Duration;
+
+use epochal_ledger::{Execution, Skip};
+use epochal_protocol::{
+    BlockId, CommitProof, Invalid, Payload, PublicKey, Receipt, Request, RequestId, Sender, Time, Verified,
+};
+
+use super::admission::{Mempool, Unchecked};
+use super::allowance::{Payer, ReadAllowances, SendAllowances};
+use super::forwarder::{Forwarder, Leader};
+use super::overdue::{OverdueRequests, OverdueSender};
+use super::proposal_queue::{CheckedBatch, ProposalQueue};
+use crate::context::Context;
+use crate::execution::{ExecutorHandle, ReceiptBatch};
+use crate::job::{Checker, Work};
+use crate::ordering::Supply;
+use crate::outbox::Outbox;
+use crate::peers::{Flow, FlowKey};
+use crate::{CallError, CallId, ConnectionId, Message};
+
+/// Owns every request that this node has taken and that has no entry yet.
+#[derive(Default)]
+pub(crate) struct Requests {
+    mempool: Mempool,
+    forwarder: Forwarder,
+    proposal_queue: ProposalQueue,
+    may_read: ReadAllowances,
+    may_send: SendAllowances,
+    overdue_sender: OverdueSender,
+    overdue: OverdueRequests,
+}
+
+/// Why a call's request is not held.
+#[derive(Debug)]
+pub(crate) enum Refusal {
+    /// The request is bad in itself.
+    Bad(CallId, CallError),
+    /// The committed ledger would give it no entry, perhaps because it has one.
+    Skipped { call_id: CallId, connection: ConnectionId, id: RequestId, skip: Skip },
+}
+
+/// Where requests should go.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Route {
+    pub leader: Leader,
+    /// If the leader may have handed over by the time that they arrive, whoever will lead by then gets a copy.
+    pub successor: Option<PublicKey>,
+}
+
+/// Why the committed ledger would give the request no entry, if that is known. Otherwise execution will judge.
+fn why_skipped(executor: &mut Option<&mut ExecutorHandle>, request: &Request) -> Option<Skip> {
+    executor.as_mut()?.directory().why_skipped(request)
+}
+
+impl Requests {
+    /// The mempool's tables are hashed with this secret seed.
+    pub fn new(seed: u64) -> Self {
+        Self { mempool: Mempool::new(seed), ..Self::default() }
+    }
+
+    // ---- Admission: from a client's call into the mempool ----
+
+    /// The cheap checks come first, so that a resend or a stranger costs no signature check.
+    pub fn submit(
+        &mut self,
+        call_id: CallId,
+        connection: ConnectionId,
+        request: Request,
+        mut executor: Option<&mut ExecutorHandle>,
+    ) -> Result<(), Refusal> {
+        if matches!(request.id().sender, Sender::Node(_)) {
+            let why = "nodes do not send their requests through the client API";
+            return Err(Refusal::Bad(call_id, CallError::Malformed(why)));
+        }
+        if let Some(skip) = why_skipped(&mut executor, &request) {
+            return Err(Refusal::Skipped { call_id, connection, id: request.id(), skip });
+        }
+        let judged_at = executor.map(|executor| executor.position()).unwrap_or_default();
+        self.mempool.submit(Unchecked { call_id, connection, judged_at }, request);
+        Ok(())
+    }
+
+    /// Tells the shell how much room there is. A node that `is_stalled` has none.
+    pub fn announce_credit(&mut self, cx: &Context, is_stalled: bool, out: &mut Outbox) {
+        self.mempool.announce_credit(cx.seats(), is_stalled, out);
+    }
+
+    pub fn check_signatures(&mut self, now: Time, pace: Duration, out: &mut Outbox) {
+        self.mempool.check_signatures(now, pace, out);
+    }
+
+    /// Takes the verdicts of a worker, for whichever part asked.
+    pub fn on_checked(
+        &mut self,
+        now: Time,
+        checker: Checker,
+        checked: Vec<Result<Verified<Request>, Request>>,
+        executor: Option<&mut ExecutorHandle>,
+    ) -> Vec<Refusal> {
+        match checker {
+            Checker::Mempool { job } => return self.hold(job, checked, executor),
+            Checker::ProposalQueue => self.proposal_queue.on_costly_checked(checked),
+            Checker::Overdue => self.overdue.on_checked(checked, now),
+        }
+        Vec::new()
+    }
+
+    fn hold(
+        &mut self,
+        job: u64,
+        checked: Vec<Result<Verified<Request>, Request>>,
+        mut executor: Option<&mut ExecutorHandle>,
+    ) -> Vec<Refusal> {
+        let position = executor.as_ref().map(|executor| executor.position()).unwrap_or_default();
+        let mut refusals = Vec::new();
+        for (call, request) in self.mempool.take_checked(job).into_iter().zip(checked) {
+            let Unchecked { call_id, connection, judged_at } = call;
+            let Ok(request) = request else {
+                refusals.push(Refusal::Bad(call_id, CallError::BadSignature));
+                continue;
+            };
+            // A resend may have been committed while its signature was being checked.
+            if position != judged_at
+                && let Some(skip) = why_skipped(&mut executor, &request)
+            {
+                refusals.push(Refusal::Skipped { call_id, connection, id: request.id(), skip });
+            } else {
+                self.mempool.hold(call, request);
+            }
+        }
+        refusals
+    }
+
+    /// What is overdue will be sent again, or else is refused. A ledger that `lag`s learns that much later of its entry.
+    pub fn review(
+        &mut self,
+        now: Time,
+        lag: Duration,
+        is_live: bool,
+        mut executor: Option<&mut ExecutorHandle>,
+        out: &mut Outbox,
+    ) -> Vec<Refusal> {
+        let mut refusals = Vec::new();
+        for request in self.mempool.poll_overdue(now, lag, is_live, out) {
+            let Some(skip) = why_skipped(&mut executor, &request) else { continue };
+            // These calls have had their turn, so what is left to do for them is the node's own work.
+            let (connection, id) = (ConnectionId::default(), request.id());
+            let refuse = |call_id| Refusal::Skipped { call_id, connection, id, skip };
+            refusals.extend(self.mempool.remove(id).into_iter().map(refuse));
+        }
+        refusals
+    }
+
+    // ---- Forwarding: from the mempool to a leader ----
+
+    /// Forwards what is due, and returns the messages that are for this node itself. Votes queue behind what we forward,
+    /// so a leader that makes small blocks gets as much less: `scale` says how much.
+    #[must_use]
+    pub fn forward(
+        &mut self,
+        cx: &Context,
+        best: Route,
+        pace: Duration,
+        scale: impl Fn(usize) -> usize,
+        out: &mut Outbox,
+    ) -> Vec<Message> {
+        let leader = self.forwarder.steady(best.leader, cx.now);
+        if self.forwarder.follow(leader) {
+            self.mempool.requeue_forwarded();
+        } else if !out.poll(self.forwarder.next_forward()) {
+            return Vec::new();
+        }
+        let room = if leader.key == cx.me { usize::MAX } else { self.may_send.room(cx.now, &leader.key) };
+        let mut own = Vec::new();
+        for message in self.mempool.take_forwards(cx.now, cx.seats(), room, scale) {
+            own.extend(self.send_forward(cx, Route { leader, ..best }, message, out));
+            self.forwarder.on_forwarded(cx, pace);
+        }
+        out.poll(self.may_send.ready_at(&leader.key));
+        own
+    }
+
+    /// Sends a message along the route, and returns it if this node is on that.
+    #[must_use]
+    pub fn send_forward(
+        &mut self,
+        cx: &Context,
+        Route { leader, successor }: Route,
+        message: Message,
+        out: &mut Outbox,
+    ) -> Option<Message> {
+        let successor =
+            successor.filter(|later| *later != leader.key && self.may_send.room(cx.now, later) > 0);
+        let copy = successor.and_then(|later| self.forward_to(cx, later, message.clone(), out));
+        self.forward_to(cx, leader.key, message, out).or(copy)
+    }
+
+    fn forward_to(
+        &mut self,
+        cx: &Context,
+        to: PublicKey,
+        message: Message,
+        out: &mut Outbox,
+    ) -> Option<Message> {
+        if to == cx.me {
+            return Some(message);
+        }
+        if let Some(requests) = message.forwarded() {
+            self.may_send.charge(cx.now, to, requests.bytes().len());
+        }
+        out.send(to, message);
+        None
+    }
+
+    /// What waits to be forwarded can share a packet with the vote.
+    pub fn on_vote_sent(&mut self) {
+        self.forwarder.on_vote_sent();
+    }
+
+    /// The list of our overdue requests, when it is time to send it to every validator. The node's `own` come first.
+    pub fn poll_overdue_list(
+        &mut self,
+        cx: &Context,
+        own: impl FnOnce() -> Vec<Request>,
+        out: &mut Outbox,
+    ) -> Option<Message> {
+        let list = || [own(), self.mempool.listed()].concat();
+        self.overdue_sender.poll(cx, self.may_send.listed_rate(), list, out)
+    }
+
+    // ---- Allowances: how much may be forwarded ----
+
+    /// Charges for requests that have been read from a link, whose peer last answered a ping at `since`.
+    pub fn charge(&mut self, now: Time, since: Time, payer: Payer, requests: &Payload) {
+        self.may_read.charge(now, since, payer, requests.bytes().len());
+    }
+
+    pub fn overdrawn_until(&self, payer: Payer) -> Time {
+        self.may_read.overdrawn_until(payer)
+    }
+
+    /// Whether the payer has forwarded so much that more should be dropped unread.
+    pub fn has_surfeit(&self, now: Time, payer: Payer) -> bool {
+        self.may_read.has_surfeit(now, payer)
+    }
+
+    /// This many observers, of which this node is one, share their member's allowance.
+    pub fn share_among(&mut self, nodes: usize) {
+        self.may_send.share_among(nodes);
+    }
+
+    pub fn on_paused(&mut self, now: Time, lost: Duration) {
+        self.may_send.postpone(lost);
+        self.may_read.on_paused(now, lost);
+    }
+
+    /// This node has proposed a block, so it may read as much more.
+    pub fn on_published(&mut self, now: Time, bytes: usize) {
+        self.may_read.on_proposed(now, bytes);
+    }
+
+    /// A leader has proposed a block, so it may be sent as much more.
+    pub fn on_proposed(&mut self, leader: &PublicKey, bytes: usize) {
+        self.may_send.on_proposed(leader, bytes);
+    }
+
+    // ---- The leader's queue: from peers into a block ----
+
+    pub fn on_forward(&mut self, now: Time, flow: Flow, requests: Payload, light: usize, out: &mut Outbox) {
+        self.proposal_queue.push(flow, requests, light, now, &mut out.secrets);
+    }
+
+    pub fn drop_unchecked(&mut self, member: FlowKey) {
+        self.proposal_queue.drop_unchecked(member);
+    }
+
+    pub fn on_overdue_list(
+        &mut self,
+        member: FlowKey,
+        from: PublicKey,
+        list: &Payload,
+    ) -> Result<(), Invalid> {
+        self.overdue.on_list(member, from, list.requests())
+    }
+
+    pub fn on_disconnected(&mut self, peer: &PublicKey) {
+        self.overdue.on_disconnected(peer);
+    }
+
+    /// Queues an answer to the roll call, ahead of everything else.
+    pub fn push_answer(&mut self, answer: Request, now: Time) {
+        self.proposal_queue.push_answer(answer, now);
+    }
+
+    /// Queues a payload that missed the close, to be proposed whole.
+    pub fn push_carried(&mut self, payload: &Payload, now: Time, out: &mut Outbox) {
+        self.proposal_queue.push_carried(payload, now, &mut out.rng);
+    }
+
+    /// Checks signatures a little ahead of the blocks that will carry them.
+    pub fn check_queue(
+        &mut self,
+        cx: &Context,
+        pace: Duration,
+        block_bytes: usize,
+        executor: Option<&mut ExecutorHandle>,
+        out: &mut Outbox,
+    ) {
+        self.proposal_queue.check_signatures(cx, pace, block_bytes, out);
+        if let Some(executor) = executor {
+            self.proposal_queue.check_costly(executor.directory(), out);
+        }
+    }
+
+    /// Lets go of what was sent to this node in the belief that it would lead.
+    pub fn expire_queue(&mut self, now: Time, out: &mut Outbox) {
+        self.proposal_queue.expire(now, out);
+    }
+
+    pub fn on_batch_checked(&mut self, batch: CheckedBatch) {
+        self.proposal_queue.on_batch_checked(batch);
+    }
+
+    /// Has the overdue requests checked that others have listed with us.
+    pub fn check_overdue(&mut self, executor: &mut ExecutorHandle, out: &mut Outbox) {
+        self.overdue.poll(|request| executor.directory().why_skipped(request).is_some(), out);
+    }
+
+    /// This node begins to lead, having heard these answers to the roll call.
+    pub fn begin_term<'a>(&mut self, answers: impl Iterator<Item = &'a Request>, now: Time) {
+        self.overdue.begin_term();
+        answers.for_each(|answer| self.proposal_queue.push_answer(answer.clone(), now));
+    }
+
+    /// Those who forwarded what is queued still hold it, and will send it to the next leader.
+    pub fn end_term(&mut self) {
+        self.proposal_queue.clear();
+    }
+
+    /// Takes the requests for a block. The executor is `on_branch` if it has run that block's ancestors.
+    pub fn fill_block(
+        &mut self,
+        executor: &mut ExecutorHandle,
+        on_branch: bool,
+        bytes: usize,
+    ) -> Vec<Request> {
+        self.proposal_queue.fill_block(&mut self.overdue, executor, on_branch, bytes)
+    }
+
+    // ---- Execution and commit: out of the mempool ----
+
+    /// A block has been executed, about `latency` after it was proposed.
+    pub fn on_executed(&mut self, now: Time, execution: &Execution, latency: Duration) {
+        self.mempool.on_executed(now, &execution.entries, latency);
+    }
+
+    pub fn on_rolled_back(&mut self, undone: &[Execution]) {
+        undone.iter().for_each(|execution| self.mempool.on_rolled_back(&execution.entries));
+    }
+
+    pub fn on_replayed(&mut self) {
+        self.mempool.on_replayed();
+    }
+
+    /// Lets go of the requests that now have entries, and returns their receipts. Many are left to a worker instead.
+    pub fn on_committed(
+        &mut self,
+        executions: &[(Option<BlockId>, Execution)],
+        commit_proof: &CommitProof,
+        out: &mut Outbox,
+    ) -> Vec<(CallId, Receipt)> {
+        if !self.mempool.is_empty() {
+            match ReceiptBatch::gather(executions, commit_proof, |id| self.mempool.remove(id)) {
+                Some(batch) if batch.is_large() => out.work(Work::Receipts(batch)),
+                Some(batch) => return batch.prove(),
+                None => {}
+            }
+        }
+        Vec::new()
+    }
+
+    // ---- Questions. They change nothing. ----
+
+    /// The clients' requests that have been verified and are held.
+    pub fn held(&self) -> usize {
+        self.mempool.len()
+    }
+
+    /// Whether any client's request is held or being checked.
+    pub fn holds_any(&self) -> bool {
+        !self.mempool.is_empty()
+    }
+
+    /// How many units a second get into blocks, if they are queueing for that.
+    pub fn rate_of_queue(&self, now: Time) -> Option<usize> {
+        self.mempool.rate_of_queue(now)
+    }
+
+    pub fn is_queue_unused(&self) -> bool {
+        self.proposal_queue.is_unused()
+    }
+
+    /// How many requests wait for a block of ours, and since when.
+    pub fn backlog(&self) -> (usize, Option<Time>) {
+        (self.proposal_queue.backlog(), self.proposal_queue.unplaced_since())
+    }
+
+    /// What there is to propose, on a branch where the epoch `is_closed` or is not.
+    pub fn supply(&self, is_closed: bool) -> Supply {
+        let queue = &self.proposal_queue;
+        Supply {
+            has_full_block: queue.has_full_block(),
+            has_ready: queue.has_ready() || self.overdue.has_ready(),
+            is_checking: queue.is_checking(),
+            awaits_first_check: queue.awaits_first_check(),
+            awaits_first_overdue: self.overdue.awaits_first_offer(),
+            unplaced_since: queue.unplaced_since(),
+            has_carried: queue.has_carried(),
+            is_closed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use epochal_protocol::{NetworkId, Operation, View};
+
+    use super::*;
+    use crate::mempool::proposal_queue::tests::transfers;
+    use crate::testing::{Fixture, millis, node};
+
+    /// Submits one request, and has a worker find that its signature `is_good` or is not.
+    fn submit(fixture: &mut Fixture, requests: &mut Requests, is_good: bool) -> Vec<Refusal> {
+        let (Fixture { cx, out, .. }, request) = (fixture, transfers(0, 0..1, 1).remove(0));
+        requests.submit(CallId(7), ConnectionId::default(), request.clone(), None).unwrap();
+        requests.check_signatures(cx.now, millis(10), out);
+        let checked = match is_good {
+            true => Request::verify_each(vec![request], NetworkId::ZERO, &mut out.rng),
+            false => vec![Err(request)],
+        };
+        requests.on_checked(cx.now, Checker::Mempool { job: 1 }, checked, None)
+    }
+
+    /// Who is sent requests, this node included, when one seat leads and another may succeed it.
+    fn forward(
+        fixture: &mut Fixture,
+        requests: &mut Requests,
+        seats: (u16, Option<u16>),
+    ) -> BTreeSet<PublicKey> {
+        let leader = Leader { epoch: fixture.cx.epoch(), view: View(seats.0.into()), key: node(seats.0) };
+        let route = Route { leader, successor: seats.1.map(node) };
+        let own = requests.forward(&fixture.cx, route, millis(10), |full| full, &mut fixture.out);
+        let others = fixture.sent().into_iter().flat_map(|(to, _)| to);
+        others.chain(own.iter().map(|_| node(0))).collect()
+    }
+
+    #[test]
+    fn a_held_request_goes_once_to_each_leader_with_a_copy_to_its_successor() {
+        let (mut fixture, mut requests) = (Fixture::new(), Requests::new(0));
+        assert!(submit(&mut fixture, &mut requests, true).is_empty());
+        let sent = [(1, None), (1, None), (2, Some(3)), (3, Some(0))]
+            .map(|seats| forward(&mut fixture, &mut requests, seats));
+        let expected =
+            [&[1][..], &[], &[2, 3], &[3, 0]].map(|seats| seats.iter().copied().map(node).collect());
+        assert_eq!(sent, expected);
+        assert_eq!(requests.held(), 1);
+    }
+
+    #[test]
+    fn a_request_with_a_bad_signature_is_refused_and_not_held() {
+        let (mut fixture, mut requests) = (Fixture::new(), Requests::new(0));
+        let refusals = submit(&mut fixture, &mut requests, false);
+        assert!(matches!(refusals[..], [Refusal::Bad(CallId(7), CallError::BadSignature)]));
+        assert!(!requests.holds_any());
+    }
+
+    #[test]
+    fn a_client_cannot_submit_a_request_in_the_name_of_a_node() {
+        let (fixture, mut requests) = (Fixture::new(), Requests::new(0));
+        let request = fixture.node_request(1, &Operation::Close { epoch: fixture.cx.epoch() });
+        let refusal = requests.submit(CallId(7), ConnectionId::default(), request, None);
+        assert!(matches!(refusal, Err(Refusal::Bad(CallId(7), CallError::Malformed(_)))));
+    }
+}

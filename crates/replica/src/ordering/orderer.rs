@@ -1,0 +1,798 @@
+//! Ordering as a whole: from headers, votes and timeouts to a tree of certified blocks.
+//!
+//! The [`Orderer`] knows nothing of where requests come from. A leader is told its [`Supply`], and is handed the
+//! requests for each block that it [opens](Next::Open). What the rest of the node must hear of comes out as [`Outcome`]s.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochal_consensus::{BlockSizeLimit, BlockTree, Counted, Safety, ViewCertificate};
+use epochal_ledger::Execution;
+use epochal_protocol::{
+    Block, BlockId, BlockRef, Checkpoint, CommitProof, Equivocation, Evidence, Height, Invalid, LedgerHead,
+    Payload, Proposal, PublicKey, Qc, Request, SeatIndex, Tc, Time, Timeout, Verified, View, Vote,
+};
+
+use super::carryover::Carryover;
+use super::collector::Collector;
+use super::election::{Election, Source};
+use super::evidence::{Accuser, accused_seat};
+use super::leader_updates::{send_in_place_of_vote, send_new_view};
+use super::pacemaker::Pacemaker;
+use super::proposer::{Content, HandoverBlock, Proposer, Supply};
+use super::unverified::UnverifiedQcs;
+use super::view_budget::ViewBudget;
+use super::voter::Voter;
+use crate::blocks::{
+    self, BlockBody, BlockBuilder, BlockFetcher, HeldBlocks, PendingBlocks, Shard, Slot, Verdict,
+};
+use crate::context::Context;
+use crate::execution::{ExecutorHandle, Fatal};
+use crate::mempool::Leader;
+use crate::outbox::{Outbox, stage};
+use crate::peers::{Peers, Suspicion};
+use crate::sync::Startup;
+use crate::{Message, Milestone};
+
+/// What the orderer borrows for one call, and the outcomes of that call.
+pub(crate) struct Env<'a> {
+    pub cx: &'a Context,
+    pub safety: &'a mut Safety,
+    pub pacemaker: &'a mut Pacemaker,
+    pub startup: &'a mut Startup,
+    pub peers: &'a mut Peers,
+    pub out: &'a mut Outbox,
+    /// These hold even if the call fails, since a false message can carry a true certificate.
+    pub outcomes: Vec<Outcome>,
+}
+
+/// Something that has happened in ordering, and concerns another subsystem.
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    /// This node has begun to lead.
+    TermBegan,
+    /// It will propose no more blocks in this term.
+    TermEnded,
+    /// It has sent out a block with this many bytes of requests.
+    Published { bytes: usize },
+    /// The present or the next leader, who may be this node, has proposed this many.
+    Proposed { leader: PublicKey, bytes: usize },
+    /// A QC outranks all before it. It `is_own` if this node has collected the votes.
+    HighQc { qc: Verified<Qc>, is_own: bool },
+    /// A seat has been proved to equivocate, for the first time in this epoch.
+    Accused(Box<Evidence>),
+}
+
+/// A leader's next block.
+pub(crate) enum Next {
+    /// It is ready to be [proposed](Orderer::propose).
+    Built(BlockBody),
+    /// It may carry requests, and should be [built](Orderer::build) now.
+    Open(Slot),
+}
+
+/// Owns the blocks above the last commit, and this node's part in certifying them.
+pub(crate) struct Orderer {
+    epoch: EpochState,
+    election: Election,
+    carryover: Carryover,
+    /// The process is about to stop.
+    has_resigned: bool,
+}
+
+/// The parts whose state is of one epoch. The value is replaced whole at a handover, so none can be forgotten.
+struct EpochState {
+    tree: BlockTree,
+    pending: PendingBlocks,
+    fetcher: BlockFetcher,
+    unverified_qcs: UnverifiedQcs,
+    voter: Voter,
+    proposer: Proposer,
+    builder: BlockBuilder,
+    block_size: BlockSizeLimit,
+    budget: ViewBudget,
+    collector: Collector,
+    /// Seats that have sent a false signature share. Theirs are not counted again.
+    forgers: BTreeSet<SeatIndex>,
+    accuser: Accuser,
+}
+
+impl EpochState {
+    /// The tree is rooted at the ledger's last commit if that is of this epoch, and otherwise at the checkpoint.
+    fn new(cx: &Context, safety: &Safety, last_commit: Option<&CommitProof>) -> Self {
+        let commit = last_commit.and_then(|commit_proof| cx.qc_in(commit_proof)?.vote_data.commits);
+        let tree = match commit {
+            Some(commit) => BlockTree::new(commit.block, commit.ledger_head),
+            None => BlockTree::new(cx.checkpoint.checkpoint.root(), cx.initial_head()),
+        };
+        Self {
+            tree,
+            pending: PendingBlocks::default(),
+            fetcher: BlockFetcher::default(),
+            unverified_qcs: UnverifiedQcs::default(),
+            voter: Voter::new(safety),
+            proposer: Proposer::default(),
+            builder: BlockBuilder::default(),
+            block_size: BlockSizeLimit::default(),
+            budget: ViewBudget::new(cx.seats()),
+            collector: Collector::default(),
+            forgers: BTreeSet::new(),
+            accuser: Accuser::default(),
+        }
+    }
+}
+
+impl Orderer {
+    pub fn new(cx: &Context, safety: &Safety, last_commit: Option<&CommitProof>) -> Self {
+        Self {
+            epoch: EpochState::new(cx, safety, last_commit),
+            election: Election::default(),
+            carryover: Carryover::default(),
+            has_resigned: false,
+        }
+    }
+
+    /// Starts on the epoch that `cx` now names. The payloads that missed the close are kept.
+    pub fn begin_epoch(&mut self, cx: &Context, safety: &Safety) {
+        self.epoch = EpochState::new(cx, safety, None);
+    }
+
+    // ---- Leading: from a supply of requests to a proposal ----
+
+    /// Whether this node leads the view, and has not given up on it.
+    pub fn may_lead(cx: &Context, safety: &Safety) -> bool {
+        cx.leads(safety.view()) && !safety.has_timed_out()
+    }
+
+    /// Begins the term, if it has yet to begin and now can.
+    pub fn begin_term(&mut self, env: &mut Env) {
+        let EpochState { proposer, tree, .. } = &self.epoch;
+        // The first block builds on the high QC's, so that has to be fetched first.
+        let has_base = tree.holds(env.safety.high_qc().vote_data.block);
+        if !proposer.has_term() && has_base && !self.declines_to_lead(env.pacemaker) {
+            let EpochState { proposer, tree, budget, .. } = &mut self.epoch;
+            let ends = env.pacemaker.term_ends(env.cx);
+            proposer.begin_term(env.cx, env.safety, tree, (ends, *budget), env.peers, env.out);
+            env.outcomes.push(Outcome::TermBegan);
+        }
+    }
+
+    pub fn end_term(&mut self, env: &mut Env) {
+        if self.epoch.proposer.end_term() {
+            env.outcomes.push(Outcome::TermEnded);
+        }
+    }
+
+    /// Hands over as soon as it can, and begins no other term.
+    pub fn resign(&mut self, now: Time) {
+        self.has_resigned = true;
+        self.epoch.proposer.resign(now);
+    }
+
+    /// The next block, once it is due. `waiting` requests have yet to be placed, the oldest `since` then.
+    pub fn next_block(
+        &mut self,
+        env: &mut Env,
+        supply: Supply,
+        (waiting, since): (usize, Option<Time>),
+    ) -> Option<Next> {
+        let view = env.safety.view();
+        if self.epoch.proposer.poll_backlog(env.cx, view, waiting, since, env.peers, env.out) {
+            env.pacemaker.on_backlog();
+        }
+        let supply = self.with_building(env, supply);
+        let due = self.epoch.proposer.next_due(env.cx, env.safety, env.pacemaker.timing(), supply)?;
+        let slot = self.open_slot(env);
+        if let Some(slot) = slot.filter(|&slot| self.epoch.builder.has_begun(slot)) {
+            self.epoch.builder.hurry(slot, env.out);
+            return self.epoch.builder.take(slot).map(Next::Built);
+        }
+        env.out.poll(due).then(|| slot.map_or_else(|| Next::Built(BlockBody::empty()), Next::Open))
+    }
+
+    /// Whether all that the executor has run lies on the way to `parent`.
+    pub fn is_on_branch(&self, executor: &ExecutorHandle, parent: BlockRef) -> bool {
+        executor.tip().is_none_or(|tip| tip == parent || self.epoch.tree.descends(parent, tip))
+    }
+
+    /// The place of our next block, if that block may carry requests.
+    fn open_slot(&self, env: &Env) -> Option<Slot> {
+        let parent = self.epoch.proposer.parent_for_payload(env.cx, env.safety, env.pacemaker.timing())?;
+        (!blocks::voters_may_be_full(env.safety, &self.epoch.tree)).then_some((env.safety.view(), parent))
+    }
+
+    /// Requests that are being built into a block have left the queue, and still count as ready.
+    fn with_building(&self, env: &Env, supply: Supply) -> Supply {
+        let is_building = self.open_slot(env).is_some_and(|slot| self.epoch.builder.has_begun(slot));
+        Supply { has_ready: is_building || supply.has_ready, ..supply }
+    }
+
+    /// Returns a small block's body at once. A large one's comes by way of [`Self::on_built`].
+    pub fn build(
+        &mut self,
+        env: &mut Env,
+        slot: Slot,
+        requests: Vec<Request>,
+        is_backlogged: bool,
+    ) -> Option<BlockBody> {
+        let Env { cx, safety, pacemaker, peers, out, .. } = env;
+        let (weight, timeout) = (requests.iter().map(Request::weight).sum(), pacemaker.peer_timeout(cx));
+        let relays = blocks::choose_relays(cx, safety, peers, timeout, weight, is_backlogged, &mut out.rng);
+        self.epoch.builder.build(slot, requests, relays, cx.now, pacemaker.timing().pace(cx), out)
+    }
+
+    pub fn on_built(&mut self, slot: Slot, body: BlockBody) {
+        self.epoch.builder.on_built(slot, body);
+    }
+
+    /// Signs the next block. `left` is the supply without it.
+    pub fn propose(&mut self, env: &mut Env, body: BlockBody, left: Supply) {
+        let handover = match left.is_closed {
+            true => Some(HandoverBlock::AfterClose),
+            false => self.carryover.holds(body.hash).then_some(HandoverBlock::Carried),
+        };
+        let content = Content { body, left: self.with_building(env, left), handover };
+        let proposed =
+            self.epoch.proposer.propose(env.cx, env.safety, env.pacemaker.timing(), content, env.out);
+        if proposed.is_last {
+            env.outcomes.push(Outcome::TermEnded);
+        }
+        match proposed.signed {
+            Ok(Some(proposal)) => self.publish(env, proposal),
+            Ok(None) => {}
+            Err(_) => self.time_out(env),
+        }
+        env.out.wake();
+    }
+
+    /// Our own block needs no checking, but takes the same way into the tree as any other.
+    pub fn publish(&mut self, env: &mut Env, proposal: Proposal) {
+        let published = self.epoch.proposer.publish(env.safety.view(), proposal, env.peers, env.out);
+        let Some(Block { proposal, payload }) = published else { return };
+        let at = proposal.header.reference();
+        env.outcomes.push(Outcome::Published { bytes: payload.bytes().len() });
+        if self.on_header(env, at, &proposal) == Ok(true) {
+            self.epoch.pending.on_checked(at, Verdict::Valid(payload));
+        }
+    }
+
+    /// The payloads that have missed the close since the last call.
+    pub fn take_carried(&mut self) -> impl Iterator<Item = &Payload> {
+        self.carryover.take_new()
+    }
+
+    /// A term keeps the budget with which it began.
+    pub fn throttle(&mut self, binds_leader: bool) {
+        if !self.epoch.proposer.has_term() {
+            self.epoch.budget = self.epoch.budget.throttled(binds_leader);
+        }
+    }
+
+    // ---- Blocks: from the network into the tree ----
+
+    pub fn on_block(&mut self, env: &mut Env, from: PublicKey, block: Block) -> Result<(), Invalid> {
+        let at = block.header().reference();
+        if self.on_header(env, at, &block.proposal)? {
+            self.epoch.pending.on_payload(at, block.payload)?;
+            self.epoch.fetcher.on_block(env.cx, from, at, env.peers);
+        }
+        Ok(())
+    }
+
+    pub fn on_shard(&mut self, env: &mut Env, from: PublicKey, shard: Shard) -> Result<(), Invalid> {
+        let at = shard.proposal.header.reference();
+        let is_relayed = from != env.cx.leader(shard.proposal.header.view);
+        if self.on_header(env, at, &shard.proposal)?
+            && self.epoch.pending.on_shard(at, &shard, is_relayed, env.cx.now)?
+            && is_relayed
+        {
+            env.peers.on_relayed(&from, env.cx.now);
+        }
+        if !is_relayed
+            && let Some(shard) =
+                self.epoch.pending.take_relay(at, shard, env.safety.view(), &self.epoch.tree)?
+        {
+            blocks::relay(env.cx, from, shard, env.peers, env.out);
+        }
+        Ok(())
+    }
+
+    /// Admits a header if its block is of use, and returns whether the block is now pending.
+    pub fn on_header(&mut self, env: &mut Env, at: BlockRef, proposal: &Proposal) -> Result<bool, Invalid> {
+        if at.height <= self.epoch.tree.root().height || self.epoch.tree.holds(at) {
+            return Ok(false);
+        }
+        if self.epoch.pending.contains(at) {
+            return Ok(true);
+        }
+        let (cx, header) = (env.cx, &proposal.header);
+        // A QC proves itself, so it is worth having even from a block that is not.
+        self.learn_from(env, &header.justify)?;
+        let mut sighting = self.epoch.pending.sight(at, header, env.safety, &self.epoch.tree);
+        let leader = cx.committee.leader(header.view);
+        if let Some(rival) = sighting.rival.take()
+            && !self.epoch.accuser.has_accused(leader)
+        {
+            let second = proposal.clone().verify(&cx.committee)?.into_inner();
+            self.accuse(env, leader, Equivocation::TwoBlocks(Box::new([rival, second])))?;
+        }
+        if !sighting.is_wanted {
+            return Ok(false);
+        }
+        // What we keep and pass on must hold a QC that we have verified, and one that we hold already saves a pairing.
+        let mut proposal = proposal.clone();
+        if let Some(known) = self.epoch.voter.known(&header.justify) {
+            proposal.header.justify = Qc::clone(known);
+        }
+        let proposal = proposal.verify(&cx.committee)?;
+        env.look_for_earlier_life(header.view, std::iter::once(leader));
+        self.verify_qc(env, &header.justify)?;
+        env.pacemaker.on_header(at, header, env.safety.view(), cx.now);
+        // What an old block added to our bucket at its leader may have overflowed long ago, and one that we have evicted has
+        // been counted.
+        if sighting.is_first {
+            let (leader, bytes) = (cx.leader(header.view), header.payload_len as usize);
+            env.outcomes.push(Outcome::Proposed { leader, bytes });
+        }
+        self.epoch.pending.admit(cx, at, proposal, &sighting, env.safety, &self.epoch.tree);
+        if let Some(payload) = self.carryover.get(header) {
+            self.epoch.pending.on_checked(at, Verdict::Valid(payload.clone()));
+        }
+        Ok(self.epoch.pending.contains(at))
+    }
+
+    pub fn on_payload_checked(&mut self, at: BlockRef, verdict: Verdict) {
+        self.epoch.pending.on_checked(at, verdict);
+    }
+
+    /// Takes back the blocks that our own disk holds above the last commit.
+    pub fn reload(&mut self, env: &mut Env, blocks: Vec<Block>) {
+        for Block { proposal, payload } in blocks {
+            if let Ok(proposal) = proposal.verify(&env.cx.committee)
+                && self.verify_qc(env, &proposal.header.justify).is_ok()
+            {
+                self.epoch.pending.reload(proposal, payload, env.cx.now);
+            }
+        }
+    }
+
+    /// Moves pending blocks into the tree, if the executor `has_room` for them and the log has too.
+    pub fn assemble_blocks(&mut self, env: &mut Env, has_room: bool) {
+        let EpochState { pending, tree, .. } = &mut self.epoch;
+        pending.prune(tree.root().height);
+        if has_room && !env.out.is_log_congested() {
+            pending.assemble(env.cx, env.safety, tree, env.out);
+        }
+    }
+
+    /// Asks for the blocks that have not come by themselves. Only a node that `is_live` could execute them.
+    pub fn fetch_blocks(&mut self, env: &mut Env, is_live: bool) {
+        let Env { cx, safety, pacemaker, peers, out, .. } = env;
+        let EpochState { fetcher, pending, tree, .. } = &mut self.epoch;
+        match pending.lowest_missing(safety, tree) {
+            Some(missing) if is_live => {
+                if fetcher.poll(cx, safety, pending, missing, pacemaker.timing().qc_latency(), out) {
+                    fetcher.ask(cx, safety, tree, pending, peers, out);
+                }
+            }
+            _ => fetcher.cancel(),
+        }
+    }
+
+    // ---- Votes ----
+
+    pub fn vote(&mut self, env: &mut Env, is_throttled: bool) {
+        let budget = self.epoch.budget.throttled(is_throttled);
+        Voter::vote(env.cx, env.safety, &self.epoch.tree, budget, env.out);
+    }
+
+    pub fn confirm(&mut self, env: &mut Env) {
+        if self.epoch.voter.take_confirmation(env.safety, &self.epoch.tree) {
+            Voter::confirm(env.safety, &self.epoch.tree, env.out);
+        }
+    }
+
+    /// Sends our vote to those who collect it, or else `to_everyone`. Returns whether this node collects it too.
+    pub fn send_vote(&self, env: &mut Env, vote: &Vote, to_everyone: bool) -> bool {
+        let voted = vote.vote_data;
+        stage(if voted.is_confirmation() { "confirmed" } else { "voted" }, voted.block.height);
+        let mut to = self.election.vote_recipients(env.cx, env.peers, &voted);
+        let is_for_us = to.contains(&env.cx.me);
+        if to_everyone {
+            to = env.peers.connected();
+        }
+        to.retain(|peer| *peer != env.cx.me);
+        env.out.send_all(to, Message::Vote(vote.clone()));
+        is_for_us
+    }
+
+    pub fn on_vote(&mut self, env: &mut Env, from: PublicKey, vote: Vote) -> Result<(), Invalid> {
+        let is_ours = self.election.is_collector() || Collector::is_for_leader(env.cx, &vote);
+        let (Some(seat), true) = (env.cx.committee.seat_of(&from), is_ours) else { return Ok(()) };
+        match self.epoch.collector.count(env.cx, env.safety, seat, vote, &mut self.epoch.forgers) {
+            Counted::Nothing => {}
+            Counted::Twice(votes) => {
+                self.accuse(env, seat, Equivocation::TwoVotes(votes, env.cx.committee.checkpoint()))?
+            }
+            Counted::Certified(qc) => {
+                stage(
+                    if qc.vote_data.is_confirmation() { "sealed" } else { "certified" },
+                    qc.vote_data.block.height,
+                );
+                self.observe_qc(env, *qc, Source::Own);
+            }
+        }
+        Ok(())
+    }
+
+    /// A peer asks this node to collect votes.
+    pub fn on_collect(&mut self, cx: &Context, from: PublicKey) {
+        self.election.on_request(cx, from);
+    }
+
+    /// Chooses a collector among the new committee.
+    pub fn begin_election(&mut self, cx: &Context, peers: &Peers) {
+        self.election.begin_epoch(cx, peers);
+    }
+
+    pub fn poll_election(&mut self, cx: &Context, peers: &Peers, out: &mut Outbox) {
+        self.election.poll(cx, peers, out);
+    }
+
+    // ---- Certificates and views ----
+
+    /// Keeps a QC that came alone until the next step, by when a higher one may have made its pairing needless.
+    pub fn defer_qc(&mut self, from: PublicKey, qc: Arc<Qc>, out: &mut Outbox) {
+        self.epoch.unverified_qcs.push(from, qc);
+        out.wake();
+    }
+
+    pub fn take_deferred_qcs(&mut self) -> Vec<(PublicKey, Arc<Qc>)> {
+        self.epoch.unverified_qcs.take()
+    }
+
+    /// Takes a certificate that a peer has sent alone, or that came inside another message.
+    pub fn on_certificate(
+        &mut self,
+        env: &mut Env,
+        from: Option<PublicKey>,
+        certificate: ViewCertificate,
+    ) -> Result<(), Invalid> {
+        let cx = env.cx;
+        match certificate {
+            ViewCertificate::Qc(qc) if Voter::is_news(env.safety, &qc) => {
+                let source = Source::of(cx, from, &qc);
+                self.observe_qc(env, Qc::clone(&qc).verify(&cx.committee)?, source);
+            }
+            ViewCertificate::Tc(tc) if Voter::is_tc_news(env.safety, &tc) => {
+                self.observe_tc(env, Tc::clone(&tc).verify(&cx.committee)?);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Verifies a QC only if it would be news.
+    pub fn learn_from(&mut self, env: &mut Env, qc: &Qc) -> Result<(), Invalid> {
+        if Voter::is_news(env.safety, qc) { self.verify_qc(env, qc) } else { Ok(()) }
+    }
+
+    pub fn learn_from_proof(&mut self, env: &mut Env, commit_proof: &CommitProof) -> Result<(), Invalid> {
+        env.cx.qc_in(commit_proof).map_or(Ok(()), |qc| self.learn_from(env, qc))
+    }
+
+    pub fn verify_qc(&mut self, env: &mut Env, qc: &Qc) -> Result<(), Invalid> {
+        if self.epoch.voter.known(qc).is_none() {
+            self.observe_qc(env, qc.clone().verify(&env.cx.committee)?, Source::Carried);
+        }
+        Ok(())
+    }
+
+    fn observe_qc(&mut self, env: &mut Env, qc: Verified<Qc>, source: Source) {
+        env.look_for_earlier_life(qc.vote_data.view, qc.quorum.signers());
+        if Voter::is_news(env.safety, &qc) {
+            self.announce(env, &qc, source);
+            self.election.on_qc(env.cx, source, env.peers);
+        }
+        if qc.rank() > env.safety.high_qc().rank() {
+            env.pacemaker.on_high_qc(env.cx, &qc, source, env.safety);
+            env.outcomes.push(Outcome::HighQc { qc: qc.clone(), is_own: source == Source::Own });
+        }
+        env.safety.observe_qc(&qc);
+        self.epoch.collector.prune(env.safety);
+        self.epoch.voter.observe(qc, self.epoch.tree.root().height);
+        self.follow_view(env);
+    }
+
+    fn announce(&mut self, env: &mut Env, qc: &Qc, source: Source) {
+        let EpochState { collector, tree, .. } = &mut self.epoch;
+        let to = match collector.is_for_everyone(env.cx, env.safety, tree, qc) {
+            true => env.peers.connected(),
+            false => self.election.qc_recipients(env.cx, env.peers, source),
+        };
+        env.out.send_all(to, Message::certificate(qc));
+        send_in_place_of_vote(env.cx, env.safety, qc, source, env.out);
+    }
+
+    fn observe_tc(&mut self, env: &mut Env, tc: Verified<Tc>) {
+        env.look_for_earlier_life(tc.view, tc.timeouts.iter().map(|&(seat, ..)| seat));
+        self.observe_qc(env, tc.high_qc(), Source::Carried);
+        env.safety.observe_tc(tc);
+        self.follow_view(env);
+    }
+
+    /// Tells the parts if a certificate has moved the view.
+    fn follow_view(&mut self, env: &mut Env) {
+        if !env.pacemaker.follow_view(env.cx, env.safety) {
+            return;
+        }
+        match env.safety.view_certificate() {
+            ViewCertificate::Tc(_) => self.epoch.budget.on_failed(),
+            ViewCertificate::Qc(qc) if qc.vote_data.last => self.epoch.budget.on_handed_over(),
+            ViewCertificate::Qc(_) => {}
+        }
+        let view = env.safety.view();
+        if env.cx.leads(view) && self.declines_to_lead(env.pacemaker) && !self.has_resigned {
+            tracing::warn!(
+                "this node's votes keep coming too late to count, so it sits out its turn as leader"
+            );
+        }
+        send_new_view(env.cx, env.safety, env.out);
+        self.epoch.collector.prune(env.safety);
+        self.end_term(env);
+        env.out.reached(Milestone::EnteredView(view));
+        env.out.wake();
+    }
+
+    /// Requests have waited in vain for a block, which may have been too large for the links.
+    pub fn on_abandoned(&mut self) {
+        self.epoch.block_size.abandoned();
+    }
+
+    pub fn time_out(&mut self, env: &mut Env) {
+        if env.holds_timeout() {
+            return;
+        }
+        let Ok(pledge) = env.safety.time_out() else { return };
+        env.out.pledge(pledge);
+        if env.pacemaker.on_timed_out(env.cx, env.out) {
+            let view = env.safety.view();
+            let declined = match env.cx.leader(view) {
+                leader if leader == env.cx.me => self.declines_to_lead(env.pacemaker),
+                leader => env.peers.has_declined(&leader, env.cx.epoch(), env.cx.now),
+            };
+            env.out.reached(Milestone::TimedOut { view, declined });
+        }
+    }
+
+    pub fn on_timeout(
+        &mut self,
+        env: &mut Env,
+        from: PublicKey,
+        timeout: Timeout,
+        high_qc: &Qc,
+    ) -> Result<(), Invalid> {
+        if env.cx.committee.seat_of(&from) != Some(timeout.seat) {
+            return Err(Invalid::Signers);
+        }
+        self.learn_from(env, high_qc)?;
+        if let Some(tc) = env.pacemaker.on_timeout(env.cx, timeout, env.safety.high_qc())? {
+            self.observe_tc(env, tc);
+        }
+        Ok(())
+    }
+
+    /// A validator that has timed out in a view which goes on committing may be getting nothing from the leader. Its
+    /// clients would wait for their receipts until that turn was over.
+    pub fn tell_those_left_out(&self, env: &mut Env) {
+        let Some(qc) = env.safety.commit_qc() else { return };
+        for seat in env.pacemaker.timed_out() {
+            let peer = env.cx.committee[seat].node_key;
+            if peer != env.cx.me && env.peers.take_hint(&peer, env.cx.now) {
+                env.out.send(peer, Message::certificate(qc));
+            }
+        }
+    }
+
+    // ---- Equivocation ----
+
+    /// Acts on an equivocation that we have seen ourselves, and tells the other validators of it.
+    pub fn accuse(
+        &mut self,
+        env: &mut Env,
+        seat: SeatIndex,
+        equivocation: Equivocation,
+    ) -> Result<(), Invalid> {
+        if let Some(evidence) = self.epoch.accuser.accuse(env.cx, seat, equivocation, env.out)? {
+            env.out.send_all(env.peers.connected_seats(env.cx), Message::Evidence(evidence.clone()));
+            env.outcomes.push(Outcome::Accused(evidence));
+        }
+        Ok(())
+    }
+
+    pub fn on_evidence(&mut self, env: &mut Env, evidence: Evidence) -> Result<(), Invalid> {
+        let seat = accused_seat(env.cx, &evidence)?;
+        let evidence = self.epoch.accuser.accuse(env.cx, seat, evidence.equivocation, env.out)?;
+        env.outcomes.extend(evidence.map(Outcome::Accused));
+        Ok(())
+    }
+
+    /// Our accusations have been dropped with the ledger, so they may be made again.
+    pub fn forget_accusations(&mut self) {
+        self.epoch.accuser = Accuser::default();
+    }
+
+    /// Seats whose signature shares are not to be counted, on a checkpoint any more than on a block.
+    pub fn forgers(&mut self) -> &mut BTreeSet<SeatIndex> {
+        &mut self.epoch.forgers
+    }
+
+    // ---- Execution and commit ----
+
+    /// Has blocks executed while their votes travel, so that the next vote finds the outcome that it must sign. Any that
+    /// are on another branch are undone first, and returned.
+    pub fn execute(
+        &self,
+        safety: &Safety,
+        executor: &mut ExecutorHandle,
+        now: Time,
+        out: &mut Outbox,
+    ) -> Vec<Execution> {
+        let EpochState { voter, tree, .. } = &self.epoch;
+        let goal = voter.execution_goal(safety, tree);
+        if executor.last_sent().unwrap_or(tree.root()) == goal {
+            return Vec::new();
+        }
+        let branch = tree.path_to(goal);
+        let sent = executor.sent_of(&branch);
+        let undone = if sent < branch.len() { executor.roll_back_to(sent, out) } else { Vec::new() };
+        for &at in &branch[sent..] {
+            executor.execute(at, &tree.get(at).expect("on the branch").block, now, out);
+        }
+        undone
+    }
+
+    /// A block has led to this ledger head, on a branch where the epoch `is_closed` or is not.
+    pub fn on_executed(&mut self, at: BlockRef, ledger_head: LedgerHead, is_closed: bool) {
+        self.epoch.tree.executed(at, ledger_head);
+        if let Some(node) = self.epoch.tree.get(at) {
+            self.carryover.on_executed(&node.block, is_closed);
+        }
+    }
+
+    /// The highest commit certificate whose block has been executed, with the height that it commits.
+    pub fn next_commit(&self, executor: &ExecutorHandle) -> Result<Option<(Height, CommitProof)>, Fatal> {
+        let next = self.epoch.voter.next_commit(&self.epoch.tree, |block| executor.has_executed(block));
+        let Some((qc, commit)) = next else { return Ok(None) };
+        if self.epoch.tree.ledger_head(commit.block) != Some(commit.ledger_head) {
+            return Err(Fatal::Diverged(commit.ledger_head.position));
+        }
+        Ok(Some((commit.block.height, CommitProof::Commit(Arc::new(qc.clone())))))
+    }
+
+    /// The ledger has committed by this certificate. `executions` are those of the blocks that made entries.
+    pub fn on_commit(&mut self, env: &mut Env, qc: &Qc, executions: &[(Option<BlockId>, Execution)]) {
+        let EpochState { tree, voter, block_size, .. } = &mut self.epoch;
+        let (commit, now) = (qc.vote_data.commits.expect("a commit certificate commits"), env.cx.now);
+        for node in tree.path_to(commit.block).into_iter().filter_map(|at| tree.get(at)) {
+            if node.header().last {
+                env.pacemaker.on_handed_over(env.cx, node.header().view);
+            }
+        }
+        tree.commit(commit.block, commit.ledger_head);
+        voter.on_committed(commit.block.height);
+        if !executions.is_empty() || qc.vote_data.last {
+            env.pacemaker.on_commit(qc.vote_data.view, now);
+        }
+        if !executions.is_empty() {
+            block_size.committed(executions.iter().map(|(_, execution)| execution.entries.len()).sum(), now);
+        }
+    }
+
+    // ---- Questions. They change nothing. ----
+
+    pub fn blocks(&self) -> HeldBlocks<'_> {
+        let EpochState { tree, pending, fetcher, .. } = &self.epoch;
+        HeldBlocks { tree, pending, fetcher }
+    }
+
+    /// The height of the last block that the ledger has committed.
+    pub fn committed_height(&self) -> Height {
+        self.epoch.tree.root().height
+    }
+
+    /// The bytes of requests that our next block should carry.
+    pub fn block_bytes(&self) -> usize {
+        self.epoch.block_size.bytes().min(self.epoch.budget.for_block())
+    }
+
+    /// Shrinks an amount as much as blocks have had to shrink.
+    pub fn scale(&self, full: usize) -> usize {
+        self.epoch.block_size.of(full)
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.epoch.proposer.is_leading()
+    }
+
+    /// Whether this node would take its next turn.
+    pub fn is_willing_to_lead(&self, pacemaker: &Pacemaker) -> bool {
+        !self.has_resigned && !self.declines_to_lead(pacemaker)
+    }
+
+    /// A term that has begun is always ended in good order.
+    fn declines_to_lead(&self, pacemaker: &Pacemaker) -> bool {
+        !self.epoch.proposer.has_term() && (self.has_resigned || pacemaker.timing().should_sit_out())
+    }
+
+    /// Whether blocks of this view carry requests, and are not certified.
+    pub fn has_uncertified_payload(&self, safety: &Safety) -> bool {
+        Voter::has_uncertified_payload(safety, &self.epoch.tree, self.epoch.pending.headers())
+    }
+
+    /// Who will make the next block that could take a request, given the last block that has been `executed`, and the
+    /// checkpoint if the epoch has `closed`.
+    pub fn next_leader(
+        &self,
+        cx: &Context,
+        safety: &Safety,
+        pacemaker: &Pacemaker,
+        peers: &Peers,
+        executed: Option<BlockRef>,
+        closed: Option<&Checkpoint>,
+    ) -> Leader {
+        let first = Voter::first_open_view(safety, &self.epoch.tree, executed);
+        Leader::next(cx, first, closed, |leader| self.suspicion_of(cx, pacemaker, peers, leader).is_none())
+    }
+
+    /// How sure this node is that the view will fail for want of its leader.
+    pub fn suspicion_of_leader(
+        &self,
+        cx: &Context,
+        safety: &Safety,
+        pacemaker: &Pacemaker,
+        peers: &Peers,
+    ) -> Option<Suspicion> {
+        let view = safety.view();
+        if cx.leads(view) {
+            // With nobody to hand over to, it would only race through its own views.
+            (cx.seats() > 1 && self.declines_to_lead(pacemaker)).then_some(Suspicion::Certain)
+        } else if self.epoch.pending.discredits(view) {
+            Some(Suspicion::Certain)
+        } else {
+            let leader = Leader { epoch: cx.epoch(), view, key: cx.leader(view) };
+            self.suspicion_of(cx, pacemaker, peers, &leader)
+        }
+    }
+
+    /// Nobody waits for a leader that has been proved to equivocate. The order of leaders stays as it is.
+    fn suspicion_of(
+        &self,
+        cx: &Context,
+        pacemaker: &Pacemaker,
+        peers: &Peers,
+        leader: &Leader,
+    ) -> Option<Suspicion> {
+        if leader.epoch == cx.epoch() && self.epoch.accuser.has_accused(cx.committee.leader(leader.view)) {
+            return Some(Suspicion::Certain);
+        }
+        peers.suspicion(&leader.key, leader.epoch, cx.now, pacemaker.ping_timeout(cx))
+    }
+}
+
+impl Env<'_> {
+    /// Verified signatures of `view` may show that this machine was rolled back.
+    fn look_for_earlier_life(&mut self, view: View, signers: impl Iterator<Item = SeatIndex>) {
+        if self.startup.may_have_signed_in(view)
+            && let Some(pledge) = self.safety.detect_roll_back(view, signers)
+        {
+            self.out.pledge(pledge);
+            self.startup.ask_again(&mut self.out.rng);
+            self.out.reached(Milestone::FoundRollBack);
+        }
+    }
+
+    pub fn holds_timeout(&mut self) -> bool {
+        self.startup.holds_timeout(self.cx, self.safety, self.peers, self.pacemaker.timed_out(), self.out)
+    }
+}

@@ -1,0 +1,201 @@
+//! The pacemaker: how long a view may last, and how fast blocks may follow one another.
+//!
+//! Every input to those two decisions is a method here, and so is every wait that the rest of the node derives from them.
+//! It signs nothing, so a wrong answer costs time and never agreement.
+
+use std::time::Duration;
+
+use epochal_consensus::{Safety, ViewCertificate};
+use epochal_protocol::{
+    BlockRef, Header, Invalid, PublicKey, Qc, SeatIndex, Tc, Time, Timeout, Verified, View,
+};
+
+use super::election::Source;
+use super::timing::Timing;
+use super::view_timer::{Expiry, ViewTimer};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::peers::{Peers, Suspicion};
+
+/// Owns the present view's timer, and the measurements from which its length follows.
+pub(crate) struct Pacemaker {
+    view_timer: ViewTimer,
+    timing: Timing,
+}
+
+/// What the node has measured of itself and its peers.
+impl Pacemaker {
+    pub fn new(view: View, now: Time) -> Self {
+        Self { view_timer: ViewTimer::new(view, now), timing: Timing::default() }
+    }
+
+    /// Something that was `due` has only now happened.
+    pub fn on_delay(&mut self, due: Time, now: Time) {
+        self.timing.on_delay(due, now);
+    }
+
+    /// A step that a vote waits for has ended: a check, an execution or a write.
+    pub fn on_step(&mut self, began: Time, now: Time) {
+        self.timing.on_step(began, now);
+    }
+
+    /// A block's check has ended, having `waited` for a worker.
+    pub fn on_block_checked(&mut self, began: Time, waited: Duration, now: Time) {
+        self.timing.on_step(began, now);
+        self.timing.on_block_checked(waited, now);
+    }
+
+    pub fn on_mode(&mut self, cx: &Context, is_live: bool) {
+        self.timing.on_mode(cx, is_live);
+    }
+
+    /// The present leader will leave requests behind.
+    pub fn on_backlog(&mut self) {
+        self.timing.on_backlog();
+    }
+
+    pub fn on_connected(&mut self, cx: &Context, peer: &PublicKey) {
+        self.view_timer.on_connected(cx, peer);
+    }
+
+    pub fn on_reminder(&mut self, cx: &Context, peer: &PublicKey, nonce: u64) {
+        self.view_timer.on_reminder(cx, peer, nonce);
+    }
+
+    /// Takes in what a round of pings has shown.
+    pub fn measure(&mut self, cx: &Context, peers: &Peers) {
+        let (present, slowest) = (peers.present_seats(cx), peers.slowest_seat(cx));
+        let heeds_slowest = self.view_timer.on_present(&present, slowest, cx.now);
+        self.timing.measure_quorum(cx, peers, heeds_slowest, self.view_timer.clock_allowance());
+    }
+}
+
+/// What has happened in consensus.
+impl Pacemaker {
+    pub(super) fn on_header(&mut self, at: BlockRef, header: &Header, view: View, now: Time) {
+        self.timing.on_header(at, header, view, now);
+        self.view_timer.on_header(header, now);
+    }
+
+    /// Takes a QC that outranks the highest in `safety`.
+    pub(super) fn on_high_qc(&mut self, cx: &Context, qc: &Qc, source: Source, safety: &Safety) {
+        self.timing.on_qc(cx, qc, source, safety);
+        if qc.vote_data.view >= safety.view() {
+            self.view_timer.on_progress(cx.now);
+        }
+    }
+
+    /// Enters the view that `safety` is in, and returns whether it is a new one.
+    pub(super) fn follow_view(&mut self, cx: &Context, safety: &Safety) -> bool {
+        let (view, left) = (safety.view(), self.view_timer.view());
+        if view == left {
+            return false;
+        }
+        self.view_timer.enter(cx, &self.timing, view);
+        if let ViewCertificate::Tc(tc) = safety.view_certificate() {
+            self.view_timer.on_failed(cx, tc.view);
+        }
+        self.timing.on_views_ended(view.0 - left.0, safety.high_qc().vote_data.view >= left, cx.now);
+        true
+    }
+
+    /// The `last` block of this view is committed. A QC is not enough: the view may have a TC as well, on which the next
+    /// leader can abandon that block.
+    pub(super) fn on_handed_over(&mut self, cx: &Context, view: View) {
+        if self.view_timer.on_handed_over(cx, view) {
+            self.timing.on_handed_over();
+        }
+    }
+
+    /// A certificate of this view has committed entries, or a `last` block.
+    pub(super) fn on_commit(&mut self, view: View, now: Time) {
+        self.view_timer.on_commit(view, now);
+    }
+
+    /// This node has signed a timeout. Returns whether it is its first in the view.
+    pub(super) fn on_timed_out(&mut self, cx: &Context, out: &mut Outbox) -> bool {
+        self.view_timer.on_timed_out(cx, &self.timing, out)
+    }
+
+    /// Counts a seat's timeout, and returns the TC that it completes.
+    pub(super) fn on_timeout(
+        &mut self,
+        cx: &Context,
+        timeout: Timeout,
+        high_qc: &Verified<Qc>,
+    ) -> Result<Option<Verified<Tc>>, Invalid> {
+        self.view_timer.on_timeout(cx, timeout, high_qc)
+    }
+
+    /// Starts the first view of the epoch that `cx` now names. What failed views have shown about timeouts is kept.
+    pub fn begin_epoch(&mut self, cx: &Context, view: View) {
+        self.timing.on_views_ended(1, true, cx.now);
+        let last = std::mem::replace(&mut self.view_timer, ViewTimer::new(view, cx.now));
+        self.view_timer.inherit(cx, last);
+    }
+}
+
+/// What is due, and when.
+impl Pacemaker {
+    /// Whether the leader has been quiet for long enough to be pinged. `waiting` says that requests are in flight.
+    pub fn poll_probe(&mut self, cx: &Context, waiting: bool, out: &mut Outbox) -> bool {
+        self.view_timer.poll_probe(cx, &self.timing, waiting, out)
+    }
+
+    /// Why it is time to give up on the view, if it is.
+    pub fn poll(&mut self, cx: &Context, leader: Option<Suspicion>, out: &mut Outbox) -> Option<Expiry> {
+        self.view_timer.poll(cx, &self.timing, leader, out)
+    }
+
+    /// The measurements, by which blocks and batches are paced.
+    pub fn timing(&self) -> &Timing {
+        &self.timing
+    }
+
+    /// When the present view began.
+    pub fn entered(&self) -> Time {
+        self.view_timer.entered()
+    }
+
+    /// The seats that have timed out in the present view.
+    pub fn timed_out(&self) -> impl Iterator<Item = SeatIndex> {
+        self.view_timer.timed_out()
+    }
+
+    /// How long a leader's term is.
+    pub fn term(&self, cx: &Context) -> Duration {
+        self.view_timer.timeouts(cx, &self.timing).term
+    }
+
+    /// How long a view may go without progress.
+    pub fn stall_timeout(&self, cx: &Context) -> Duration {
+        self.view_timer.timeouts(cx, &self.timing).stall
+    }
+
+    pub fn peer_timeout(&self, cx: &Context) -> Duration {
+        self.view_timer.peer_timeout(cx, &self.timing)
+    }
+
+    pub(super) fn ping_timeout(&self, cx: &Context) -> Duration {
+        self.view_timer.ping_timeout(cx, &self.timing)
+    }
+
+    pub(super) fn term_ends(&self, cx: &Context) -> Time {
+        self.view_timer.term_ends(cx, &self.timing)
+    }
+
+    pub fn turn_ends(&self, cx: &Context) -> Time {
+        self.view_timer.turn_ends(cx, &self.timing)
+    }
+
+    /// Whether the leader may have handed over by the time that a message reaches it.
+    pub fn is_term_ending(&self, cx: &Context) -> bool {
+        self.view_timer.is_ending(cx, &self.timing)
+    }
+
+    /// Who will be leading when a message arrives, if the term of this view ends first.
+    pub fn leader_on_arrival(&self, cx: &Context, view: View) -> PublicKey {
+        let passed = self.view_timer.terms_in_transit(cx, &self.timing);
+        cx.leader(View(view.next().0.saturating_add(passed)))
+    }
+}

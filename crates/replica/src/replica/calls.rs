@@ -1,0 +1,97 @@
+//! Clients' calls: through the read gate, to whoever can answer each, and back as a reply.
+
+use epochal_protocol::{Receipt, View};
+
+use super::Replica;
+use crate::mempool::Refusal;
+use crate::queries::{Gate, OpenCall, Routed};
+use crate::{CallError, CallId, Response};
+
+impl Replica {
+    pub(super) fn keep_gate(&mut self) {
+        // A certificate that commits nothing can bring the node into a view whose past it does not know.
+        let committed_in = self.safety.commit_qc().map_or(View(0), |qc| qc.vote_data.view);
+        let (inputs, view) = (self.gate_inputs(), self.safety.view().min(committed_in.next()));
+        self.gate_keeper.update(inputs, || self.peers.level_at(&self.cx, view));
+        if self.gate_keeper.poll_inquiry(inputs, &mut self.out) {
+            self.ping(self.peers.connected_seats(&self.cx));
+        }
+    }
+
+    fn serve_call(&mut self, call: OpenCall, gate: Gate) {
+        let (call_id, readiness) = (call.id, self.readiness());
+        let routed = self.reads.route(&self.cx, call, self.catch_up.executor_mut(), readiness, gate);
+        self.finish_call(call_id, routed);
+    }
+
+    fn finish_call(&mut self, call_id: CallId, routed: Routed) {
+        match routed {
+            Routed::Waiting => {}
+            Routed::Reply(result) => self.reply(call_id, result),
+            Routed::Status => self.reply(call_id, Ok(Response::Status(Box::new(self.status())))),
+            Routed::Submit(request, connection) => {
+                if let Err(refusal) =
+                    self.requests.submit(call_id, connection, request, self.catch_up.executor_mut())
+                {
+                    self.refuse(refusal);
+                }
+            }
+            Routed::Balance(query) => self.balances.push(query),
+        }
+    }
+
+    pub(super) fn serve_new_calls(&mut self) {
+        let gate = self.gate();
+        for call in self.reads.take_new(&mut self.out) {
+            self.serve_call(call, gate);
+        }
+    }
+
+    pub(super) fn serve_postponed_calls(&mut self) {
+        let gate = self.gate();
+        for call in self.reads.take_postponed(self.readiness(), gate, &mut self.out) {
+            self.serve_call(call, gate);
+        }
+        self.reads.feed_disk(&mut self.out);
+        self.out.wake_at(self.reads.deadline());
+    }
+
+    pub(super) fn serve_balances(&mut self) {
+        let batch =
+            self.balances.take_batch(self.cx.now, self.requests.rate_of_queue(self.cx.now), &mut self.out);
+        let (position, is_readable) = (self.catch_up.position(), self.gate().is_open());
+        self.balances.prove(&self.cx, batch, position, is_readable, &mut self.out);
+    }
+
+    pub(super) fn on_read(&mut self, call_id: CallId, found: Option<Response>) {
+        let result = self.reads.on_read(found);
+        self.reply(call_id, result);
+    }
+
+    pub(super) fn reply(&mut self, call_id: CallId, result: Result<Response, CallError>) {
+        self.out.reply(&self.cx, self.catch_up.position(), call_id, result);
+    }
+
+    pub(super) fn refuse(&mut self, refusal: Refusal) {
+        match refusal {
+            Refusal::Bad(call_id, error) => self.reply(call_id, Err(error)),
+            Refusal::Skipped { call_id, connection, id, skip } => {
+                let routed = match CallError::for_skip(skip) {
+                    // A stale ledger would decline, for good, a sender or a key that it has yet to hear of.
+                    Some(error) if error.retry_after().is_none() && !self.gate().is_open() => {
+                        Routed::Reply(Err(self.gate().why_not()))
+                    }
+                    Some(error) => Routed::Reply(Err(error)),
+                    None => self.reads.find_receipt(call_id, connection, id, self.catch_up.executor()),
+                };
+                self.finish_call(call_id, routed);
+            }
+        }
+    }
+
+    pub(super) fn send_receipts(&mut self, receipts: Vec<(CallId, Receipt)>) {
+        receipts
+            .into_iter()
+            .for_each(|(call_id, receipt)| self.reply(call_id, Ok(Response::Receipt(receipt))));
+    }
+}

@@ -1,0 +1,347 @@
+//! Where each event goes: a peer's message, a link that comes or goes, and the results of workers, disks and the executor.
+
+use epochal_consensus::ViewCertificate;
+use epochal_protocol::{Invalid, LogPage, PublicKey};
+
+use super::Replica;
+use crate::job::Finding;
+use crate::queries::OpenCall;
+use crate::sync::HistoryRequest;
+use crate::{
+    Command, Event, JobResult, Message, Report, Requester, Response, StateSyncMessage, StateSyncResult,
+    TaskResult,
+};
+
+impl Replica {
+    pub(super) fn on_event(&mut self, event: Event) {
+        let now = self.cx.now;
+        match event {
+            Event::Message { from, message } => self.on_message(from, message),
+            Event::Stranger { from, message } => {
+                self.trust.on_stranger(&self.cx, self.own_close(), from, message, &mut self.out)
+            }
+            Event::Connected(peer) => self.change_links(|stand_ins| stand_ins.on_connected(peer)),
+            Event::Disconnected(peer) => self.change_links(|stand_ins| stand_ins.on_disconnected(peer)),
+            Event::Call { call_id, connection, call } => {
+                self.reads.on_call(OpenCall::new(call_id, connection, call, now))
+            }
+            Event::JobDone(result) => self.on_job_done(result),
+            Event::TaskDone(result) => self.on_task_done(result),
+            Event::Report(report) => self.on_executor_report(report),
+            Event::Resign => self.ordering.resign(now),
+        }
+    }
+
+    // ---- Messages ----
+
+    pub(super) fn deliver_to_self(&mut self, message: Message) {
+        self.receive(self.cx.me, message);
+        self.out.wake();
+    }
+
+    /// Sends a message to every seat that is connected, and takes it ourselves.
+    pub(super) fn send_to_committee(&mut self, message: Message) {
+        self.out.send_all(self.peers.connected_seats(&self.cx), message.clone());
+        self.deliver_to_self(message);
+    }
+
+    pub(super) fn on_message(&mut self, peer: PublicKey, message: Message) {
+        if matches!(message, Message::Forward { .. })
+            && self.requests.has_surfeit(self.cx.now, self.payer(&peer))
+        {
+            // The queue is the member's, and an observer must not be able to empty it.
+            if self.stand_ins.name_of(peer).is_some_and(|name| self.cx.committee.seat_of(&name).is_some()) {
+                self.requests.drop_unchecked(self.peers.flow(&peer).key);
+            }
+            return;
+        }
+        match (&message, self.stand_ins.name_of(peer)) {
+            // These speak of the sender's own key.
+            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging { .. }, Some(_)) => {
+                self.receive(peer, message)
+            }
+            (_, Some(name)) => self.receive(name, message),
+            (_, None) => {}
+        }
+    }
+
+    fn receive(&mut self, from: PublicKey, message: Message) {
+        self.peers.on_message(&from, self.cx.now);
+        self.startup.on_message(&from);
+        match message.epoch() {
+            // Told where we are, the peer will ask for the checkpoint if it needs it.
+            Some(epoch) if epoch < self.cx.epoch() => {
+                if self.peers.take_hint(&from, self.cx.now) {
+                    self.out.send(from, Message::Pong(None, self.peer_status()));
+                }
+            }
+            _ if self.is_outdated() && !message.asks_for_the_past() => {}
+            Some(epoch) if epoch > self.cx.epoch() => {
+                self.trust.on_later_epoch(&self.cx, from, &mut self.peers, &mut self.out);
+                if epoch == self.cx.epoch().next() {
+                    self.epoch.keep_early(self.peers.flow(&from), from, message);
+                }
+            }
+            _ if message.can_be_false() && self.peers.is_banned(&from, self.cx.now) => {}
+            _ => {
+                if let Err(invalid) = self.dispatch_or_defer(from, message) {
+                    self.ban(from, invalid);
+                }
+            }
+        }
+    }
+
+    fn dispatch_or_defer(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+        message.check_length()?;
+        let waited = self.pacemaker.timing().processor_wait(self.cx.now);
+        let kept = self.serving.defer(&self.cx, waited, &self.peers, from, message);
+        kept.map_or(Ok(()), |message| self.dispatch(from, message))
+    }
+
+    pub(super) fn ban(&mut self, peer: PublicKey, invalid: Invalid) {
+        if !self.peers.is_banned(&peer, self.cx.now) {
+            tracing::warn!(?peer, %invalid, "a peer sent something false");
+        }
+        self.peers.ban(&peer, self.cx.now);
+        self.peers.ban_kin(&self.cx, &peer);
+    }
+
+    pub(super) fn dispatch(&mut self, from: PublicKey, message: Message) -> Result<(), Invalid> {
+        let (now, flow) = (self.cx.now, || self.peers.flow(&from));
+        match message {
+            // Requests.
+            Message::Forward { requests, light } => {
+                self.requests.on_forward(now, flow(), requests, light as usize, &mut self.out)
+            }
+            Message::Overdue(list) => self.requests.on_overdue_list(flow().key, from, &list)?,
+
+            // Ordering.
+            Message::Block(block) => self.order(|ordering, env| ordering.on_block(env, from, block))?,
+            Message::Shard(shard) => self.order(|ordering, env| ordering.on_shard(env, from, shard))?,
+            Message::Header(proposal) => {
+                self.order(|ordering, env| ordering.on_header(env, proposal.header.reference(), &proposal))?;
+            }
+            Message::Vote(vote) => {
+                self.participation.on_vote(&self.cx, &from, vote.vote_data.view, self.safety.view());
+                self.order(|ordering, env| ordering.on_vote(env, from, vote))?
+            }
+            Message::Certificate(ViewCertificate::Qc(qc)) => self.ordering.defer_qc(from, qc, &mut self.out),
+            Message::Certificate(tc) => {
+                self.order(|ordering, env| ordering.on_certificate(env, Some(from), tc))?
+            }
+            Message::Timeout { timeout, high_qc } => {
+                self.participation.on_timeout(&self.cx.committee, &from, now);
+                self.order(|ordering, env| ordering.on_timeout(env, from, timeout, &high_qc))?
+            }
+            Message::Evidence(evidence) => {
+                self.order(|ordering, env| ordering.on_evidence(env, *evidence))?
+            }
+            Message::Backlog { view, .. } => {
+                if view == self.safety.view() && from == self.cx.leader(view) {
+                    self.pacemaker.on_backlog();
+                }
+            }
+            Message::Collect => self.ordering.on_collect(&self.cx, from),
+
+            // The end of an epoch.
+            Message::Answer(answer) => self.on_answer(from, answer)?,
+            Message::RollCall { position, .. } => self.epoch.on_summons(&self.cx, &from, position),
+            Message::Lagging { is_slipping } => self.throttle.on_lagging(&self.cx, &from, is_slipping),
+            Message::Throttle => self.throttle.on_request(&self.cx, from),
+            Message::CheckpointShare { digest, share, commit_proof } => {
+                if !self.epoch.is_closing() {
+                    self.order(|ordering, env| ordering.learn_from(env, &commit_proof))?;
+                }
+                if let Some(seat) = self.cx.committee.seat_of(&from)
+                    && let Some(equivocation) = self.epoch.handover().on_share(&self.cx, seat, digest, share)
+                {
+                    self.order(|ordering, env| ordering.accuse(env, seat, equivocation))?;
+                }
+            }
+            Message::Checkpoints(page) => self.on_checkpoints(from, page)?,
+
+            // Peers, and where they stand.
+            Message::StandIn(_) => self.change_links(|stand_ins| stand_ins.on_claim(from)),
+            Message::Ping(number, status) => {
+                self.out.send(from, Message::Pong(Some(number), self.peer_status()));
+                self.on_peer_status(from, status);
+            }
+            Message::Pong(number, status) => self.on_pong(from, number, status),
+            Message::Challenge { nonce, .. } => {
+                self.serving.on_challenge(flow(), from, nonce);
+                self.startup.on_challenged(&self.cx, &from, nonce);
+                self.pacemaker.on_reminder(&self.cx, &from, nonce);
+            }
+            Message::Report { nonce, certificates, has_timed_out, .. } => {
+                certificates.into_iter().try_for_each(|certificate| {
+                    self.order(|ordering, env| ordering.on_certificate(env, None, certificate))
+                })?;
+                self.startup.on_report(&self.cx, &from, nonce, has_timed_out);
+            }
+
+            // Catching up.
+            Message::FetchBlocks { newest, count, .. } => {
+                self.serving.on_fetch_blocks(&self.cx, self.safety.high_qc(), flow(), from, newest, count)
+            }
+            Message::FetchCheckpoints { from: first, limit } => {
+                self.serving.on_fetch_checkpoints(&self.cx, flow(), from, first, limit)
+            }
+            Message::FetchEntries { from: first, through, under } => {
+                let request = HistoryRequest::Entries { from: first, through, under };
+                self.serving.on_fetch_entries(flow(), from, request, self.catch_up.position(), &mut self.out)
+            }
+            Message::Entries { from: first, under, proved } => {
+                self.catch_up.on_entries(now, from, (first, under), proved, &mut self.peers, &mut self.out)
+            }
+            Message::StateSync(StateSyncMessage::Ask { id, at_least, want }) => {
+                let refusal = self.serving.state_server().asked(now, flow(), from, id, at_least, want);
+                refusal.into_iter().for_each(|refusal| refusal.emit(&mut self.out));
+            }
+            Message::StateSync(StateSyncMessage::Answer { .. }) if !self.catch_up.is_fetching_state() => {}
+            Message::StateSync(StateSyncMessage::Answer { id, answer }) => {
+                if let Some(commit_proof) = answer.commit_proof() {
+                    self.order(|ordering, env| ordering.learn_from_proof(env, commit_proof))?;
+                }
+                let Self { cx, safety, peers, out, .. } = self;
+                let light_client = self.trust.trust().light_client();
+                self.catch_up.on_state_answer(cx, safety, (from, id, answer), light_client, peers, out);
+            }
+        }
+        Ok(())
+    }
+
+    // ---- Workers, disks and the executor ----
+
+    fn on_job_done(&mut self, JobResult { finding, began, waited }: JobResult) {
+        let now = self.cx.now;
+        match finding {
+            Finding::Payload(block, verdict) => {
+                self.pacemaker.on_block_checked(began, waited, now);
+                self.ordering.on_payload_checked(block, verdict);
+            }
+            Finding::Receipts(receipts) => self.send_receipts(receipts),
+            Finding::Requests(checker, checked) => {
+                for refusal in self.requests.on_checked(now, checker, checked, self.catch_up.executor_mut()) {
+                    self.refuse(refusal);
+                }
+            }
+            Finding::Batch(batch) => self.requests.on_batch_checked(batch),
+            Finding::Built(slot, body) => self.ordering.on_built(slot, body),
+            Finding::Entries(from, page) => {
+                self.catch_up.on_entries_verified(&self.cx, from, page, &mut self.peers)
+            }
+            Finding::StateSync(result) => self.catch_up.on_state_checked(now, result),
+        }
+    }
+
+    fn on_task_done(&mut self, result: TaskResult) {
+        match result {
+            TaskResult::Logged { written, synced } => self.out.on_logged(written, synced),
+            TaskResult::Signed(all) => {
+                let began = self.out.on_pledges_saved(all.len());
+                self.pacemaker.on_delay(began, self.cx.now);
+                self.pacemaker.on_step(began, self.cx.now);
+                all.into_iter().for_each(|signed| self.on_signed(signed));
+            }
+            TaskResult::Receipt { requester, receipt } => {
+                self.on_read(requester, receipt.map(Response::Receipt))
+            }
+            TaskResult::Entries { requester, from, under, proved, bytes_read } => match requester {
+                Requester::Peer(peer) => self.serving.on_entries_read(
+                    self.cx.now,
+                    peer,
+                    (from, under),
+                    proved,
+                    bytes_read,
+                    &mut self.out,
+                ),
+                Requester::Client { call_id, commit_proof } => {
+                    let page = proved
+                        .zip(commit_proof)
+                        .map(|(proved, commit_proof)| LogPage { proved, commit_proof });
+                    self.on_read(call_id, page.map(Response::Log));
+                }
+            },
+            TaskResult::Checkpoints { requester, checkpoints: page, .. } => match requester {
+                Requester::Peer(peer) => {
+                    self.serving.on_checkpoints_read(self.cx.now, peer, page, &mut self.out)
+                }
+                Requester::Client { call_id, .. } => {
+                    let is_caught_up = self.gate().is_open();
+                    self.on_read(
+                        call_id,
+                        (!page.is_empty()).then_some(Response::Checkpoints { page, is_caught_up }),
+                    );
+                }
+            },
+            TaskResult::Flushed(flushed) => self.out.command(Command::Flushed(flushed)),
+            TaskResult::Gaps(gaps) => {
+                self.catch_up.backfill().on_gaps(gaps);
+                self.on_history_changed();
+            }
+            TaskResult::CheckpointLost(run) => {
+                self.catch_up.backfill().on_checkpoint_lost(run, &self.cx.checkpoint, &mut self.out)
+            }
+            TaskResult::Archives(archives) => self.catch_up.backfill().on_archives(archives),
+            TaskResult::Reread(through) => self.catch_up.backfill().on_reread(through),
+            TaskResult::StateSync(result) => self.on_state_sync_stored(result),
+            TaskResult::StateSynced(state) => self.on_state_synced(state.map(|state| *state)),
+        }
+    }
+
+    fn on_state_sync_stored(&mut self, result: StateSyncResult) {
+        let (now, server) = (self.cx.now, self.serving.state_server());
+        match result {
+            StateSyncResult::Served(chunk, delivery) => match server.served(chunk, delivery) {
+                Ok(answer) => answer.emit(&mut self.out),
+                Err(damage) => self.repair(&damage),
+            },
+            StateSyncResult::Effects { requester, run, bytes_read } => {
+                server.on_effects_read(now, run, bytes_read, requester).emit(&mut self.out)
+            }
+            result => self.catch_up.on_state_stored(now, result),
+        }
+    }
+
+    fn on_executor_report(&mut self, report: Report) {
+        let (now, lag) = (self.cx.now, self.catch_up.lag(self.cx.now));
+        match (report, self.catch_up.executor_mut()) {
+            (Report::Balances(answers), _) => {
+                self.balances.on_proved(answers.len());
+                answers.into_iter().for_each(|(call_id, answer)| self.reply(call_id, answer));
+            }
+            (Report::Drafted(request, draft), _) => {
+                self.serving.state_server().drafted(now, request, draft).emit(&mut self.out)
+            }
+            (Report::Failed(fatal), _) => self.on_fatal(fatal),
+            (Report::Closed, _) => self.out.on_ledger_closed(),
+            // The rest is about a ledger that we have given up meanwhile.
+            (_, None) => {}
+            (Report::Executed(serial, execution, update), Some(executor)) => {
+                self.pacemaker.on_step(executor.take_start(serial, now), now);
+                if let Some((at, execution)) = executor.on_executed(serial, execution, update, &mut self.out)
+                {
+                    let (at, ledger_head, governs) = (*at, execution.ledger_head, execution.governs);
+                    // A node that lags learns that much later what has been placed.
+                    self.requests.on_executed(now, execution, self.pacemaker.timing().qc_latency() + lag);
+                    self.ordering.on_executed(at, ledger_head, self.is_closed());
+                    if governs && !self.proposed_node_keys().is_empty() {
+                        self.choose_peers();
+                    }
+                }
+            }
+            (Report::Replayed(execution, update), Some(executor)) => {
+                self.pacemaker.on_step(executor.on_replayed(execution, update, now), now)
+            }
+            (Report::Pages(pages), Some(executor)) => {
+                pages.into_iter().for_each(|(page, content)| executor.directory().supply(page, content));
+                self.reads.mark_dirty();
+            }
+            (Report::Flush(flush), Some(executor)) => executor.on_flush(flush),
+            (Report::Room { is_congested, block_pages, state_bytes }, Some(executor)) => {
+                executor.on_room(is_congested, block_pages, state_bytes)
+            }
+            (Report::Warm, Some(executor)) => executor.on_warm(),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Links to peers: whom the node wants, by which name each goes, and the pings by which they learn where the others stand.
+
+use epochal_protocol::PublicKey;
+
+use super::Replica;
+use crate::execution::ExecutorHandle;
+use crate::peers::{LinkChange, MAX_ROUND_TRIP, StandIns};
+use crate::{Message, PeerStatus};
+
+impl Replica {
+    pub(super) fn change_links(&mut self, change: impl FnOnce(&mut StandIns) -> Vec<LinkChange>) {
+        for change in change(&mut self.stand_ins) {
+            match change {
+                LinkChange::Up(name) => self.on_connected(name),
+                LinkChange::Down(name) => self.on_disconnected(name),
+            }
+        }
+    }
+
+    fn on_connected(&mut self, peer: PublicKey) {
+        self.claim_seat(vec![peer]);
+        if !self.peers.is_measured(&peer) {
+            self.prober.on_new_peer(peer);
+        }
+        self.peers.on_connected(peer);
+        self.pacemaker.on_connected(&self.cx, &peer);
+        self.participation.set_whole(peer, false);
+        self.participation.on_connected(&self.cx.committee, &peer, self.safety.view(), self.cx.now);
+        self.ping(vec![peer]);
+        self.startup.challenge(&self.cx, &self.safety, vec![peer], &mut self.out);
+        self.catch_up.on_connected(peer);
+    }
+
+    fn on_disconnected(&mut self, peer: PublicKey) {
+        self.peers.on_disconnected(&peer);
+        self.requests.on_disconnected(&peer);
+        self.trust.on_disconnected(&peer);
+        self.participation.set_whole(peer, false);
+        self.catch_up.on_disconnected(self.cx.now, peer);
+    }
+
+    pub(super) fn choose_peers(&mut self) {
+        let members = self.catch_up.executor().map(|executor| executor.committed().members());
+        let observers = Vec::from_iter(members.into_iter().flatten().map(|member| member.observers));
+        self.requests
+            .share_among(observers.iter().find(|keys| keys.contains(&self.cx.me)).map_or(1, Vec::len));
+        self.serving.set_observers(observers.into_iter().flatten());
+        let contacts = self.catch_up.executor().map(|executor| executor.committed().contacts());
+        let mut contacts = contacts.unwrap_or_else(|| self.trust.leavers(&self.cx));
+        // Nobody dials a waiting key, so two stand-ins would never meet.
+        for contact in contacts.iter_mut().filter(|_| self.cx.stands_in()) {
+            let seat_key = self.stand_ins.seat_key_for(&contact.node_key);
+            if let Some(seat) = seat_key.and_then(|key| self.cx.committee.seat_of(&key)) {
+                contact.address = Some(self.cx.committee[seat].address.clone());
+            }
+        }
+        contacts.extend(self.proposed_node_keys());
+        contacts.extend(self.trust.stand_ins(&self.cx));
+        self.peers.choose(&self.cx, contacts, &mut self.out);
+    }
+
+    /// Finds out which node keys may stand in for a seat, and stands in if ours is one and we have the voting key. That lasts
+    /// for the rest of the epoch, so that no signature on its way to the disk finds the seat gone.
+    pub(super) fn find_stand_ins(&mut self) {
+        let ledger = self.catch_up.executor().map(ExecutorHandle::committed);
+        let allowed = ledger.map(|ledger| ledger.waiting_node_keys(&self.cx.committee)).unwrap_or_default();
+        self.change_links(|stand_ins| stand_ins.allow(allowed));
+        if let Some(seat_key) = self.stand_ins.seat_key_for(&self.cx.me)
+            && let Some(seat) = self.cx.committee.seat_of(&seat_key)
+            && self.safety.holds_key_of(self.cx.committee[seat].member)
+        {
+            self.go_by(seat_key);
+            self.startup.ask_again(&mut self.out.rng);
+            self.claim_seat(self.peers.connected());
+        }
+    }
+
+    pub(super) fn go_by(&mut self, name: PublicKey) {
+        self.cx.me = name;
+        self.safety.set_node_key(name);
+    }
+
+    fn claim_seat(&mut self, peers: Vec<PublicKey>) {
+        if self.cx.stands_in()
+            && let Some(proof) = self.safety.prove_stand_in(self.cx.node_key.public())
+        {
+            self.out.send_all(peers, Message::StandIn(proof));
+        }
+    }
+
+    pub(super) fn probe_peers(&mut self) {
+        let can_lead_again = self.prober.note_can_lead(self.can_lead());
+        if self.participation.note_whole(self.is_whole()) {
+            self.out.send_all(self.peers.connected(), Message::Pong(None, self.peer_status()));
+        } else if can_lead_again {
+            self.out.send_all(self.peers.connected_seats(&self.cx), Message::Pong(None, self.peer_status()));
+        }
+        let new_peers = self.prober.poll_new_peers(&mut self.out);
+        self.ping(new_peers);
+        let Some(watched) = self.prober.poll_round(&self.cx, self.safety.view(), &self.peers, &mut self.out)
+        else {
+            return;
+        };
+        if self.peers.expire_retired(self.cx.now) {
+            self.choose_peers();
+        }
+        if self.cx.stands_in() {
+            self.claim_seat(self.peers.connected());
+        }
+        self.startup.remind(&self.cx, &self.safety, &self.peers, &mut self.out);
+        let wants_all = self.startup.wants_to_hear(&self.safety, self.cx.now) || self.trust.wants_to_hear();
+        self.ping(if wants_all { self.peers.connected() } else { watched });
+        self.pacemaker.measure(&self.cx, &self.peers);
+        let shortest = self.peers.quorum_round_trip(&self.cx);
+        self.cx.distance = self.peers.slowed_round_trip(&self.cx).max(shortest);
+        self.cx.round_trip = shortest.min(MAX_ROUND_TRIP);
+        self.hear_strangers();
+        self.trust.let_doubt_lapse(&self.cx, &self.peers, &mut self.out);
+    }
+
+    pub(super) fn ping(&mut self, to: Vec<PublicKey>) {
+        if !to.is_empty() {
+            let status = self.peer_status();
+            self.peers.ping(to, status, self.cx.now, &mut self.out);
+        }
+    }
+
+    pub(super) fn on_pong(&mut self, from: PublicKey, number: Option<u64>, status: PeerStatus) {
+        if let Some(nonce) = number
+            && let Some(queueing) = self.peers.on_pong(&from, nonce, status, self.cx.now)
+        {
+            self.catch_up.on_queueing(queueing);
+        }
+        self.on_peer_status(from, status);
+    }
+
+    /// A peer that is ahead is asked for its checkpoints, and one in an earlier view is sent the way into ours.
+    /// In a stall the other validators are sent our last commit, since no later block will tell them of it.
+    pub(super) fn on_peer_status(&mut self, peer: PublicKey, status: PeerStatus) {
+        self.peers.on_status(&peer, status, self.cx.now);
+        self.trust.on_peer_status(&self.cx, peer, status, &mut self.peers, &mut self.out);
+        self.participation.set_whole(peer, status.is_whole && self.peers.is_connected(&peer));
+        if status.checkpoint == self.cx.committee.checkpoint() {
+            if status.view < self.safety.view() && self.peers.take_hint(&peer, self.cx.now) {
+                self.out.send(peer, Message::Certificate(self.safety.view_certificate().clone()));
+            } else if let Some(qc) = self.safety.commit_qc()
+                && self.cx.committee.seat_of(&peer).is_some()
+                && self.is_stalled()
+                && self.peers.take_hint(&peer, self.cx.now)
+            {
+                self.out.send(peer, Message::certificate(qc));
+            }
+        }
+    }
+}

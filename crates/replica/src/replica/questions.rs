@@ -1,0 +1,199 @@
+//! What takes several subsystems to know, and what the node tells its peers and its operator. Nothing here changes anything.
+
+use std::time::Duration;
+
+use epochal_ledger::Contact;
+use epochal_protocol::{Checkpoint, TrustError};
+
+use super::Replica;
+use crate::execution::ExecutorHandle;
+use crate::mempool::{Leader, Route};
+use crate::ordering;
+use crate::queries::{Gate, GateInputs};
+use crate::sync::Readiness;
+use crate::trust::{self, OwnClose};
+use crate::{HistoryStatus, PeerStatus, Role, SeatStatus, Status};
+
+impl Replica {
+    pub(super) fn has_halted(&self) -> bool {
+        self.has_failed || self.trust.has_halted()
+    }
+
+    pub(super) fn own_close(&self) -> OwnClose {
+        let signed = self.safety.signed_checkpoint();
+        let digest = signed.or_else(|| self.epoch.checkpoint().map(Checkpoint::digest));
+        OwnClose { has_key: self.safety.has_key(), signed, digest }
+    }
+
+    pub(super) fn may_follow_epoch(&self) -> bool {
+        self.trust.may_follow_epoch(&self.cx, self.own_close())
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        trust::check_version(&self.cx).is_err()
+    }
+
+    pub(super) fn readiness(&self) -> Readiness {
+        if self.is_outdated() {
+            return Readiness::CatchingUp;
+        }
+        let readiness = self.startup.readiness(self.catch_up.is_live() && !self.trust.is_pending());
+        if self.doubt().is_some() { readiness.min(Readiness::Writable) } else { readiness }
+    }
+
+    pub(super) fn gate(&self) -> Gate {
+        self.gate_keeper.gate(self.gate_inputs())
+    }
+
+    pub(super) fn gate_inputs(&self) -> GateInputs {
+        let term = self.pacemaker.term(&self.cx).max(Duration::from_millis(self.cx.tuning.term_ms));
+        GateInputs {
+            now: self.cx.now,
+            readiness: self.readiness(),
+            position: self.catch_up.position(),
+            committed_at: self.catch_up.executor().map(ExecutorHandle::committed_at).unwrap_or_default(),
+            known_position: ordering::committed_position(&self.cx, &self.safety),
+            turn: term.saturating_add(self.pacemaker.peer_timeout(&self.cx).saturating_mul(2)),
+            least_turn: Duration::from_millis(self.cx.tuning.term_ms)
+                + 2 * Duration::from_millis(self.cx.tuning.timeout_ms),
+            view: (self.cx.epoch(), self.safety.view()),
+        }
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.readiness() >= Readiness::Writable
+    }
+
+    fn doubt(&self) -> Option<TrustError> {
+        self.trust.why_in_doubt(self.cx.now, self.safety.seat().is_some())
+    }
+
+    pub(super) fn can_vote(&self) -> bool {
+        self.is_ready() && self.safety.seat().is_some()
+    }
+
+    /// Whether the node has made up for whatever its disk may have lost, so that another's can be risked. It votes
+    /// sooner, since the log must go on even if a gap can never be filled.
+    pub(super) fn is_whole(&self) -> bool {
+        self.is_ready()
+            && self.catch_up.has_made_up_for_losses(&self.cx, &self.safety, self.ordering.committed_height())
+    }
+
+    pub(super) fn can_lead(&self) -> bool {
+        let sits_out = |view| self.safety.sits_out(view) && self.cx.leads(view);
+        let sits_out_its_turn = sits_out(self.safety.view()) || sits_out(self.safety.view().next());
+        self.can_vote() && self.ordering.is_willing_to_lead(&self.pacemaker) && !sits_out_its_turn
+    }
+
+    /// Whether the epoch has closed on the branch that has been executed.
+    pub(super) fn is_closed(&self) -> bool {
+        self.epoch.is_closing() || self.catch_up.executor().is_some_and(ExecutorHandle::expects_close)
+    }
+
+    /// Whether nothing has committed for longer than one failed leader would explain.
+    pub(super) fn is_stalled(&self) -> bool {
+        let limit = 5 * self.pacemaker.stall_timeout(&self.cx);
+        self.catch_up.executor().is_none_or(|executor| self.cx.now - executor.committed_at() > limit)
+    }
+
+    pub(super) fn next_leader(&self) -> Leader {
+        let Self { cx, safety, pacemaker, peers, .. } = self;
+        let executed = self.catch_up.executor().and_then(ExecutorHandle::tip);
+        self.ordering.next_leader(cx, safety, pacemaker, peers, executed, self.epoch.checkpoint())
+    }
+
+    /// Whether the present term is so near its end that a later leader should be sent a copy of each request.
+    pub(super) fn is_term_ending(&self) -> bool {
+        self.pacemaker.is_term_ending(&self.cx) && !self.is_closed()
+    }
+
+    pub(super) fn route(&self) -> Route {
+        let successor =
+            self.is_term_ending().then(|| self.pacemaker.leader_on_arrival(&self.cx, self.safety.view()));
+        Route { leader: self.next_leader(), successor }
+    }
+
+    pub(super) fn proposed_node_keys(&self) -> Vec<Contact> {
+        self.catch_up.executor().map(|executor| executor.proposed_node_keys(&self.cx)).unwrap_or_default()
+    }
+
+    pub(super) fn peer_status(&self) -> PeerStatus {
+        let (epoch, checkpoint) = (self.cx.epoch(), self.cx.committee.checkpoint());
+        PeerStatus {
+            epoch,
+            checkpoint,
+            view: self.safety.view(),
+            can_lead: self.can_lead(),
+            can_vote: self.can_vote(),
+            delay_ms: self.pacemaker.timing().own_delay().as_millis().try_into().unwrap_or(u32::MAX),
+            clock: self.cx.now,
+            is_whole: self.is_whole(),
+        }
+    }
+
+    /// What this node knows of itself and the others, for operators.
+    pub fn status(&self) -> Status {
+        let (cx, view, is_whole) = (&self.cx, self.safety.view(), self.is_whole());
+        let is_serving = self.gate().is_open() && !self.is_stalled();
+        let committee = cx.committee.seats().iter().map(|seat| {
+            let connected = seat.node_key == cx.me || self.peers.is_connected(&seat.node_key);
+            let whole =
+                if seat.node_key == cx.me { is_whole } else { self.participation.is_whole(&seat.node_key) };
+            let is_rival = self.trust.rivals().contains(&seat.node_key);
+            SeatStatus::new(seat, connected, whole, is_rival, &self.participation, cx.now)
+        });
+        let ledger = self.catch_up.executor().map(ExecutorHandle::committed);
+        let mut members = ledger.map(|ledger| ledger.members()).unwrap_or_default();
+        // A release can be taken back, so an old ledger's is not repeated.
+        members.iter_mut().for_each(|member| member.safe_to_switch_off &= is_serving);
+        Status {
+            network: cx.committee.network(),
+            epoch: cx.epoch(),
+            checkpoint: cx.committee.checkpoint(),
+            version: cx.checkpoint.checkpoint.next_version,
+            allowed_version: ledger.map(|ledger| ledger.allowed_version()),
+            view,
+            leader: cx.committee[cx.committee.leader(view)].member,
+            height: self.ordering.committed_height(),
+            position: self.catch_up.position(),
+            time: self.catch_up.executor().map(|executor| executor.head().time).unwrap_or_default(),
+            node_key: cx.node_key.public(),
+            member: self.epoch.member(),
+            role: self.role(),
+            whole: is_whole,
+            ready: is_serving,
+            trouble: trust::check_version(cx)
+                .err()
+                .or(self.trust.trouble().map(String::from))
+                .or(self.doubt().as_ref().map(ToString::to_string)),
+            committee: committee.collect(),
+            quorum: cx.committee.quorum(),
+            rivals: self.trust.rivals().iter().copied().collect(),
+            round_trip_us: cx.round_trip.as_micros() as u64,
+            term_us: self.pacemaker.term(cx).as_micros() as u64,
+            roll_call: self.epoch.open_roll_call().cloned(),
+            members,
+            governance: ledger.map(|ledger| ledger.governance()),
+            copy: self.catch_up.state_sync(cx.now),
+            history_gap: self.catch_up.history_gap(),
+            history: HistoryStatus {
+                least_held: ledger.and_then(|ledger| ledger.least_held()),
+                archived: ledger.map(|ledger| ledger.archived()).unwrap_or_default(),
+                policy: ledger.map(|ledger| ledger.history_policy().clone()).unwrap_or_default(),
+                archives: self.catch_up.archives(),
+            },
+            held_requests: self.requests.held(),
+        }
+    }
+
+    fn role(&self) -> Role {
+        match self.catch_up.role() {
+            _ if self.is_outdated() => Role::Outdated,
+            Some(role) => role,
+            _ if !self.is_ready() => Role::Recovering,
+            _ if self.safety.seat().is_some() && !self.is_whole() => Role::Rebuilding,
+            _ if self.safety.seat().is_some() => Role::Voting,
+            _ => Role::Observing,
+        }
+    }
+}

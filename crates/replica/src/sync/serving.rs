@@ -1,0 +1,251 @@
+//! Serving those who catch up: blocks, checkpoints, entries and chunks of the state.
+//!
+//! It only reads what the node holds, so it goes on in any mode, and even in an epoch that the node is too old for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochal_consensus::Safety;
+use epochal_protocol::{BlockRef, CertifiedCheckpoint, Epoch, Position, ProvedEntries, PublicKey, Qc, Time};
+
+use super::deferred::{Asker, DeferredFetches};
+use super::history_server::{HistoryRequest, HistoryServer};
+use super::state::StateSyncServer;
+use crate::blocks::{BlockRequest, BlockServer, HeldBlocks};
+use crate::context::Context;
+use crate::execution::ExecutorHandle;
+use crate::outbox::Outbox;
+use crate::peers::{Flow, Peers};
+use crate::{Message, StateSyncMessage, limits};
+
+/// Owns peers' fetches until they are answered.
+pub(crate) struct Serving {
+    deferred: DeferredFetches,
+    block_server: BlockServer,
+    history_server: HistoryServer,
+    state_server: StateSyncServer,
+}
+
+impl Serving {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            deferred: DeferredFetches::default(),
+            block_server: BlockServer::default(),
+            history_server: HistoryServer::default(),
+            state_server: StateSyncServer::new(&cx.tuning.copy),
+        }
+    }
+
+    /// Gives each seat its share.
+    pub fn set_seats(&mut self, cx: &Context, peers: &Peers) {
+        self.state_server.share_with(cx.seats());
+        let seats = cx.committee.seats().iter();
+        self.block_server.set_seats(seats.map(|seat| (seat.node_key, peers.flow(&seat.node_key))));
+    }
+
+    pub fn set_observers(&mut self, observers: impl Iterator<Item = PublicKey>) {
+        self.deferred.set_observers(observers);
+    }
+
+    pub fn is_observer(&self, peer: &PublicKey) -> bool {
+        self.deferred.is_observer(peer)
+    }
+
+    // ---- Fetches that can wait for a processor ----
+
+    /// Keeps such a fetch while jobs have `waited` for one. Any other message is handed back.
+    pub fn defer(
+        &mut self,
+        cx: &Context,
+        waited: Duration,
+        peers: &Peers,
+        from: PublicKey,
+        message: Message,
+    ) -> Option<Message> {
+        let Some(asker) = self.patient_asker(cx, &from, &message) else { return Some(message) };
+        self.deferred.defer(cx.now, waited, asker, peers.flow(&from), from, message)
+    }
+
+    /// Who is asking, if this is a fetch that can wait.
+    fn patient_asker(&self, cx: &Context, peer: &PublicKey, message: &Message) -> Option<Asker> {
+        let seat_can_wait = match message {
+            Message::FetchCheckpoints { .. } => false,
+            Message::FetchBlocks { newest, count, .. } => self.block_server.has_sent(peer, *newest, *count),
+            Message::FetchEntries { .. } | Message::StateSync(StateSyncMessage::Ask { .. }) => true,
+            _ => return None,
+        };
+        match cx.committee.seat_of(peer) {
+            Some(_) => seat_can_wait.then_some(Asker::Seat),
+            None => self.deferred.is_observer(peer).then_some(Asker::Observer),
+        }
+    }
+
+    /// The fetches whose turn has come, unless their epoch has passed. The ledger stands at `position`.
+    pub fn release(
+        &mut self,
+        cx: &Context,
+        waited: Duration,
+        position: Position,
+        out: &mut Outbox,
+    ) -> Vec<(PublicKey, Message)> {
+        self.deferred.observe(cx.now, position);
+        let released = std::iter::from_fn(|| self.deferred.release(cx.now, waited));
+        let current = released.filter(|(_, fetch)| fetch.epoch().is_none_or(|epoch| epoch == cx.epoch()));
+        let current = current.collect();
+        out.wake_at(self.deferred.deadline(cx.now, waited));
+        current
+    }
+
+    // ---- Blocks, checkpoints and entries ----
+
+    /// A peer that has started asks where this node stands.
+    pub fn on_challenge(&mut self, flow: Flow, from: PublicKey, nonce: u64) {
+        self.block_server.ask(flow, from, BlockRequest::Report { nonce });
+    }
+
+    pub fn on_fetch_blocks(
+        &mut self,
+        cx: &Context,
+        high_qc: &Qc,
+        flow: Flow,
+        peer: PublicKey,
+        newest: BlockRef,
+        count: u64,
+    ) {
+        self.block_server.ask_for_blocks(cx, high_qc, flow, peer, newest, count);
+    }
+
+    /// The latest is what everyone wants at a handover, so it is served from memory, as blocks are.
+    pub fn on_fetch_checkpoints(
+        &mut self,
+        cx: &Context,
+        flow: Flow,
+        peer: PublicKey,
+        from: Epoch,
+        limit: u8,
+    ) {
+        let latest = cx.checkpoint.checkpoint.epoch();
+        if from == latest {
+            self.block_server.ask(flow, peer, BlockRequest::LatestCheckpoint);
+        } else if from < latest {
+            let limit = limits::CHECKPOINT_PAGE.min(limit.into());
+            self.history_server.ask(flow, peer, HistoryRequest::Checkpoints { from, limit });
+        }
+    }
+
+    /// What lies beyond the `length` of our log is refused at once.
+    pub fn on_fetch_entries(
+        &mut self,
+        flow: Flow,
+        peer: PublicKey,
+        request: HistoryRequest,
+        length: Position,
+        out: &mut Outbox,
+    ) {
+        match request.refusal(length) {
+            Some(refusal) => out.send(peer, refusal),
+            None => self.history_server.ask(flow, peer, request),
+        }
+    }
+
+    /// Answers what can be answered from memory, and has the disk read the rest.
+    pub fn serve_log(&mut self, cx: &Context, safety: &Safety, blocks: HeldBlocks, out: &mut Outbox) {
+        let reply = |request: BlockRequest| request.reply(cx, safety, blocks.tree, blocks.pending);
+        for (peer, message) in self.block_server.serve(cx.now, reply) {
+            out.send(peer, message);
+        }
+        out.wake_at(self.block_server.deadline());
+        self.history_server.poll(cx.now, out);
+    }
+
+    pub fn on_entries_read(
+        &mut self,
+        now: Time,
+        peer: PublicKey,
+        (from, under): (Position, Position),
+        proved: Option<ProvedEntries>,
+        bytes_read: u64,
+        out: &mut Outbox,
+    ) {
+        let bytes = borsh::object_length(&proved).unwrap_or(0).max(bytes_read as usize);
+        self.history_server.finished(now, peer, bytes);
+        out.send(peer, Message::Entries { from, under, proved });
+    }
+
+    pub fn on_checkpoints_read(
+        &mut self,
+        now: Time,
+        peer: PublicKey,
+        page: Vec<Arc<CertifiedCheckpoint>>,
+        out: &mut Outbox,
+    ) {
+        self.history_server.finished(now, peer, borsh::object_length(&page).unwrap_or(0));
+        if !page.is_empty() {
+            out.send(peer, Message::Checkpoints(page));
+        }
+    }
+
+    // ---- The state ----
+
+    /// The server of the state. It is a state machine of its own, which returns its actions.
+    pub fn state_server(&mut self) -> &mut StateSyncServer {
+        &mut self.state_server
+    }
+
+    /// Serves the state that the executor has committed, if that has a commit proof.
+    pub fn serve_state(&mut self, now: Time, executor: Option<&ExecutorHandle>, out: &mut Outbox) {
+        let proved =
+            executor.and_then(|executor| Some((executor.committed().tip(), executor.commit_proof()?)));
+        let mut actions = self.state_server.expire(now);
+        actions.extend(self.state_server.advance(now, proved));
+        out.wake_at(self.state_server.deadline());
+        actions.into_iter().for_each(|action| action.emit(out));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, node};
+    use crate::{Action, Task};
+
+    /// What the node does when seat 1 has asked for something.
+    fn serve(
+        fixture: &mut Fixture,
+        ask: impl FnOnce(&mut Serving, &Context, Flow, &mut Outbox),
+    ) -> Vec<Action> {
+        let Fixture { cx, safety, tree, peers, out, .. } = fixture;
+        let mut serving = Serving::new(cx);
+        serving.set_seats(cx, peers);
+        ask(&mut serving, cx, peers.flow(&node(1)), out);
+        let blocks = HeldBlocks { tree, pending: &Default::default(), fetcher: &Default::default() };
+        serving.serve_log(cx, safety, blocks, out);
+        out.take_actions()
+    }
+
+    #[test]
+    fn the_latest_checkpoint_comes_from_memory_and_an_earlier_one_from_the_disk() {
+        let mut fixture = Fixture::new();
+        fixture.enter_next_epoch();
+        let [earlier, latest, future] = [0, 1, 2].map(|from| {
+            serve(&mut fixture, |serving, cx, flow, _| {
+                serving.on_fetch_checkpoints(cx, flow, node(1), Epoch(from), 1)
+            })
+        });
+        assert!(matches!(earlier[..], [Action::Store(Task::ReadCheckpoints { .. })]), "{earlier:?}");
+        assert!(matches!(latest[..], [Action::Send { message: Message::Checkpoints(_), .. }]), "{latest:?}");
+        assert!(future.is_empty());
+    }
+
+    #[test]
+    fn entries_beyond_the_log_are_refused_without_a_read() {
+        let request = HistoryRequest::Entries { from: Position(1), through: Position(9), under: Position(9) };
+        let actions = serve(&mut Fixture::new(), |serving, _, flow, out| {
+            serving.on_fetch_entries(flow, node(1), request, Position(5), out)
+        });
+        let [Action::Send { message: Message::Entries { under, proved: None, .. }, .. }] = actions[..] else {
+            panic!("{actions:?}")
+        };
+        assert_eq!(under, Position(5));
+    }
+}
