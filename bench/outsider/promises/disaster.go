@@ -113,21 +113,19 @@ func (s *script) lostForGood() {
 	}
 }
 
-// givenUpClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
-// The first must refuse what only the second shows until it believes that node, and must then keep all of it.
-func (s *script) givenUpClose() {
+// unreachableClose goes beyond the bound. One survivor of seven is far behind, one less so but has no state, and the third has the next checkpoint but no entries.
+// None of them may draft a plan.
+func (s *script) unreachableClose() {
 	s.auditor.Record, s.waiting = nil, context.Background()
 	payer := s.n.Clients[treasurers]
 	payee := s.do(payer, proof.Body{Op: proof.OpOpenAccount, Currency: eur}).Number
 	survivors := s.n.Nodes[:3]
 	behind, ahead, told := survivors[0], survivors[1], survivors[2]
-	var payments []*payment
 	pay := func() {
 		for range 20 {
-			p := &payment{request: payer.Sign(s.sequences[payer.Sender], proof.Pay(proof.Transfer{From: treasuries, To: payee, Amount: 1}))}
+			request := payer.Sign(s.sequences[payer.Sender], proof.Pay(proof.Transfer{From: treasuries, To: payee, Amount: 1}))
 			s.sequences[payer.Sender]++
-			last, _ := s.auditor.Submit(s.waiting, told.Number, p.request)
-			p.entry, payments = last.Entry(), append(payments, p)
+			s.auditor.Submit(s.waiting, told.Number, request)
 		}
 	}
 	cluster.Stop(behind)
@@ -136,12 +134,9 @@ func (s *script) givenUpClose() {
 	cluster.Await(recovery, func() bool { return ahead.Status().Position >= kept })
 	cluster.Stop(ahead)
 	pay()
-	for _, p := range payments[len(payments)/2:] {
-		p.entry = proof.Entry{} // the loss that is accepted
-	}
 	s.expectSeats("with 0 and 1 down", 0, 1, 2, 3, 4, 5, 6)
-	givenUp := s.committee()
-	cluster.Await(recovery, func() bool { return told.Status().Epoch > givenUp.Epoch() })
+	closed := s.committee()
+	cluster.Await(recovery, func() bool { return told.Status().Epoch > closed.Epoch() })
 	cluster.Stop(s.n.Running()...)
 	files, _ := filepath.Glob(told.Path("data/*"))
 	for _, file := range files {
@@ -151,43 +146,15 @@ func (s *script) givenUpClose() {
 	}
 	ahead.Wipe("data/accounts.pages", "data/ledger.pages") // so that it reports its entries
 
-	draft := []any{"disaster", "plan", "--home", behind.Home, "--out", "recovery.plan"}
-	var keys []any
+	var reports []any
 	for _, n := range survivors {
-		report := s.n.Run("disaster", "report", "--home", n.Home, "--erase-voting-keys", "--out", n.Home+".report")
-		draft, keys = append(draft, n.Home+".report"), append(keys, report["node_key"])
+		s.n.Run("disaster", "report", "--home", n.Home, "--erase-voting-keys", "--out", n.Home+".report")
+		reports = append(reports, n.Home+".report")
 	}
-	// believing runs a command of the survivor that is behind, which must refuse until it names the other.
-	believing := func(command ...any) map[string]any {
-		for _, flags := range [][]any{nil, {"--believe", keys[1]}, {"--accept-loss"}, {"--accept-loss", "--believe", keys[2]}} {
-			_, err := s.n.Try(slices.Concat(command, flags)...)
-			if s.say("%v with %v: %v", command[1], flags, err); err == nil || slices.Contains(flags, "--accept-loss") && !strings.Contains(err.Error(), fmt.Sprint(keys[1])) {
-				s.note("recovery from a disaster", fmt.Sprintf("%v with %v does not refuse as it should: %v", command[1], flags, err))
-			}
+	for _, n := range survivors {
+		if _, err := s.n.Try(append([]any{"disaster", "plan", "--home", n.Home, "--out", "recovery.plan"}, reports...)...); err == nil {
+			s.note("recovery from a disaster", fmt.Sprintf("node %d drafts a plan that lacks saved transfers", n.Number))
 		}
-		return s.n.Run(append(command, "--accept-loss", "--believe", keys[1])...)
-	}
-	plan := believing(draft...)
-	digest := plan["digest"]
-	believing("disaster", "check", "recovery.plan", "--home", behind.Home)
-	approvals := s.approve(digest, "--give-up", fmt.Sprintf("%x", givenUp.Digest))
-	adopt := slices.Concat([]any{"disaster", "adopt", "recovery.plan"}, approvals, []any{"--digest", digest, "--home"})
-	believing(append(adopt, behind.Home)...)
-	cluster.Start(behind)
-	cluster.Await(recovery, func() bool { return behind.Status().Position > 0 })
-	for _, n := range survivors[1:] {
-		s.n.Run("trust", "renew", digest, "--home", n.Home)
-		cluster.Start(n)
-	}
-	recovered := s.resume(plan, survivors)
-	if recovered == nil {
-		return
-	}
-	s.n.WriteProfile(survivors...)
-	s.inform(digest, recovered)
-	s.paidOnce(payments, payee, survivors)
-	if _, err := s.n.Try("audit", "genesis.json", "--recovery", digest); err != nil {
-		s.note("audit failed", err)
 	}
 }
 
@@ -265,10 +232,10 @@ func (s *script) recoverFrom(survivors []*cluster.Node) (digest any, recovered *
 }
 
 // approve has every operator sign the plan, and gives the approvals' files.
-func (s *script) approve(digest any, flags ...any) (files []any) {
+func (s *script) approve(digest any) (files []any) {
 	for i, n := range s.n.Nodes {
 		cluster.Must(os.WriteFile(n.Home+".operator", fmt.Appendf(nil, "%x", s.n.Operators[i].Key.Seed()), 0o600))
-		s.n.Run(append([]any{"disaster", "sign", "recovery.plan", "--digest", digest, "--key", n.Home + ".operator", "--out", n.Home + ".approval"}, flags...)...)
+		s.n.Run("disaster", "sign", "recovery.plan", "--digest", digest, "--key", n.Home+".operator", "--out", n.Home+".approval")
 		files = append(files, n.Home+".approval")
 	}
 	return files

@@ -5,12 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Network, now};
-use epochal_disaster::{
-    Approval, Loss, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
-};
+use epochal_disaster::{Approval, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down};
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
-use epochal_protocol::{Checkpoint, Hash, Position, PublicKey, codec};
+use epochal_protocol::{Checkpoint, Hash, Position, codec};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -79,9 +77,6 @@ pub enum Command {
         /// Where to write the approval
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// Sign although the plan leaves out this later checkpoint, because the members that it seated sign too
-        #[arg(long, value_name = "DIGEST")]
-        give_up: Option<Hash>,
         #[command(flatten)]
         network: NetworkArgs,
     },
@@ -105,12 +100,6 @@ pub struct SurvivorArgs {
     /// The home of a stopped node that has reported
     #[arg(long, env = "EPOCHAL_HOME", value_name = "DIR")]
     home: PathBuf,
-    /// Go on even if too few have survived to rule out the loss of saved transfers
-    #[arg(long)]
-    accept_loss: bool,
-    /// Take this node's word for what retired keys could have forged, and for an earlier recovery
-    #[arg(long, value_name = "NODE_KEY")]
-    believe: Vec<PublicKey>,
 }
 
 impl Command {
@@ -122,23 +111,19 @@ impl Command {
             Self::Plan { reports, survivor, out } => {
                 let reports = reports.iter().map(|path| read(path, REPORT_MAGIC, "report"));
                 let reports: Vec<SignedReport> = reports.collect::<Result<_>>()?;
-                let recovery =
-                    survivor.work(|survivor, loss| Ok(Recovery::draft(survivor, reports, now(), loss)?))?;
+                let recovery = survivor.work(|survivor| Ok(Recovery::draft(survivor, reports, now())?))?;
                 write(&out, PLAN_MAGIC, recovery.plan())?;
                 show(&recovery, output)
             }
             Self::Check { plan, survivor } => {
                 let plan = read(&plan, PLAN_MAGIC, "plan")?;
-                show(
-                    &survivor.work(|survivor, loss| Ok(Recovery::check(survivor, plan, now(), loss)?))?,
-                    output,
-                )
+                show(&survivor.work(|survivor| Ok(Recovery::check(survivor, plan, now())?))?, output)
             }
-            Self::Sign { plan, key, out, give_up, mut network } => {
+            Self::Sign { plan, key, out, mut network } => {
                 let digest = network.digest.take().expect("it is required");
                 let plan = read_plan(&plan, digest)?;
                 match block_on(latest_known(&network))? {
-                    Some(known) => check_is_not_overlooked(&plan, &known, give_up)?,
+                    Some(known) => check_is_not_overlooked(&plan, &known)?,
                     None => output.remark(NO_TRUST_FILE),
                 }
                 let checkpoint = plan.checkpoint;
@@ -165,16 +150,10 @@ impl Command {
 
 impl SurvivorArgs {
     /// Does some work on the node's store, with its home locked.
-    fn work<T>(&self, work: impl FnOnce(Survivor, Loss) -> Result<T>) -> Result<T> {
+    fn work<T>(&self, work: impl FnOnce(Survivor) -> Result<T>) -> Result<T> {
         let home = Home::at(&self.home);
         let StoppedNode { store, recovered, lock: _lock, .. } = home.open_stopped()?;
-        let survivor = Survivor {
-            store: &store,
-            recovered,
-            node_key: home.node_key()?.public(),
-            believed: &self.believe,
-        };
-        work(survivor, if self.accept_loss { Loss::Accepted } else { Loss::Refused })
+        work(Survivor { store: &store, recovered, node_key: home.node_key()?.public() })
     }
 }
 
@@ -207,14 +186,12 @@ fn report(home: &Home, options: ReportOptions, out: &Path, output: Output) -> Re
 /// The trust anchor is set first. A node that is started after a crash in between then merely lags, and catches up.
 fn adopt(plan: Plan, approvals: &[Approval], args: &SurvivorArgs) -> Result<()> {
     let home = Home::at(&args.home);
-    args.work(|survivor, loss| {
+    args.work(|survivor| {
         if survivor.has_adopted(&plan)? && home.trusted()?.checkpoint == plan.checkpoint {
             return Ok(());
         }
-        let (store, signing, node_key) =
-            (survivor.store, survivor.recovered.signing.clone(), survivor.node_key);
-        let approved = Recovery::check(survivor, plan, now(), loss)?.approve(approvals)?;
-        signing.map(|signing| approved.fall_back(store, signing, node_key)).transpose()?;
+        let store = survivor.store;
+        let approved = Recovery::check(survivor, plan, now())?.approve(approvals)?;
         home.trust(&approved.anchor())?;
         Ok(approved.write(store)?)
     })
@@ -245,11 +222,12 @@ async fn latest_known(network: &NetworkArgs) -> Result<Option<Checkpoint>> {
     Ok(Some(client.network().light_client().latest().clone()))
 }
 
-fn check_is_not_overlooked(plan: &Plan, known: &Checkpoint, given_up: Option<Hash>) -> Result<()> {
+/// A plan can leave out a close only if some of its witnesses lie.
+fn check_is_not_overlooked(plan: &Plan, known: &Checkpoint) -> Result<()> {
     ensure!(
-        !plan.overlooks(known) || given_up == Some(known.digest()),
+        !plan.overlooks(known),
         "the plan leaves out this checkpoint, whose committee may be going on with the log:\n{}\n\
-         Have its members report. If none can, and they sign this plan too, give --give-up with that digest",
+         Do not sign this plan. Have that committee's members report, and draft another",
         describe(known)
     );
     Ok(())
@@ -315,7 +293,7 @@ fn describe_tally(tally: &Tally) -> String {
     let Tally { epoch, witnessed, total, .. } = tally;
     let verdict = match tally.margin() {
         Some(margin) => format!("the reports suffice unless those of over {margin} of it are false"),
-        None => "that is too few, so SAVED TRANSFERS MAY BE LOST".into(),
+        None => "that is too few to show that nothing more was saved".into(),
     };
     format!("witnesses   {witnessed} of the stake of {total} in epoch {epoch}; {verdict}")
 }

@@ -7,29 +7,16 @@ use epochal_protocol::{Block, BlockId, BlockRef, Committee, Height, LedgerHead, 
 
 use crate::{Error, Report};
 
-/// Whether to go on when saved transfers may be lost. Each operator decides that for itself, so no plan records it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Loss {
-    /// Fail if a committee has too few witnesses, or a certified block is in no report.
-    Refused,
-    /// Keep as much as the reports allow.
-    Accepted,
-}
-
-/// The blocks from above `committed` up to the highest QC of this committee's that one of `holders` has, oldest first.
-///
-/// If loss is accepted, QCs whose blocks are missing are passed over.
+/// The blocks from above `committed` up to the highest QC of this committee's in the reports, oldest first.
 pub fn highest<'a>(
     reports: &[&'a Report],
-    holders: &[&Report],
     committee: &Committee,
     committed: BlockRef,
-    loss: Loss,
 ) -> Result<Vec<&'a Block>, Error> {
     let blocks = reports.iter().flat_map(|report| &report.blocks);
     let blocks: BTreeMap<_, _> = blocks.map(|block| (block.header().id(), block)).collect();
     let mut qcs = Vec::new();
-    for report in holders {
+    for report in reports {
         let justifies = report.blocks.iter().map(|block| &block.header().justify);
         // A node does not check the signatures on a justify if it knows the same QC, so it answers for none of those.
         qcs.extend(report.certificates.iter().map(|qc| (Some(report.node_key), qc)));
@@ -38,20 +25,14 @@ pub fn highest<'a>(
     qcs.retain(|(_, qc)| qc.vote_data.epoch == committee.epoch());
     qcs.sort_by_key(|(_, qc)| Reverse(qc.rank()));
 
-    let mut has_passed_over = false;
     for (reporter, qc) in qcs {
         let qc = match (qc.clone().verify(committee), reporter) {
             (Ok(qc), _) => qc,
             (Err(flaw), Some(reporter)) => return Err(Error::FalseReport(reporter, flaw)),
             (Err(_), None) => continue,
         };
-        match path(&blocks, committed, qc.vote_data.block) {
-            Ok(Some(branch)) => return Ok(branch),
-            Ok(None) if has_passed_over => break,
-            Ok(None) => return Err(Error::Ahead),
-            Err(_) if loss == Loss::Accepted => has_passed_over = true,
-            Err(height) => return Err(Error::MissingBlock(committee.epoch(), height)),
-        }
+        let missing = |height| Error::MissingBlock(committee.epoch(), height);
+        return path(&blocks, committed, qc.vote_data.block).map_err(missing)?.ok_or(Error::Ahead);
     }
     Ok(Vec::new())
 }
@@ -172,8 +153,8 @@ pub(crate) mod tests {
         }
     }
 
-    fn kept(reports: &[&Report], committed: BlockRef, loss: Loss) -> Result<Vec<Block>, Error> {
-        let branch = highest(reports, reports, &genesis().next_committee().unwrap(), committed, loss)?;
+    fn kept(reports: &[&Report], committed: BlockRef) -> Result<Vec<Block>, Error> {
+        let branch = highest(reports, &genesis().next_committee().unwrap(), committed)?;
         Ok(branch.into_iter().cloned().collect())
     }
 
@@ -181,7 +162,7 @@ pub(crate) mod tests {
     fn a_later_view_wins_over_a_longer_branch_that_it_abandoned() {
         let (abandoned, later) = (report_of_branch(1, 3), report_of_branch(2, 1));
         for reports in [[&abandoned, &later], [&later, &abandoned]] {
-            assert_eq!(kept(&reports, genesis().root(), Loss::Refused).unwrap(), later.blocks);
+            assert_eq!(kept(&reports, genesis().root()).unwrap(), later.blocks);
         }
     }
 
@@ -190,7 +171,7 @@ pub(crate) mod tests {
         let whole = report_of_branch(1, 3);
         let qc_alone = Report { blocks: Vec::new(), ..whole.clone() };
         let blocks_alone = Report { certificates: Vec::new(), ..whole.clone() };
-        assert_eq!(kept(&[&qc_alone, &blocks_alone], genesis().root(), Loss::Refused).unwrap(), whole.blocks);
+        assert_eq!(kept(&[&qc_alone, &blocks_alone], genesis().root()).unwrap(), whole.blocks);
     }
 
     #[test]
@@ -200,23 +181,22 @@ pub(crate) mod tests {
         header.justify.quorum = QuorumSignature::NONE;
         holder.blocks[1].proposal = Proposal::sign(NetworkId::ZERO, header, &secret());
         holder.certificates.clear();
-        assert_eq!(kept(&[&holder, &certifier], genesis().root(), Loss::Refused).unwrap(), certifier.blocks);
+        assert_eq!(kept(&[&holder, &certifier], genesis().root()).unwrap(), certifier.blocks);
     }
 
     #[test]
-    fn accepting_loss_keeps_the_certified_blocks_below_the_missing_one() {
+    fn a_certified_block_that_no_report_holds_stops_the_plan() {
         let mut report = report_of_branch(1, 4);
         report.blocks.truncate(3);
-        let refused = kept(&[&report], genesis().root(), Loss::Refused);
-        assert!(matches!(refused, Err(Error::MissingBlock(_, Height(4)))));
         report.certificates.extend(report_of_branch(1, 3).certificates);
-        assert_eq!(kept(&[&report], genesis().root(), Loss::Accepted).unwrap(), report.blocks);
+        let refused = kept(&[&report], genesis().root());
+        assert!(matches!(refused, Err(Error::MissingBlock(_, Height(4)))));
     }
 
     #[test]
-    fn a_branch_that_leaves_out_our_own_commit_is_refused_even_if_loss_is_accepted() {
+    fn a_branch_that_leaves_out_our_own_commit_is_refused() {
         let (ours, theirs) = (report_of_branch(1, 1), report_of_branch(2, 2));
         let committed = ours.blocks[0].header().reference();
-        assert!(matches!(kept(&[&theirs], committed, Loss::Accepted), Err(Error::Ahead)));
+        assert!(matches!(kept(&[&theirs], committed), Err(Error::Ahead)));
     }
 }

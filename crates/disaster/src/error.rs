@@ -4,6 +4,10 @@ use epochal_ledger::Damage;
 use epochal_protocol::{Epoch, Hash, Height, Invalid, Position, PublicKey};
 use epochal_storage::StoreError;
 
+/// What is left when the reports cannot show that a plan keeps every saved transfer.
+const EXPORT: &str =
+    "this log cannot go on, and `epochal disaster export` carries its balances to a new network";
+
 /// A refusal to draft, check or adopt a plan. Reports are named by their node keys.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -36,14 +40,14 @@ pub enum Error {
     /// This node stopped in the middle of a replay, so it cannot tell which blocks follow its ledger.
     #[error(
         "this node was replaying the log, and no report's entries lead it on to a certificate; use another survivor's home, or \
-         have one without a state report more, with --entries-from; if there is none, what follows can be given up with --accept-loss"
+         have one without a state report more, with --entries-from; if there is none, restore a backup of its data"
     )]
     InReplay,
     /// A report claims more of the log than this node can rebuild.
     #[error(
         "node {0} reports more of the log than can be rebuilt here; use its home, or let this node catch up with it; \
-         if it has no state, have it report more with --entries-from, or give up what lies between with --accept-loss; \
-         if you doubt the report, leave it out"
+         if it has no state, have it report more with --entries-from; if you doubt the report, leave it out; \
+         if it is true and nobody has the entries between, {EXPORT}"
     )]
     Behind(PublicKey),
     /// The reports show two checkpoints for one epoch.
@@ -72,24 +76,11 @@ pub enum Error {
         /// The position that its certificate commits.
         position: Position,
     },
-    /// Keys may have retired, and the end of its log rests on certificates that this operator has no reason to trust.
-    #[error(
-        "the keys of epoch {epoch} may have retired, so what only these nodes report after position {after} may be saved or may be forged: {}; \
-         give --believe with a node whose operator you trust, or else have the plan leave out all of their reports",
-        Vec::from_iter(nodes.iter().map(PublicKey::to_string)).join(", ")
-    )]
-    Doubtful {
-        /// The first epoch that is in doubt.
-        epoch: Epoch,
-        /// The last position that this node's own ledger, or a believed report, proves.
-        after: Position,
-        /// The nodes whose reports hold those certificates.
-        nodes: Vec<PublicKey>,
-    },
     /// A report holds a checkpoint of an earlier recovery, and this operator has no reason to trust it.
     #[error(
         "node {node} reports an earlier recovery, with the checkpoint {digest} that no committee signed; \
-         give --believe with that node if you trust its operator, or else have the plan leave its report out"
+         if the members agreed on that recovery, give this node its digest with `epochal trust renew` and report again, \
+         or else have the plan leave that report out"
     )]
     UnknownRecovery {
         /// The node.
@@ -100,14 +91,14 @@ pub enum Error {
     /// A signed checkpoint is in the reports, and the entries that lead to it are not.
     #[error(
         "epoch {0} was closed, but no survivor here has its last entries; gather the reports of that epoch's validators, \
-         with --entries-from for one whose state is damaged; if none is left, the close and those entries can be given up with --accept-loss"
+         with --entries-from for one whose state is damaged; if none is left, {EXPORT}"
     )]
     UnreachableClose(Epoch),
     /// A certified block is in no report.
     #[error(
         "block {1} of epoch {0} is certified and is in no report; use the home of the survivor that is furthest on, or \
          gather more reports; a survivor without a state can report more of its log, with --entries-from; if no survivor \
-         has it, it can be given up with --accept-loss"
+         has it, {EXPORT}"
     )]
     MissingBlock(Epoch, Height),
     /// This node has committed a block that the highest QC in the reports does not extend.
@@ -118,7 +109,7 @@ pub enum Error {
     /// Less than a blocking set of a committee has stood down.
     #[error(
         "members with {witnessed} of the stake of epoch {epoch} have reported with their voting keys, and {needed} is \
-         needed to rule out the loss of a saved transfer; gather more reports, or give --accept-loss"
+         needed to rule out the loss of a saved transfer; gather more reports; if there are no more, {EXPORT}"
     )]
     TooFewWitnesses {
         /// The committee's epoch.
@@ -150,17 +141,6 @@ pub enum Error {
         approved: u128,
         /// Its quorum.
         needed: u128,
-    },
-    /// A plan with accepted loss lacks the approvals of a committee that may have been seated since its reports end.
-    #[error(
-        "a close that no survivor saw may have seated another committee, in which those that have signed this plan hold \
-         {approved} of the stake and the others {others}; gather the reports or approvals of members that have asked for seats"
-    )]
-    UnseenCommittee {
-        /// The least stake that the approving members would have had.
-        approved: u128,
-        /// The most that the others would have had.
-        others: u128,
     },
     /// A checkpoint on this node's own disks is malformed.
     #[error(transparent)]

@@ -8,6 +8,8 @@
 //! 3. The others [work it out again](Recovery::check), and operators with a quorum of the stake give an [`Approval`].
 //! 4. Each survivor [adopts](Approved::write) it. Everyone else is given its digest.
 //!
+//! With too few witnesses the log cannot go on. An [`Export`] then gives its last certified state, for a new network.
+//!
 //! # Why nothing is lost
 //!
 //! A *witness* is a member that erased the voting key of its seat while it still had that key's signing record. Suppose
@@ -31,14 +33,16 @@
 mod approval;
 mod branch;
 mod error;
+mod export;
 mod proof;
+mod rebuilt;
 mod recovery;
 mod report;
 mod tally;
 
 pub use approval::Approval;
-pub use branch::Loss;
 pub use error::Error;
+pub use export::Export;
 pub use recovery::{Approved, Plan, Recovery, Survivor};
 pub use report::{Report, ReportOptions, SignedReport, stand_down};
 pub use tally::Tally;

@@ -239,15 +239,6 @@ impl Member {
         self.call?.offer
     }
 
-    /// Its stake now, with the change that the open roll call has frozen, and with its latest request. All are zero if a close
-    /// may take its seat unasked.
-    pub fn stakes_to_come(&self) -> [Stake; 3] {
-        let frozen = self.frozen().map_or(self.stake(), |request| request.stake);
-        let asked = self.asked.map_or(frozen, |request| request.stake);
-        let may_be_expelled = self.evicted || self.removal.is_some();
-        if may_be_expelled { [Stake(0); 3] } else { [self.stake(), frozen, asked] }
-    }
-
     /// The most stake that it has, or may get without asking again. The bond must cover it.
     pub fn stake_at_most(&self) -> Stake {
         self.asked

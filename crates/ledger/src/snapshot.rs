@@ -96,24 +96,6 @@ impl Snapshot {
         self.registry.members().map(|(id, member)| member.status(id)).collect()
     }
 
-    /// The least stake that these members would hold together, and the most that the others would, in any committee that can
-    /// follow with no further request or motion.
-    ///
-    /// A close makes a leave or a cut only with every join and rise that it has frozen. So the members' stake is lowest with all
-    /// of a roll call's changes made or with none. `spec/handover/src/unseen.rs` checks that.
-    pub fn weigh_to_come(&self, is_among: impl Fn(MemberId) -> bool) -> (u128, u128) {
-        let (mut theirs, mut others) = ([0; 3], 0);
-        for (id, member) in self.registry.members() {
-            if is_among(id) {
-                let stakes = member.stakes_to_come();
-                theirs.iter_mut().zip(stakes).for_each(|(sum, stake)| *sum += u128::from(stake.0));
-            } else {
-                others += u128::from(member.bond);
-            }
-        }
-        (theirs.into_iter().min().unwrap_or_default(), others)
-    }
-
     /// The rules, the governors and their open motions.
     pub fn governance(&self) -> Governance {
         let Registry { header, governors, .. } = &*self.registry;

@@ -49,8 +49,6 @@ pub struct World {
     pub plan: Plan,
     /// What happens to messages on the wire at present.
     pub link_faults: LinkFaults,
-    /// The nodes that survivors name with `--believe` in a disaster recovery.
-    pub believed: Vec<epochal_protocol::PublicKey>,
     /// The log and the checkpoints that every node must agree with.
     pub history: History,
     /// How often each notable thing has happened.
@@ -94,7 +92,6 @@ impl World {
             .expect("the plan makes a sound genesis");
         let mut world = Self {
             link_faults: plan.link_faults,
-            believed: Vec::new(),
             history: History::new(checkpoint.clone(), Money::new(&genesis_file, &checkpoint)),
             coverage: Coverage::default(),
             now: START_TIME,

@@ -108,13 +108,6 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// Durably deletes the filed checkpoints from this epoch on, the newest first.
-    pub fn forget_from(&self, epoch: Epoch) -> Result<()> {
-        let forgotten = self.held.lock().filed.split_off(&epoch);
-        forgotten.into_iter().rev().try_for_each(|epoch| self.disk.remove(&file_name(epoch)))?;
-        Ok(self.disk.sync_dir()?)
-    }
-
     /// Reads one checkpoint. A damaged one is deleted, so that it can be fetched and kept again.
     pub fn read(&self, epoch: Epoch) -> Result<Option<Kept>> {
         let held = self.held.lock();

@@ -16,7 +16,7 @@ use epochal_consensus::{Keyring, Pledge, SigningRecord};
 use epochal_ledger::{Genesis, HistoryPolicy, Tip};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash, Position, QuorumSignature,
+    Account, Block, CertifiedCheckpoint, Checkpoint, CommitProof, Hash, Position, QuorumSignature,
 };
 use parking_lot::Mutex;
 
@@ -223,12 +223,6 @@ impl Store {
             Lane::Read => self.run_reads(tasks, report),
             Lane::Background => self.run_background(tasks, report),
         }
-    }
-
-    /// Deletes the checkpoints from this epoch on, which a recovery from a disaster has given up. The store must just have
-    /// been opened.
-    pub fn forget_checkpoints_from(&self, epoch: Epoch) -> Result<(), StoreError> {
-        self.dir.checkpoints().forget_from(epoch)
     }
 
     /// The length of the log, its commit proof and the blocks above it, whether or not there is a state. It is `None` if the

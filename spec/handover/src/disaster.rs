@@ -7,7 +7,7 @@
 //! the reports so far. Those that have not reported go on voting, before the plan and after it, as lost validators that
 //! come back would. A plan that was accepted must keep every transfer that is ever saved.
 //!
-//! A member that records the checkpoint has its entries here. `given_up.rs` covers those that do not.
+//! A joiner may hear of the checkpoint without getting its entries. If no report has them, no plan can be made.
 //!
 //! Ordering is one step here, and everyone is honest. `ordering.py -d` covers views, timeouts and false reports.
 
@@ -29,6 +29,10 @@ pub enum Flaw {
     OnlyOldWitnesses,
     /// A plan that closes the old epoch needs no witnesses from the old committee, even with no signed checkpoint.
     OnlyNewWitnesses,
+    /// A plan goes on without a signed close whose entries no report has.
+    CloseIsGivenUp,
+    /// One witness will do for a committee.
+    OneWitness,
 }
 
 const NAMES: [&str; 6] = ["a leaver", "a leaver", "a stayer", "a stayer", "a joiner", "a joiner"];
@@ -46,6 +50,8 @@ enum Stage {
     Close,
     /// A later view's block, which replaces the close if that was not committed.
     Rival,
+    /// The signed checkpoint, without the entries that lead to it.
+    Heard,
     Checkpoint,
     Next,
 }
@@ -83,10 +89,8 @@ impl State {
         self.members[committee].iter().filter(|member| signed(member)).count() >= QUORUM
     }
 
-    fn has_witnesses(&self, committee: Range<usize>) -> bool {
-        let witnesses =
-            self.members[committee].iter().filter(|member| matches!(member.report, Some((_, true))));
-        witnesses.count() >= BLOCKING
+    fn witnesses(&self, committee: Range<usize>) -> usize {
+        self.members[committee].iter().filter(|member| matches!(member.report, Some((_, true)))).count()
     }
 }
 
@@ -99,13 +103,18 @@ impl Disaster {
 
     /// What a plan made now would keep, unless the command would refuse to make one.
     fn plan(&self, state: &State) -> Option<Stage> {
-        let kept = state.members.iter().filter_map(|member| Some(member.report?.0)).max()?;
-        let (old, new) = (state.has_witnesses(OLD), state.has_witnesses(NEW));
+        let reported = || state.members.iter().filter_map(|member| Some(member.report?.0));
+        let needed = if self.has(Flaw::OneWitness) { 1 } else { BLOCKING };
+        let (old, new) = (state.witnesses(OLD) >= needed, state.witnesses(NEW) >= needed);
+        let kept = reported().max()?;
         let is_enough = match kept {
             Stage::Nothing | Stage::TimedOut | Stage::Rival => old,
             Stage::Close => {
                 (old || self.has(Flaw::OnlyNewWitnesses)) && (new || self.has(Flaw::OnlyOldWitnesses))
             }
+            // The checkpoint proves the closing block of a member that signed for it.
+            Stage::Heard if reported().any(|stage| stage == Stage::Close) => new,
+            Stage::Heard => return (new && self.has(Flaw::CloseIsGivenUp)).then_some(Stage::Nothing),
             Stage::Checkpoint | Stage::Next => new,
         };
         is_enough.then_some(kept)
@@ -126,6 +135,9 @@ impl Disaster {
             if me.record < Stage::Rival && state.has_quorum(OLD, |member| member.has_timed_out) {
                 moves.push(("signs a rival", Member { record: Stage::Rival, signed_rival: true, ..me }));
             }
+        }
+        if is_closed && !OLD.contains(&id) && me.record == Stage::Nothing {
+            moves.push(("hears of the checkpoint", Member { record: Stage::Heard, ..me }));
         }
         if is_closed && me.record < Stage::Checkpoint {
             moves.push(("records the checkpoint", Member { record: Stage::Checkpoint, ..me }));

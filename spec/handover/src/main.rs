@@ -7,7 +7,6 @@ mod disaster;
 mod explore;
 mod fences;
 mod gains;
-mod given_up;
 mod halves;
 mod hearing;
 mod history;
@@ -22,7 +21,6 @@ mod stamps;
 mod summons;
 mod throttle;
 mod trust;
-mod unseen;
 mod wait;
 
 use std::{env, process::ExitCode, time::Instant};
@@ -47,8 +45,6 @@ fn main() -> ExitCode {
     check_fences(&mut cases);
     check_history(&mut cases);
     check_disaster(&mut cases);
-    check_given_up(&mut cases);
-    check_unseen(&mut cases);
     check_trust(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
@@ -343,31 +339,16 @@ fn check_history(cases: &mut Cases) {
 fn check_disaster(cases: &mut Cases) {
     use disaster::{Disaster, Flaw::*, LOST};
     cases.check("disaster", Disaster(None), None);
-    for flaw in [ReportBeforeErasing, OfferedKeyIsKept, KeylessWitness, OnlyOldWitnesses, OnlyNewWitnesses] {
-        cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
-    }
-}
-
-fn check_unseen(cases: &mut Cases) {
-    use unseen::{Flaw::*, UNASKED, Unseen};
-    cases.check("unseen", Unseen(None), None);
-    for flaw in [FrozenIsOverlooked, ExpelledSignersCount] {
-        cases.check(&format!("unseen/{flaw:?}"), Unseen(Some(flaw)), Some(UNASKED));
-    }
-}
-
-fn check_given_up(cases: &mut Cases) {
-    use given_up::{DILUTED, FORK, Flaw::*, GivenUp, NEEDLESS, NO_SEATS, SILENT};
-    cases.check("given_up", GivenUp(None), None);
-    for (flaw, failure) in [
-        (LossIsNotNamed, SILENT),
-        (OnlyOldApprovals, FORK),
-        (JoinersAreNotAsked, FORK),
-        (BlocksNeedAQc, NEEDLESS),
-        (NoNewcomers, NO_SEATS),
-        (NewcomersAlways, DILUTED),
+    for flaw in [
+        ReportBeforeErasing,
+        OfferedKeyIsKept,
+        KeylessWitness,
+        OnlyOldWitnesses,
+        OnlyNewWitnesses,
+        CloseIsGivenUp,
+        OneWitness,
     ] {
-        cases.check(&format!("given_up/{flaw:?}"), GivenUp(Some(flaw)), Some(failure));
+        cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
     }
 }
 

@@ -38,7 +38,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    fn empty() -> Self {
+    /// An empty folder, and addresses for nodes.
+    pub fn empty() -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let (folder, host) = (TempDir::new().unwrap(), own_address());

@@ -107,7 +107,7 @@ impl Drill {
     }
 
     fn agree(&self) -> Hash {
-        self.cluster.fails("disaster plan report-0 --home node-0 --out recovery.plan", 1, "--accept-loss");
+        self.cluster.fails("disaster plan report-0 --home node-0 --out recovery.plan", 1, "disaster export");
         let plan = self.run("disaster plan", &[("REPORTS", "report-*"), ("DIR", "node-0")]);
         let check = self.run("disaster check", &[("DIR", "node-1")]);
         assert_eq!(plan, check);

@@ -5,7 +5,7 @@ use std::fs;
 use epochal_client::trust_file;
 use epochal_disaster::Plan;
 use epochal_node::{Config, History, Home, Statements};
-use epochal_protocol::{Epoch, codec};
+use epochal_protocol::{Checkpoint, Epoch, Hash, codec};
 use epochal_replica::Role;
 
 use crate::cluster::Cluster;
@@ -146,6 +146,20 @@ fn a_report_that_is_repeated_after_the_plan_was_adopted_does_not_erase_the_new_s
     cluster.fails(&adopt, 1, "no longer has the voting key");
 }
 
+const PLAN_MAGIC: &[u8] = b"epochal plan 1\n";
+
+/// Writes a plan that closes epoch 1, as one would if witnesses lied that they had seen no close. Returns its digest.
+fn plan_of_false_witnesses(cluster: &Cluster) -> Hash {
+    let mut checkpoint = trust_file::load(&cluster.path().join("stale.trust")).unwrap().latest().clone();
+    checkpoint.previous = Checkpoint::recovery_link(checkpoint.digest());
+    checkpoint.ledger_head.epoch = Epoch(1);
+    let report = fs::read(cluster.path().join("report")).unwrap();
+    let report = codec::decode(report.strip_prefix(b"epochal report 1\n").unwrap()).unwrap();
+    let plan = Plan { checkpoint, reports: vec![report] };
+    fs::write(cluster.path().join("plan"), [PLAN_MAGIC, &codec::encode(&plan)].concat()).unwrap();
+    plan.checkpoint.digest()
+}
+
 /// Bank 3 goes down before bank 4 is even admitted. The founders leave and erase their homes, and bank 4 goes on alone.
 #[test]
 fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_plan_that_overlooks_them() {
@@ -163,14 +177,14 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     (0..3).for_each(|founder| cluster.kill(founder));
 
     cluster.succeeds("disaster report --home node-3 --erase-voting-keys --out report");
-    let digest = cluster.json("disaster plan report --home node-3 --out plan --accept-loss")["digest"].take();
-    let [digest, seated] = [&digest, &seated].map(|it| it.as_str().unwrap());
+    cluster.fails("disaster plan report --home node-3 --out plan", 1, "disaster export");
+    let digest = plan_of_false_witnesses(&cluster);
+    let seated = seated.as_str().unwrap();
     let sign = format!("disaster sign plan --digest {digest} --key operator-0.key --out ok");
     let by_endpoint = format!("--endpoint {} --timeout 60s", cluster.endpoint(4));
     let dead_endpoints = [0, 1, 2, 3].map(|node| format!("--endpoint {}", cluster.endpoint(node))).join(" ");
     for options in [
         String::new(),
-        format!("--give-up {digest}"),
         format!("--trust-file stale.trust {by_endpoint}"),
         format!("--trust-file missing.trust {by_endpoint}"),
         format!("--trust-file stale.trust {dead_endpoints} {by_endpoint}"),
@@ -180,7 +194,7 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     }
     // Whoever carries the plan can change its reports, which the digest does not cover.
     let bytes = fs::read(cluster.path().join("plan")).unwrap();
-    let (magic, plan) = bytes.split_at(b"epochal plan 1\n".len());
+    let (magic, plan) = bytes.split_at(PLAN_MAGIC.len());
     let mut plan: Plan = codec::decode(plan).unwrap();
     let trust = trust_file::load(&cluster.path().join("epochal.trust")).unwrap();
     plan.reports[0].report.checkpoint.checkpoint = trust.latest().clone();
@@ -188,23 +202,11 @@ fn an_operator_that_has_seen_its_successors_seated_or_can_reach_them_signs_no_pl
     cluster.fails(&sign.replace("sign plan", "sign padded"), 1, seated);
 
     assert!(!cluster.path().join("ok").exists());
-    cluster.succeeds(&format!("{sign} --give-up {seated}"));
-}
-
-/// Has these operators sign a plan, giving up whatever close their trust file has seen.
-fn sign_with_loss(cluster: &Cluster, digest: &str, operators: usize) {
-    for bank in 0..operators {
-        let sign = format!("disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}");
-        let (_, _, said) = crate::command::run(cluster.path(), &sign);
-        if let Some(later) = said.lines().find_map(|line| line.strip_prefix("checkpoint")) {
-            cluster.succeeds(&format!("{sign} --give-up {}", later.trim()));
-        }
-    }
 }
 
 /// Its data comes from a backup, and its keys and its trust are two closes further on.
 #[test]
-fn the_only_survivor_recovers_from_a_state_that_is_two_closes_behind_its_checkpoint() {
+fn a_log_cannot_go_on_from_a_state_that_is_two_closes_behind_its_checkpoint() {
     let mut cluster = Cluster::running(&[1000], "");
     cluster.succeeds("transfer --from 0 --to 1 --amount 7");
     cluster.kill(0);
@@ -218,27 +220,13 @@ fn the_only_survivor_recovers_from_a_state_that_is_two_closes_behind_its_checkpo
     cluster.succeeds("restore --home node-0 --from early");
 
     assert_eq!(cluster.json("disaster report --home node-0 --erase-voting-keys --out report")["epoch"], 3);
-    cluster.fails("disaster plan report --home node-0 --out plan", 1, "--accept-loss");
-    let digest = cluster.json("disaster plan report --home node-0 --out plan --accept-loss")["digest"].take();
-    let digest = digest.as_str().unwrap();
-    sign_with_loss(&cluster, digest, 1);
-    cluster.succeeds(&format!("disaster adopt plan ok-0 --digest {digest} --home node-0 --accept-loss"));
-    cluster.genesis = digest.parse().unwrap();
-    cluster.use_nodes([0]);
-    cluster.start(0);
-    cluster.await_role(0, Role::Voting);
-    cluster.fails(&format!("trust renew {digest}"), 1, "--forget-position");
-    cluster.succeeds(&format!("trust renew {digest} --forget-position"));
-    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
-    assert_eq!(cluster.json("balance 1")["balance"], 1_000_008);
-    cluster.close_epoch();
-    cluster.succeeds(&format!("audit genesis.json --recovery {digest}"));
+    cluster.fails("disaster plan report --home node-0 --out plan", 1, "disaster export");
 }
 
-/// Node 0 has the log and no state, and is too small a witness. Node 2 has no seat, and a state that lags.
+/// Node 0 has the log and no state. Node 2 has no seat, and a state that lags.
 #[test]
-fn a_node_without_a_seat_believes_the_only_survivor_that_has_one_and_gives_it_the_state() {
-    let mut cluster = Cluster::running(&[300, 700], "");
+fn a_node_without_a_seat_drafts_the_plan_and_gives_the_only_witness_its_state() {
+    let mut cluster = Cluster::running(&[400, 600], "");
     crate::membership::admit(&cluster, 2, 100);
     cluster.join(2, 0);
     cluster.await_role(2, Role::Observing);
@@ -251,18 +239,18 @@ fn a_node_without_a_seat_believes_the_only_survivor_that_has_one_and_gives_it_th
     cluster.kill(1);
     fs::remove_file(cluster.path().join("node-0/data/ledger.pages")).unwrap();
 
-    let [holder, drafter] = [0, 2].map(|node| {
+    let [_, drafter] = [0, 2].map(|node| {
         let report = format!("disaster report --home node-{node} --erase-voting-keys --out report-{node}");
         cluster.json(&report)["node_key"].as_str().unwrap().to_owned()
     });
-    let plan = "disaster plan report-0 report-2 --home node-2 --out plan --accept-loss";
-    cluster.fails(plan, 1, &format!("may be saved or may be forged: {holder}"));
-    let digest = cluster.json(&format!("{plan} --believe {holder}"))["digest"].take();
+    let digest = cluster.json("disaster plan report-0 report-2 --home node-2 --out plan")["digest"].take();
     let digest = digest.as_str().unwrap();
-    sign_with_loss(&cluster, digest, 3);
-    let adopt = format!("disaster adopt plan ok-0 ok-1 ok-2 --digest {digest} --home node-2 --accept-loss");
-    cluster.fails(&adopt, 1, "--believe");
-    cluster.succeeds(&format!("{adopt} --believe {holder}"));
+    for bank in 0..2 {
+        cluster.succeeds(&format!(
+            "disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}"
+        ));
+    }
+    cluster.succeeds(&format!("disaster adopt plan ok-0 ok-1 --digest {digest} --home node-2"));
 
     cluster.genesis = digest.parse().unwrap();
     cluster.use_nodes([2]);

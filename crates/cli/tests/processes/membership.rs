@@ -4,7 +4,6 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use epochal_node::{Config, History, Home};
 use epochal_protocol::Epoch;
 use epochal_replica::Role;
 
@@ -285,7 +284,7 @@ fn a_validator_that_lost_its_voting_key_gets_a_new_one_by_itself_while_payments_
 
 /// The newcomer has the checkpoint that seats it, and not the entries before that, when the only other validator is lost.
 #[test]
-fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_accepting_loss() {
+fn newcomers_that_lack_the_end_of_the_last_epoch_cannot_carry_the_log_on() {
     let mut cluster = Cluster::running(&[1000], "");
     admit(&cluster, 1, 1000);
     cluster.as_operator(0, "validator leave");
@@ -295,8 +294,6 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     cluster.succeeds("transfer --from 0 --to 1 --amount 7");
     cluster.close_epoch();
     cluster.await_role(1, Role::Voting);
-    let close = cluster.json("trust show")["digest"].take();
-    let close = close.as_str().unwrap();
     (0..2).for_each(|node| cluster.kill(node));
     // Opening the store gives the checkpoint a file of its own.
     let report = "disaster report --home node-1 --erase-voting-keys --out report";
@@ -307,45 +304,9 @@ fn newcomers_that_lack_the_end_of_the_last_epoch_recover_the_network_by_acceptin
     fs::copy(late.join("checkpoint-0000000001"), data.join("checkpoint-0000000001")).unwrap();
 
     cluster.succeeds(report);
-    cluster.fails("disaster plan report --home node-1 --out plan", 1, "--accept-loss");
-    let digest = cluster.json("disaster plan report --home node-1 --out plan --accept-loss")["digest"].take();
-    let node = cluster.json(report)["node_key"].take();
-    let check =
-        format!("disaster check plan --home node-1 --accept-loss --believe {}", node.as_str().unwrap());
-    assert_eq!(cluster.json(&check)["digest"], digest);
-    let digest = digest.as_str().unwrap();
-    for bank in 0..2 {
-        let sign = format!("disaster sign plan --digest {digest} --key operator-{bank}.key --out ok-{bank}");
-        cluster.fails(&sign, 1, close);
-        cluster.succeeds(&format!("{sign} --give-up {close}"));
-    }
-    let adopt =
-        |approvals| format!("disaster adopt plan {approvals} --digest {digest} --home node-1 --accept-loss");
-    for alone in ["ok-0", "ok-1"] {
-        cluster.fails(&adopt(alone), 1, "have signed this plan");
-    }
-    (0..2).for_each(|_| _ = cluster.succeeds(&adopt("ok-0 ok-1")));
-    // Its archive has the close that was given up.
-    let (home, archive) = (Home::at(cluster.path().join("node-1")), cluster.path().join("node-1/archive"));
-    let history = History { archive: Some("archive".into()), ..History::default() };
-    home.set_config(&Config { history, ..home.config().unwrap() }).unwrap();
-    fs::create_dir(&archive).unwrap();
-    fs::write(archive.join("epochal-archive"), "").unwrap();
-    let [given_up, archived, recovery] = [&late, &archive, &data].map(|it| it.join("checkpoint-0000000001"));
-    fs::copy(&given_up, &archived).unwrap();
-    cluster.genesis = digest.parse().unwrap();
-    cluster.use_nodes([1]);
-    cluster.start(1);
-    cluster.await_role(1, Role::Voting);
-    cluster.succeeds(&format!("trust renew {digest} --forget-position"));
-    cluster.succeeds("transfer --from 0 --to 1 --amount 1");
-    assert_eq!(cluster.json("balance 1")["balance"], 1_000_001);
-    cluster.close_epoch();
-    cluster.succeeds(&format!("audit genesis.json --recovery {digest}"));
-
-    until("it uploads later checkpoints", || archive.join("checkpoint-0000000002").exists());
-    let recovery = fs::read(recovery).unwrap();
-    until("it uploads the recovery checkpoint", || fs::read(&archived).is_ok_and(|it| it == recovery));
-    assert_eq!(fs::read(archive.join(format!("given-up-{close}"))).unwrap(), fs::read(given_up).unwrap());
-    cluster.succeeds(&format!("verify --archive node-1/archive --digest {digest}"));
+    cluster.fails(
+        "disaster plan report --home node-1 --out plan",
+        1,
+        "no survivor here has its last entries",
+    );
 }

@@ -87,7 +87,7 @@ fn is_committee_lost(registry: &Registry, keys: &FreshKeys) -> bool {
     3 * kept <= total
 }
 
-/// A newcomer has a fresh key only if a close that the recovery gives up had seated it.
+/// No plan gives a newcomer a fresh key. The first release's could, if it gave up a close, and such logs must still replay.
 fn seat_newcomer(member: &mut Member, key: VotingKey) {
     if let Some(request) = member.asked.take_if(|request| request.stake > Stake(0)) {
         (member.seat, member.left) = (Some(Tenure { stake: request.stake, key }), None);

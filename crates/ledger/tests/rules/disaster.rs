@@ -253,14 +253,3 @@ fn claims_from_before_a_disaster_release_no_leaver() {
     recover(&mut net, &[0, 1]);
     assert!(!net.member(4).safe_to_switch_off);
 }
-
-#[test]
-fn a_member_that_is_being_removed_is_sure_of_no_stake() {
-    let mut net = Net::new(&[30, 30, 30, 10]);
-    let weigh = |net: &Net| net.ledger.committed().weigh_to_come(|id| id != MemberId(0));
-    (0..net.ledger.committed().governance().rules.absences_to_remove)
-        .for_each(|_| net.hand_over_without(&[3]));
-    assert_eq!(weigh(&net), (70, 30));
-    assert_eq!(net.enact(Motion::Remove { member: MemberId(3) }), Outcome::Done);
-    assert_eq!(weigh(&net), (60, 30));
-}

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use epochal_disaster::{
-    Approval, Error, Loss, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor, stand_down,
+    Approval, Error, Export, Plan, Recovery, Report, ReportOptions, SignedReport, Survivor, stand_down,
 };
 use epochal_protocol::{Certifiable, CertifiedCheckpoint, QuorumSignature};
 use epochal_replica::{Lane, Recovered, Task};
@@ -37,15 +37,16 @@ impl World {
     }
 
     /// Drafts a plan in a stopped machine's home.
-    pub fn draft_plan(&self, id: MachineId, reports: &[SignedReport], loss: Loss) -> Result<Plan, Error> {
+    pub fn draft_plan(&self, id: MachineId, reports: &[SignedReport]) -> Result<Plan, Error> {
         let (store, recovered) = self.open_store(id)?;
-        let survivor = Survivor {
-            store: &store,
-            recovered,
-            node_key: self.machines[id].node_key,
-            believed: &self.believed,
-        };
-        Ok(Recovery::draft(survivor, reports.to_vec(), self.clock(id), loss)?.plan().clone())
+        let survivor = Survivor { store: &store, recovered, node_key: self.machines[id].node_key };
+        Ok(Recovery::draft(survivor, reports.to_vec(), self.clock(id))?.plan().clone())
+    }
+
+    /// Works out an export in a stopped machine's home.
+    pub fn export(&self, id: MachineId, reports: &[SignedReport]) -> Result<Export, Error> {
+        let (store, recovered) = self.open_store(id)?;
+        Export::work_out(Survivor { store: &store, recovered, node_key: self.machines[id].node_key }, reports)
     }
 
     /// The approvals of these machines' operators.
@@ -67,20 +68,13 @@ impl World {
         id: MachineId,
         plan: &Plan,
         approvals: &[Approval],
-        loss: Loss,
     ) -> Verdict<Result<(), Error>> {
         let checked = self.open_store(id).and_then(|(store, recovered)| {
-            let survivor = Survivor {
-                store: &store,
-                recovered,
-                node_key: self.machines[id].node_key,
-                believed: &self.believed,
-            };
+            let survivor = Survivor { store: &store, recovered, node_key: self.machines[id].node_key };
             if survivor.has_adopted(plan)? {
                 return Ok(None);
             }
-            let approved =
-                Recovery::check(survivor, plan.clone(), self.clock(id), loss)?.approve(approvals)?;
+            let approved = Recovery::check(survivor, plan.clone(), self.clock(id))?.approve(approvals)?;
             Ok(Some((store, approved)))
         });
         let Ok(Some((store, approved))) = checked else { return Ok(checked.map(drop)) };

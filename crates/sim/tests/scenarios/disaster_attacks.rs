@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use epochal_disaster::{Error, Loss, Plan, Report, SignedReport};
+use epochal_disaster::{Error, Plan, Report, SignedReport};
 use epochal_protocol::MemberId;
 use epochal_sim::{Crash, FaultPhase, PROGRESS_LIMIT, Verdict, World, ms, seconds};
 
@@ -19,7 +19,7 @@ fn a_liar_that_copies_an_honest_offer_is_the_only_one_blamed() -> Verdict {
         (stand_down(&mut world, &[3]).remove(0).report, stand_down(&mut world, &[0, 1, 2]));
     let (liar, Report { offer, possession, .. }) = (own.node_key, &reports[0].report);
     reports.insert(0, world.sign_report(3, Report { offer: *offer, possession: *possession, ..own }));
-    let refused = world.draft_plan(1, &reports, Loss::Refused);
+    let refused = world.draft_plan(1, &reports);
     assert!(matches!(refused, Err(Error::FalseReport(blamed, _)) if blamed == liar), "{refused:?}");
     Ok(())
 }
@@ -35,7 +35,7 @@ fn reports_from_an_earlier_disaster_seat_nobody() -> Verdict {
 
     world.crash_everyone(Crash::Kill);
     let reports = [&stand_down(&mut world, &[0, 1])[..], &earlier[2..]].concat();
-    let second = world.draft_plan(0, &reports, Loss::Refused).expect("a blocking set has reported");
+    let second = world.draft_plan(0, &reports).expect("a blocking set has reported");
     let seated: Vec<_> = second.checkpoint.next.iter().map(|seat| seat.member).collect();
     assert_eq!(seated, [MemberId(0), MemberId(1)]);
     let second = agree(&mut world, &[0, 1], &reports)?;
@@ -50,7 +50,7 @@ fn backdated(by: Duration) -> Verdict<(World, Vec<SignedReport>, Plan)> {
     world.run_for(by)?;
     world.skew_clock(0, -(by.as_micros() as i64));
     let reports = stand_down(&mut world, &[0, 1, 2, 3, 4]);
-    let plan = world.draft_plan(0, &reports, Loss::Refused).expect("a blocking set has reported");
+    let plan = world.draft_plan(0, &reports).expect("a blocking set has reported");
     world.skew_clock(0, 0);
     Ok((world, reports, plan))
 }
@@ -60,7 +60,7 @@ fn backdated(by: Duration) -> Verdict<(World, Vec<SignedReport>, Plan)> {
 fn a_plan_that_is_dated_before_the_reports_is_refused() -> Verdict {
     let (mut world, _, plan) = backdated(seconds(120))?;
     let approvals = world.approvals(&plan, world.machines());
-    let refused = world.adopt_plan(1, &plan, &approvals, Loss::Refused)?;
+    let refused = world.adopt_plan(1, &plan, &approvals)?;
     assert!(matches!(refused, Err(Error::WrongTime)), "{refused:?}");
     Ok(())
 }
@@ -71,10 +71,10 @@ fn a_plan_that_is_dated_a_little_early_makes_no_report_good_for_the_next_disaste
     let (mut world, earlier, first) = backdated(seconds(30))?;
     let approvals = world.approvals(&first, world.machines());
     for id in 0..2 {
-        world.adopt_plan(id, &first, &approvals, Loss::Refused)?.expect("clocks may differ by that much");
+        world.adopt_plan(id, &first, &approvals)?.expect("clocks may differ by that much");
     }
     let reports = [&stand_down(&mut world, &[0, 1])[..], &earlier[2..]].concat();
-    let second = world.draft_plan(0, &reports, Loss::Refused).expect("a blocking set has reported");
+    let second = world.draft_plan(0, &reports).expect("a blocking set has reported");
     assert_eq!(second.checkpoint.next.len(), 2);
     Ok(())
 }
@@ -97,8 +97,7 @@ fn rest_runs_on(seed: u64) -> Verdict {
         world.disks(id).iter().for_each(|disk| disk.mend());
         survivors.push(id);
         reports.extend(stand_down(&mut world, &[id]));
-        plan =
-            survivors.iter().find_map(|&id| Some((id, world.draft_plan(id, &reports, Loss::Refused).ok()?)));
+        plan = survivors.iter().find_map(|&id| Some((id, world.draft_plan(id, &reports).ok()?)));
         if plan.is_some() {
             break;
         }
@@ -110,7 +109,7 @@ fn rest_runs_on(seed: u64) -> Verdict {
     others.iter().try_for_each(|&id| world.start(id))?;
     world.run_for(seconds(3))?;
     let approvals = world.approvals(&plan, world.machines());
-    world.adopt_plan(drafter, &plan, &approvals, Loss::Refused)?.expect("it drafted the plan");
+    world.adopt_plan(drafter, &plan, &approvals)?.expect("it drafted the plan");
     survivors.iter().for_each(|&id| world.give_digest(id, &plan));
     world.renew_clients_trust(&plan.checkpoint);
     survivors.iter().try_for_each(|&id| world.start(id))?;

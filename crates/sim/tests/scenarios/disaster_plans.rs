@@ -1,13 +1,13 @@
 //! Plans from reports that are cut at random from one true history, and from histories that retired keys have forged.
 //!
-//! A plan must be refused, or else keep all that the honest reports prove, and nothing that they show to be doubtful.
+//! A plan or an export must be refused, or else keep all that the honest reports prove, and nothing that they show to be doubtful.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use epochal_disaster::{Error, Loss, Recovery, Report, SignedReport, Survivor};
+use epochal_disaster::{Error, Export, Recovery, Report, SignedReport, Survivor};
 use epochal_protocol::{
     Block, BlockId, CertifiedCheckpoint, Checkpoint, Commit, Content, Entry, Epoch, LedgerHead, Position, Qc,
     QuorumSignature, Time,
@@ -15,7 +15,7 @@ use epochal_protocol::{
 use epochal_replica::{Message, Task};
 use epochal_sim::{Crash, MachineId, Plan, Rng, Verdict, World, ms};
 
-use crate::disaster::{carry_on, open, stand_down};
+use crate::disaster::{carry_on, is_head_of, open, stand_down};
 use crate::script::*;
 
 /// It goes down early, and is the only one to draft plans.
@@ -143,6 +143,15 @@ impl Chain {
         }
     }
 
+    /// Adds the blocks above a piece's commit, up to the one that its certificate certifies.
+    fn with_certified_block(&self, mut piece: Report) -> Report {
+        let vote = &piece.certificates[0].vote_data;
+        let heights = vote.commits.expect("it commits").block.height.next()..=vote.block.height;
+        let is_above = |it: &&Block| it.header().epoch == vote.epoch && heights.contains(&it.header().height);
+        piece.blocks.extend(self.blocks.iter().filter(is_above).cloned());
+        piece
+    }
+
     /// How many entries it has in common with another.
     fn shares_with(&self, other: &Self) -> u64 {
         self.entries.iter().zip(&other.entries).take_while(|(one, other)| one == other).count() as u64
@@ -150,6 +159,18 @@ impl Chain {
 
     fn position_at(&self, time: Time) -> Position {
         Position(self.entries.partition_point(|entry| entry.time <= time) as u64)
+    }
+
+    /// Whether these reports certify every close before a position. A plan can pass one that only has a QC, and an export cannot.
+    fn certifies_closes(&self, reports: &[Report], before: Position) -> bool {
+        let justifies = reports.iter().flat_map(|it| &it.blocks).map(|it| &it.header().justify);
+        let qcs = reports.iter().flat_map(|it| &it.certificates).chain(justifies);
+        let closes = reports.iter().flat_map(|it| it.earlier.iter().chain([&it.checkpoint]));
+        let heads = qcs.filter_map(|qc| Some(qc.vote_data.commits?.ledger_head));
+        let heads = heads.chain(closes.map(|it| it.checkpoint.ledger_head));
+        let certified = BTreeSet::from_iter(heads.map(|head| head.position));
+        let mut closes = self.checkpoints[1..].iter().map(|it| it.checkpoint.ledger_head.position);
+        closes.all(|close| close >= before || certified.contains(&close))
     }
 
     /// How far these true reports prove the log to the first one's node, and how far they show it to be committed.
@@ -196,16 +217,13 @@ impl Chain {
 fn kept(
     world: &World,
     reports: &[SignedReport],
-    believed: &[Report],
-    loss: Loss,
+    own: &Report,
     is_in_replay: bool,
 ) -> Result<Vec<Entry>, Error> {
     let (store, mut recovered) = open(world, LAGGARD)?;
     recovered.state.as_mut().expect("it has one").commit_proof.take_if(|_| is_in_replay);
-    let (node_key, now) = (believed[0].node_key, believed[0].time);
-    let believed = &Vec::from_iter(believed.iter().map(|it| it.node_key));
-    let survivor = Survivor { store: &store, recovered, node_key, believed };
-    let recovery = Recovery::draft(survivor, reports.to_vec(), now, loss)?;
+    let survivor = Survivor { store: &store, recovered, node_key: own.node_key };
+    let recovery = Recovery::draft(survivor, reports.to_vec(), own.time)?;
     let approvals = world.approvals(recovery.plan(), world.machines());
     let tasks: Vec<Task> = recovery.approve(&approvals)?.into_tasks();
     let (mut entries, mut unsigned) = (Vec::new(), Vec::new());
@@ -225,6 +243,19 @@ fn kept(
     Ok(entries)
 }
 
+/// The head at which the laggard's export stands.
+fn exported(
+    world: &World,
+    reports: &[SignedReport],
+    own: &Report,
+    is_in_replay: bool,
+) -> Result<LedgerHead, Error> {
+    let (store, mut recovered) = open(world, LAGGARD)?;
+    recovered.state.as_mut().expect("it has one").commit_proof.take_if(|_| is_in_replay);
+    let survivor = Survivor { store: &store, recovered, node_key: own.node_key };
+    Ok(Export::work_out(survivor, reports)?.ledger.tip().ledger_head)
+}
+
 /// Each machine's report, in which it claims to be a witness of everything, so that the tallies hide nothing.
 fn templates(world: &mut World, truth: &Chain) -> Vec<Report> {
     let complete = |SignedReport { report, .. }| {
@@ -233,6 +264,19 @@ fn templates(world: &mut World, truth: &Chain) -> Vec<Report> {
         Report { erased, ..report }
     };
     stand_down(world, &[0, 1, 2, 3, 4, 5, LAGGARD]).into_iter().map(complete).collect()
+}
+
+/// Adds a report that holds nothing from each machine that has made none, so that there are witnesses enough.
+fn with_every_witness(world: &World, templates: &[Report], reports: &[SignedReport]) -> Vec<SignedReport> {
+    let genesis = CertifiedCheckpoint::clone(&world.history.checkpoints()[0]);
+    let is_silent = |template: &Report| reports.iter().all(|it| it.report.node_key != template.node_key);
+    let silent = templates.iter().enumerate().filter(|(_, template)| is_silent(template));
+    let blanks = silent.map(|(id, template)| {
+        let (position, certificates, blocks) = Default::default();
+        let checkpoint = genesis.clone();
+        world.sign_report(id, Report { checkpoint, position, certificates, blocks, ..template.clone() })
+    });
+    reports.iter().cloned().chain(blanks).collect()
 }
 
 fn attack(seeds: Range<u64>) -> Verdict {
@@ -278,8 +322,17 @@ fn attack(seeds: Range<u64>) -> Verdict {
         }
         let signed = rng.shuffled(signed);
 
-        for loss in [Loss::Refused, Loss::Accepted] {
-            let flaw = match kept(&world, &signed, &reports, loss, is_in_replay) {
+        // Nothing shows a forgery by keys that no honest survivor knows to have retired.
+        let is_hidden = has_forged.last().is_some_and(|&epoch| epoch > known);
+
+        let honest_ones = &self::signed(&world, &reports[0], &reports[1..]);
+        match exported(&world, honest_ones, &reports[0], is_in_replay) {
+            Ok(head) if is_head_of(&truth.entries, head) && head.position >= proved => plans += 1,
+            Err(Error::InReplay) if is_in_replay && proved <= start => {}
+            verdict => wrong.push(format!("seed {seed}: {proved} is proved, and the export is {verdict:?}")),
+        }
+        for signed in [with_every_witness(&world, &templates, &signed), signed] {
+            let flaw = match kept(&world, &signed, &reports[0], is_in_replay) {
                 Ok(entries) => {
                     plans += 1;
                     let true_ones = entries
@@ -287,9 +340,7 @@ fn attack(seeds: Range<u64>) -> Verdict {
                         .zip(&truth.entries[start.0 as usize..])
                         .take_while(|(a, b)| a == b)
                         .count();
-                    let due = if loss == Loss::Refused { committed } else { proved }.max(with_state);
-                    // Nothing shows a forgery by keys that no honest survivor knows to have retired.
-                    let is_hidden = has_forged.last().is_some_and(|&epoch| epoch > known);
+                    let due = committed.max(with_state);
                     if true_ones < entries.len() && !is_hidden {
                         Some("keeps a forged entry".to_owned())
                     } else {
@@ -306,7 +357,7 @@ fn attack(seeds: Range<u64>) -> Verdict {
                 ) => None,
                 Err(error) => (liars == 0).then(|| format!("is refused although all are honest: {error}")),
             };
-            wrong.extend(flaw.map(|flaw| format!("seed {seed}, {liars} liars, {loss:?}: the plan {flaw}")));
+            wrong.extend(flaw.map(|flaw| format!("seed {seed}, {liars} liars: the plan {flaw}")));
         }
     }
     println!("{plans} plans");
@@ -326,17 +377,16 @@ fn a_plan_from_any_reports_keeps_what_honest_ones_prove_and_nothing_forged_over_
     attack(100..3000)
 }
 
-/// What the laggard keeps, given these reports of the first machines, all of which it believes.
-fn kept_from(
-    world: &World,
-    templates: &[Report],
-    others: &[Report],
-    loss: Loss,
-) -> Result<Vec<Entry>, Error> {
-    let reports = [&templates[LAGGARD..], others].concat();
-    let signed =
-        [LAGGARD].into_iter().chain(0..).zip(&reports).map(|(id, it)| world.sign_report(id, it.clone()));
-    kept(world, &Vec::from_iter(signed), &reports, loss, false)
+/// The laggard's own report, and these of the first machines.
+fn signed(world: &World, own: &Report, others: &[Report]) -> Vec<SignedReport> {
+    let reports = [(LAGGARD, own)].into_iter().chain(others.iter().enumerate());
+    reports.map(|(id, report)| world.sign_report(id, report.clone())).collect()
+}
+
+/// What the laggard keeps, given these reports of the first machines, if all the others are witnesses too.
+fn kept_from(world: &World, templates: &[Report], others: &[Report]) -> Result<Vec<Entry>, Error> {
+    let own = &templates[LAGGARD];
+    kept(world, &with_every_witness(world, templates, &signed(world, own, others)), own, false)
 }
 
 /// The rival block has a QC and no commit certificate, just as one that was abandoned.
@@ -351,10 +401,10 @@ fn a_certified_block_does_not_take_the_place_of_a_commit_that_only_another_survi
         blocks: rival.blocks[..=top].to_vec(),
         ..rival.piece(&templates[1], fork + 1, fork + 1)
     };
-    for (position, loss) in [(fork + 1, Loss::Accepted), (0, Loss::Refused)] {
+    for position in [fork + 1, 0] {
         let honest =
             Report { position: Position(position), ..truth.piece(&templates[0], fork + 1, fork + 1) };
-        let refusal = kept_from(&world, &templates, &[honest, liar.clone()], loss).unwrap_err();
+        let refusal = kept_from(&world, &templates, &[honest, liar.clone()]).unwrap_err();
         assert!(matches!(refusal, Error::Behind(node) if node == templates[0].node_key), "{refusal}");
     }
     Ok(())
@@ -375,7 +425,8 @@ fn a_close_that_a_survivor_has_committed_is_not_given_up_for_a_longer_log() -> V
     let end = ends.filter(|&end| end < rival.checkpoints[1].checkpoint.ledger_head.position).max().unwrap();
     let liar = rival.piece(&templates[1], 0, end.0);
     assert!(end >= close, "it is no longer: {end} and {close}");
-    let refusal = kept_from(&world, &templates, &[honest, liar], Loss::Accepted).unwrap_err();
+    let liar = rival.with_certified_block(liar);
+    let refusal = kept_from(&world, &templates, &[honest, liar]).unwrap_err();
     assert!(matches!(refusal, Error::Behind(node) if node == templates[0].node_key), "{refusal}");
     Ok(())
 }
@@ -390,7 +441,7 @@ fn a_forgery_is_compared_with_entries_that_follow_another_reports() -> Verdict {
         truth.piece(&templates[1], fork - 1, fork + 2),
         rival.piece(&templates[2], 0, fork + 1),
     ];
-    let refusal = kept_from(&world, &templates, &reports, Loss::Accepted).unwrap_err();
+    let refusal = kept_from(&world, &templates, &reports).unwrap_err();
     assert!(matches!(refusal, Error::RivalCommit { .. }), "{refusal}");
     Ok(())
 }
@@ -408,7 +459,7 @@ fn so_it_is_with_blocks_that_follow_a_commit_which_the_forgery_passes() -> Verdi
     let blocks = truth.blocks.iter().filter(is_between).cloned().collect();
     let second = Report { blocks, ..truth.piece(&templates[1], fork + 1, fork + 2) };
     let reports = [first, second, rival.piece(&templates[2], 0, fork + 1)];
-    let verdict = kept_from(&world, &templates, &reports, Loss::Accepted).map(|it| it.len());
+    let verdict = kept_from(&world, &templates, &reports).map(|it| it.len());
     assert!(matches!(verdict, Err(Error::RivalCommit { .. })), "{verdict:?}");
     Ok(())
 }
@@ -424,15 +475,13 @@ fn the_epochs_after_a_close_whose_checkpoint_no_report_holds_are_kept() -> Verdi
     reports[0].blocks.extend(truth.blocks.iter().filter(|it| it.header().epoch == Epoch(1)).cloned());
     let certified = reports[1].certificates[0].vote_data.block;
     reports[1].blocks.extend(truth.blocks.iter().find(|it| it.header().reference() == certified).cloned());
-    for loss in [Loss::Refused, Loss::Accepted] {
-        assert_eq!(kept_from(&world, &templates, &reports, loss).unwrap().last(), truth.entries.last());
-    }
+    assert_eq!(kept_from(&world, &templates, &reports).unwrap().last(), truth.entries.last());
 
     // The laggard has no copy of that checkpoint, and fetches one.
     let reports = [&reports[0], &reports[1], &templates[LAGGARD]].into_iter().zip([0, 1, LAGGARD]);
     let signed = Vec::from_iter(reports.map(|(report, id)| world.sign_report(id, report.clone())));
-    let plan = world.draft_plan(LAGGARD, &signed, Loss::Refused).unwrap();
-    world.adopt_plan(LAGGARD, &plan, &world.approvals(&plan, world.machines()), Loss::Refused)?.unwrap();
+    let plan = world.draft_plan(LAGGARD, &signed).unwrap();
+    world.adopt_plan(LAGGARD, &plan, &world.approvals(&plan, world.machines()))?.unwrap();
     let earliest = |world: &World| open(world, LAGGARD).unwrap().1.checkpoints.unwrap().1.checkpoint.epoch();
     assert_eq!(earliest(&world), Epoch(2));
     (0..2).for_each(|id| world.give_digest(id, &plan));
@@ -456,24 +505,11 @@ fn blocks_and_entries_are_joined_and_a_certificate_proves_them_from_any_report()
         |id: MachineId| Report { certificates: Vec::new(), ..truth.piece(&templates[id], next, next) };
     let blocks = Report { blocks: truth.blocks[..=top].to_vec(), ..empty(0) };
     for end in [next, next + 2] {
-        let reports = [blocks.clone(), truth.piece(&templates[1], next, end)];
-        let entries = kept_from(&world, &templates, &reports, Loss::Accepted).unwrap();
+        let reports = [blocks.clone(), truth.with_certified_block(truth.piece(&templates[1], next, end))];
+        let entries = kept_from(&world, &templates, &reports).unwrap();
         assert_eq!(entries.last(), truth.entries.get(end as usize - 1));
     }
     Ok(())
-}
-
-/// The laggard's verdict on these reports of the first machines, if it believes only so many of them.
-fn kept_believing(
-    world: &World,
-    own: &Report,
-    others: &[Report],
-    believed: usize,
-) -> Result<Vec<Entry>, Error> {
-    let reports = [std::slice::from_ref(own), others].concat();
-    let signed =
-        [LAGGARD].into_iter().chain(0..).zip(&reports).map(|(id, it)| world.sign_report(id, it.clone()));
-    kept(world, &Vec::from_iter(signed), &reports[..=believed], Loss::Accepted, false)
 }
 
 /// Reports of a forged history that end within its first epoch, at its first close, and within its second epoch.
@@ -484,65 +520,43 @@ fn lies(rival: &Chain, template: &Report, fork: u64) -> [Report; 3] {
     [rival.piece(template, 0, fork + 1), at_close, rival.piece(template, 0, close + 1)]
 }
 
-fn doubts(verdict: &Result<Vec<Entry>, Error>, liar: &Report) -> bool {
-    matches!(verdict, Err(Error::Doubtful { nodes, .. }) if *nodes == [liar.node_key])
-}
-
 /// The drafter is the forger, and leaves out the report that has the close.
 #[test]
 fn with_too_few_witnesses_a_survivor_takes_no_certificate_on_trust() -> Verdict {
     let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
     let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
     for lie in lies(&rival, &templates[0], fork) {
-        let lie = [lie];
-        let verdict = kept_believing(&world, &templates[LAGGARD], &lie, 0);
-        assert!(doubts(&verdict, &lie[0]), "{:?}", verdict.map(|it| it.len()));
-        // It might as well be true.
-        let entries = kept_believing(&world, &templates[LAGGARD], &lie, 1).unwrap();
-        assert_eq!(entries.last(), lie[0].entries.last());
+        let own = &templates[LAGGARD];
+        let verdict = kept(&world, &signed(&world, own, &[lie]), own, false).map(|it| it.len());
+        assert!(
+            matches!(verdict, Err(Error::TooFewWitnesses { .. } | Error::MissingBlock(..))),
+            "{verdict:?}"
+        );
     }
     Ok(())
 }
 
-/// Nobody has the entries in between. Without that report, the liars would be witnesses enough, and need no accepted loss.
+/// Nobody has the entries in between, and that checkpoint's committee may be going on with the log. Without that report, the
+/// liars would be witnesses enough.
 #[test]
-fn a_report_that_is_two_closes_ahead_stays_in_the_plan_and_keeps_forgeries_out() -> Verdict {
+fn a_report_that_is_two_closes_ahead_stops_every_plan() -> Verdict {
     let ((mut world, truth), (_, rival)) = (run(None)?, run(Some(0))?);
-    let (templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
-    let (own, end) = (&templates[LAGGARD], truth.entries.len() as u64);
+    let (mut templates, fork) = (templates(&mut world, &truth), truth.shares_with(&rival));
+    let end = truth.entries.len() as u64;
     let ahead = truth.piece(&templates[0], end, end);
     assert_eq!(ahead.checkpoint.checkpoint.epoch(), Epoch(2));
-    let refusal = kept_from(&world, &templates, std::slice::from_ref(&ahead), Loss::Refused).unwrap_err();
-    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+    let refusal = kept_from(&world, &templates, std::slice::from_ref(&ahead)).unwrap_err();
+    assert!(refusal.to_string().contains("disaster export"), "{refusal}");
 
-    let alone = kept_believing(&world, own, &[], 0).unwrap();
-    assert_eq!(kept_believing(&world, own, std::slice::from_ref(&ahead), 0).unwrap(), alone);
-    // A survivor that was catching up has such a checkpoint itself, and cannot leave its own report out.
-    let catching_up = Report { checkpoint: ahead.checkpoint.clone(), ..own.clone() };
-    assert_eq!(kept_believing(&world, &catching_up, &[], 0).unwrap(), alone);
-
-    let accomplice = Report { certificates: Vec::new(), ..truth.piece(&templates[2], fork, fork) };
-    for (nth, lie) in lies(&rival, &templates[1], fork).into_iter().enumerate() {
-        let verdict = kept_believing(&world, own, &[ahead.clone(), lie.clone(), accomplice.clone()], 1);
-        // After a forged close, the true checkpoint does not verify.
-        let is_refused =
-            if nth == 0 { doubts(&verdict, &lie) } else { matches!(verdict, Err(Error::Behind(_))) };
-        assert!(is_refused, "{nth}: {:?}", verdict.map(|it| it.len()));
+    for lie in lies(&rival, &templates[1], fork) {
+        let verdict = kept_from(&world, &templates, &[ahead.clone(), lie]).map(|it| it.len());
+        assert!(matches!(verdict, Err(Error::Behind(_) | Error::MissingBlock(..))), "{verdict:?}");
     }
-    Ok(())
-}
 
-/// It may be going on with the log.
-#[test]
-fn the_committee_of_a_checkpoint_that_is_two_closes_ahead_must_approve() -> Verdict {
-    let (mut world, truth) = run(None)?;
-    let (templates, end) = (templates(&mut world, &truth), truth.entries.len() as u64);
-    let mut ahead = truth.piece(&templates[0], end, end);
-    ahead.checkpoint.checkpoint.next.truncate(1);
-    let reports = [world.sign_report(0, ahead), world.sign_report(LAGGARD, templates[LAGGARD].clone())];
-    let plan = world.draft_plan(LAGGARD, &reports, Loss::Accepted).unwrap();
-    let refused = world.adopt_plan(LAGGARD, &plan, &world.approvals(&plan, 1..7), Loss::Accepted)?;
-    assert!(matches!(refused, Err(Error::TooFewApprovals { epoch: Epoch(3), .. })), "{refused:?}");
+    // A survivor that was catching up has such a checkpoint itself, and cannot leave its own report out.
+    templates[LAGGARD].checkpoint = ahead.checkpoint;
+    let verdict = kept_from(&world, &templates, &[]).map(|it| it.len());
+    assert!(matches!(verdict, Err(Error::Behind(_))), "{verdict:?}");
     Ok(())
 }
 
@@ -574,26 +588,24 @@ fn abandon_branches(histories: Range<u64>, draws: u64) -> Verdict {
             let (_, known) = all.proved_by(&useful, false);
             useful.iter_mut().for_each(|report| report.blocks.retain(is_committed));
             let (proved, _) = all.proved_by(&useful, false);
-            for (loss, due) in [(Loss::Refused, known), (Loss::Accepted, proved)] {
-                let flaw = match kept_from(&world, &templates, &others, loss) {
-                    Ok(entries) => {
-                        plans += 1;
-                        let true_ones = entries.iter().zip(&all.entries[start.0 as usize..]);
-                        let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
-                        (end < due.0).then(|| format!("is true up to {end}, and not {due}"))
-                    }
-                    Err(
-                        Error::Behind(_)
-                        | Error::MissingBlock(..)
-                        | Error::UnreachableClose(_)
-                        | Error::TooFewWitnesses { .. },
-                    ) if loss == Loss::Refused => None,
-                    Err(error) => Some(format!("is refused: {error}")),
-                };
-                wrong.extend(
-                    flaw.map(|flaw| format!("history {seed}, draw {draw}, {loss:?}: the plan {flaw}")),
-                );
+            let own = &templates[LAGGARD];
+            match exported(&world, &signed(&world, own, &others), own, false) {
+                Ok(head) if is_head_of(&all.entries, head) && head.position >= proved => {}
+                verdict => {
+                    wrong.push(format!("history {seed}, draw {draw}: {proved} is proved: {verdict:?}"))
+                }
             }
+            let flaw = match kept_from(&world, &templates, &others) {
+                Ok(entries) => {
+                    plans += 1;
+                    let true_ones = entries.iter().zip(&all.entries[start.0 as usize..]);
+                    let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
+                    (end < known.0).then(|| format!("is true up to {end}, and not {known}"))
+                }
+                Err(Error::Behind(_) | Error::MissingBlock(..) | Error::UnreachableClose(_)) => None,
+                Err(error) => Some(format!("is refused: {error}")),
+            };
+            wrong.extend(flaw.map(|flaw| format!("history {seed}, draw {draw}: the plan {flaw}")));
         }
     }
     println!("{plans} plans, {abandoned} blocks abandoned, {certified} of them with a QC");
@@ -604,14 +616,13 @@ fn abandon_branches(histories: Range<u64>, draws: u64) -> Verdict {
 }
 
 #[test]
-fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted() -> Verdict {
+fn honest_reports_with_abandoned_branches_lose_nothing_that_they_prove() -> Verdict {
     abandon_branches(0..1, 40)
 }
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn honest_reports_with_abandoned_branches_always_give_a_plan_if_loss_is_accepted_over_many_seeds() -> Verdict
-{
+fn honest_reports_with_abandoned_branches_lose_nothing_that_they_prove_over_many_seeds() -> Verdict {
     abandon_branches(1..13, 150)
 }
 
@@ -628,11 +639,14 @@ fn a_checkpoint_that_is_not_at_a_close_does_not_cut_the_log_short() -> Verdict {
     let checkpoint = CertifiedCheckpoint { checkpoint, quorum: QuorumSignature::NONE };
     let lie = Report { checkpoint, ..truth.piece(&templates[1], 0, early.position.0) };
     let reports = [truth.piece(&templates[0], 0, late.position.0), lie];
-    let verdict = kept_from(&world, &templates, &reports, Loss::Accepted).map(|it| it.len());
-    assert!(
-        matches!(verdict, Err(Error::FalseReport(node, _)) if node == reports[1].node_key),
-        "{verdict:?}"
-    );
+    let reports = reports.map(|report| truth.with_certified_block(report));
+    // The laggard takes no unsigned checkpoint from another, and so does not stop at this one.
+    let verdict = kept_from(&world, &templates, &reports).map(|it| it.len());
+    let is_blamed =
+        matches!(verdict, Err(Error::UnknownRecovery { node, .. }) if node == reports[1].node_key);
+    assert!(is_blamed, "{verdict:?}");
+    let head = exported(&world, &signed(&world, own, &reports), own, false).unwrap();
+    assert_eq!(head.position, late.position);
     Ok(())
 }
 
@@ -673,13 +687,16 @@ fn invent_checkpoints(draws: u64, spoils: bool) -> Verdict {
             lie.checkpoint = CertifiedCheckpoint { checkpoint, quorum };
         }
         others.push(lie);
-        for believed in [honest, honest + 1] {
-            let Ok(entries) = kept_believing(&world, own, &others, believed) else { continue };
+        if let Ok(head) = exported(&world, &signed(&world, own, &others), own, false) {
             plans += 1;
-            let true_ones = entries.iter().zip(&truth.entries[start.0 as usize..]);
-            let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
-            assert!(end >= proved.0, "draw {draw}, {believed} believed: true up to {end}, and not {proved}");
+            let is_far_enough = head.position >= proved || !truth.certifies_closes(&others[..honest], proved);
+            assert!(is_head_of(&truth.entries, head) && is_far_enough, "draw {draw}: {head:?}, not {proved}");
         }
+        let Ok(entries) = kept_from(&world, &templates, &others) else { continue };
+        plans += 1;
+        let true_ones = entries.iter().zip(&truth.entries[start.0 as usize..]);
+        let end = start.0 + true_ones.take_while(|(a, b)| a == b).count() as u64;
+        assert!(end >= proved.0, "draw {draw}: true up to {end}, and not {proved}");
     }
     println!("{plans} plans");
     assert!(plans > draws / 4, "only {plans} plans were made");
