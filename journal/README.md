@@ -15,7 +15,8 @@ a transfer's. The files and types that they name may have moved.
 | 001 | [The main job, and the number that matters](001-main-job.md) | |
 | 023 | [Where the protocol as built departs from the first design](023-departures.md) | |
 | 015 | [The shell: threads, links and the allocator](015-the-shell.md) | The allocator is superseded by [043](043-the-allocator.md) |
-| 074 | [Parts that own their state](074-parts-that-own-their-state.md) | When to replay is now decided in `mode.rs` |
+| 074 | [Parts that own their state](074-parts-that-own-their-state.md) | Continued in [1000](1000-subsystems.md) |
+| 1000 | [Subsystems between the replica and its parts](1000-subsystems.md) | |
 | 064 | [An executor on its own thread](064-an-executor-thread.md) | Continued in [102](102-hashing-on-several-threads.md) |
 | 102 | [Hashing on several threads, and what stays on the ordering thread](102-hashing-on-several-threads.md) | |
 
@@ -140,6 +141,8 @@ a transfer's. The files and types that they name may have moved.
 | 099 | [Keys in hardware modules and encrypted files](099-keys-in-modules.md) | |
 | 100 | [Two wire versions at once](100-two-wire-versions.md) | |
 | 101 | [A release that was run, and a port that can be scraped](101-a-release-that-was-run.md) | |
+| 1060 | [What an archive takes from the environment](1060-what-an-archive-takes-from-the-environment.md) | |
+| 1061 | [Access ends with a removal](1061-access-ends-with-a-removal.md) | |
 
 ## Testing
 

@@ -42,13 +42,14 @@ pub fn found_and_join(manual: &Manual) {
     until("the newcomer votes", || {
         banks.run(NEWCOMER, "epochal status").contains("Bank e (member 4), voting")
     });
-    banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1");
+    banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1minor");
 
+    banks.list_one_another_by_member();
     banks.cannot_pass_for_one_another();
 
     // Each profile fails over to the other banks' nodes.
     banks.nodes.remove(0);
-    banks.run('a', "epochal transfer --from 0 --to 1 --amount 1 --key payments.key");
+    banks.run('a', "epochal transfer --from 0 --to 1 --amount 1minor --key payments.key");
 }
 
 impl Banks<'_> {
@@ -103,7 +104,7 @@ impl Banks<'_> {
         let account = remark.split([' ', ',']).find(|word| word.starts_with("EP")).expect(&remark);
         assert!(enrolling.0.try_wait().unwrap().is_none(), "it waits for the money");
         let batch: String = (0..3).map(|from| format!("{from},{account},400000\n")).collect();
-        fs::write(self.folder.path().join("a/stake.csv"), format!("from,to,amount\n{batch}")).unwrap();
+        fs::write(self.folder.path().join("a/stake.csv"), format!("from,to,amount_minor\n{batch}")).unwrap();
         self.run('a', &self.count("epochal transfer --batch stake.csv --key payments.key".into()));
         assert!(
             eventually("it has asked", || enrolling.0.try_wait().unwrap()).success(),
@@ -113,6 +114,12 @@ impl Banks<'_> {
 
         let again = self.run(NEWCOMER, &format!("{enrol} 2>&1"));
         assert!(again.contains(account), "a rerun opened another account: {again}");
+    }
+
+    fn list_one_another_by_member(&self) {
+        let config = epochal_node::Home::at(self.folder.path().join("c/home")).config().unwrap();
+        let members = config.credentials.values().map(|grant| grant.member.map(|member| member.0));
+        assert_eq!(Vec::from_iter(members), [Some(0), Some(1), Some(3), Some(4), None]);
     }
 
     /// Bank b is Byzantine. It leaves a's node with b's certificate, which names the same host.

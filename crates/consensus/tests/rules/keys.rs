@@ -1,27 +1,17 @@
 use std::sync::Arc;
 
-use epochal_consensus::{Safety, SafetyError, Signed};
+use epochal_consensus::{Safety, SafetyError};
 use epochal_protocol::*;
-use rand::SeedableRng;
 
 use crate::stage::{Stage, checkpoint, node_key, secret};
 
 fn answer(stage: &mut Stage, seed: u64) -> VotingKey {
-    let (pledge, _) =
-        stage.safety.answer(MemberId(0), &node_key(0), &mut SeededRng::seed_from_u64(seed), |_| ());
-    let Signed::Answer(answer) = stage.persist(pledge) else { panic!("not an answer") };
-    let Operation::Answer { key, .. } = answer.operation() else { panic!("not an answer") };
-    key
+    stage.answer(seed, |_| ())
 }
 
 /// Records the checkpoint of `epoch`, which names `key`, and returns the keys left on the disk.
 fn record(stage: &mut Stage, epoch: u64, key: VotingKey) -> Vec<VotingKey> {
-    let certified = checkpoint(epoch, key);
-    let committee = Arc::new(certified.checkpoint.next_committee().unwrap());
-    stage.safety.begin_epoch(certified, committee);
-    stage.safety.erase_retired_keys(..);
-    let pledge = stage.safety.save();
-    stage.persist(pledge);
+    stage.close(epoch, key);
     stage.disk.0.public_keys().collect()
 }
 
@@ -102,8 +92,9 @@ fn a_restart_keeps_the_offered_key_and_gives_the_same_answer() {
 fn a_key_that_serves_on_signs_nothing_for_the_epoch_before() {
     let mut stage = Stage::new();
     let block = stage.first_block(1);
+    let tree = std::mem::replace(&mut stage.block_tree, Stage::new().block_tree);
     record(&mut stage, 1, secret(0).public());
-    assert_eq!(stage.vote(block), Err(SafetyError::OtherView));
+    assert_eq!(stage.safety.vote(&tree, tree.get(block).unwrap()), Err(SafetyError::OtherView));
     let rival = checkpoint(1, secret(9).public()).checkpoint;
     assert_eq!(stage.safety.sign_checkpoint(&rival).err(), Some(SafetyError::OtherView));
 }
@@ -130,10 +121,7 @@ fn a_key_is_not_used_under_a_rival_of_the_checkpoint_that_it_was_kept_with() {
 #[test]
 fn whoever_knows_the_generators_state_does_not_know_the_voting_key() {
     let sources: [Entropy; 2] = [|bytes| bytes.fill(1), |bytes| bytes.fill(2)];
-    let [one, other] = sources.map(|entropy| {
-        let rng = &mut SeededRng::seed_from_u64(0);
-        Stage::new().safety.answer(MemberId(0), &node_key(0), rng, entropy).1.unwrap()
-    });
+    let [one, other] = sources.map(|entropy| Stage::new().answer(0, entropy));
     assert!(one.bls != other.bls && one.ed25519 != other.ed25519);
 }
 

@@ -166,9 +166,8 @@ fn one_block_for_a_height_and_one_checkpoint_for_an_epoch_even_across_a_restart(
     let mut stage = Stage::new();
     let [header, rival_header] = [(); 2].map(|()| stage.header(1, stage.block_tree.root(), &stage.root()));
     let [close, rival_close] = [0, 9].map(|key| checkpoint(1, secret(key).public()).checkpoint);
-    for pledge in [stage.safety.propose(header), stage.safety.sign_checkpoint(&close)] {
-        stage.persist(pledge.unwrap());
-    }
+    stage.safety.propose(header).and(stage.safety.sign_checkpoint(&close)).unwrap();
+    assert_eq!(stage.settle().len(), 2);
     stage.restart();
     assert_eq!(stage.safety.propose(rival_header).err(), Some(SafetyError::AlreadySigned));
     assert_eq!(stage.safety.sign_checkpoint(&rival_close).err(), Some(SafetyError::AlreadySigned));
@@ -180,18 +179,28 @@ fn blocks_that_followed_the_recorded_one_have_no_rivals_after_a_restart() {
     let mut stage = Stage::new();
     let first = stage.header(1, stage.block_tree.root(), &stage.root());
     let [second, rival] = [(); 2].map(|()| stage.header(1, first.reference(), &stage.root()));
-    let pledge = stage.safety.propose(first).unwrap();
-    let Signed::Proposal(first) = stage.persist(pledge) else { panic!("a proposal was pledged") };
-    assert!(stage.safety.propose_after(&first, second).is_ok());
-    assert_eq!(stage.safety.propose_after(&first, rival.clone()).err(), Some(SafetyError::AlreadySigned));
+    stage.safety.propose(first).unwrap();
+    assert_eq!(
+        stage.safety.propose(second.clone()),
+        Err(SafetyError::AlreadySigned),
+        "the first is not released"
+    );
+    assert!(matches!(stage.settle()[..], [Signed::Proposal(_)]));
+    stage.safety.propose(second).unwrap();
+    assert!(matches!(stage.settle()[..], [Signed::Proposal(_)]));
+    assert_eq!(stage.safety.propose(rival.clone()), Err(SafetyError::AlreadySigned));
 
     stage.restart();
-    assert_eq!(stage.safety.propose(rival.clone()).err(), Some(SafetyError::AlreadySigned));
-    assert_eq!(stage.safety.propose_after(&first, rival).err(), Some(SafetyError::AlreadySigned));
+    assert_eq!(stage.safety.propose(rival), Err(SafetyError::AlreadySigned));
+    assert!(stage.safety.has_lost_term());
 }
 
 #[test]
 fn no_signature_leaves_unless_the_record_is_saved() {
-    let pledge = Stage::new().safety.time_out().unwrap();
+    let mut stage = Stage::new();
+    stage.safety.time_out().unwrap();
+    let pledge = stage.safety.take_pledge().unwrap();
     assert!(Pledge::persist(vec![pledge], |_, _| Err("the disk is full")).is_err());
+    let Ok(answer) = stage.cosigner.exchange(&stage.safety.take_requests()[0]);
+    assert!(stage.safety.on_cosigned(answer).unwrap().released.is_empty());
 }

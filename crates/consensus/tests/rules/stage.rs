@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use epochal_consensus::cosigning::InMemory;
 use epochal_consensus::{BlockTree, Keyring, Pledge, Safety, SafetyError, Signed, SigningRecord};
 use epochal_protocol::*;
+use rand::SeedableRng;
 
 pub struct Stage {
     pub genesis: CertifiedCheckpoint,
@@ -14,6 +16,7 @@ pub struct Stage {
     /// Seat 0's.
     pub safety: Safety,
     pub disk: (Keyring, SigningRecord),
+    pub cosigner: InMemory,
     clock: Time,
 }
 
@@ -48,24 +51,40 @@ pub fn checkpoint(epoch: u64, first: VotingKey) -> CertifiedCheckpoint {
         .certified_by(QuorumSignature::NONE)
 }
 
-fn resume(checkpoint: &CertifiedCheckpoint, (keyring, record): &(Keyring, SigningRecord)) -> Safety {
+pub fn resume(checkpoint: &CertifiedCheckpoint, (keyring, record): &(Keyring, SigningRecord)) -> Safety {
     let saved = (Keyring::decode(&keyring.encode()).unwrap(), codec::decode(&codec::encode(record)).unwrap());
     let committee = Arc::new(checkpoint.checkpoint.next_committee().unwrap());
-    Safety::resume(checkpoint.clone(), committee, node_key(0).public(), Some(saved))
+    Safety::resume(
+        checkpoint.clone(),
+        committee,
+        node_key(0).public(),
+        Some(saved),
+        Some(InMemory::pairing()),
+    )
+}
+
+pub fn persist(disk: &mut (Keyring, SigningRecord), pledge: Pledge) -> Result<Vec<Signed>, Infallible> {
+    Pledge::persist(vec![pledge], |keyring, record| {
+        *disk = (keyring.unwrap_or(&disk.0).clone(), record.clone());
+        Ok(())
+    })
 }
 
 impl Stage {
     pub fn new() -> Self {
         let genesis = checkpoint(0, secret(0).public());
         let disk = Keyring::founding(genesis.checkpoint.clone(), secret(0));
-        Self {
+        let mut stage = Self {
+            cosigner: InMemory::enrolling(&disk),
             committee: Arc::new(genesis.checkpoint.next_committee().unwrap()),
             block_tree: BlockTree::new(genesis.checkpoint.root(), genesis.checkpoint.ledger_head),
             safety: resume(&genesis, &disk),
             genesis,
             disk,
             clock: Time(0),
-        }
+        };
+        stage.settle();
+        stage
     }
 
     pub fn root(&self) -> Verified<Qc> {
@@ -75,7 +94,7 @@ impl Stage {
     pub fn header(&mut self, view: u64, parent: BlockRef, justify: &Qc) -> Header {
         self.clock = self.clock.next();
         Header {
-            epoch: Epoch(1),
+            epoch: self.committee.epoch(),
             view: View(view),
             height: parent.height.next(),
             parent: parent.id,
@@ -159,29 +178,60 @@ impl Stage {
     }
 
     pub fn persist(&mut self, pledge: Pledge) -> Signed {
-        let save = |keyring: Option<&Keyring>, record: &SigningRecord| {
-            self.disk = (keyring.unwrap_or(&self.disk.0).clone(), record.clone());
-            Ok::<_, Infallible>(())
-        };
-        Pledge::persist(vec![pledge], save).unwrap().remove(0)
+        let Ok(mut signed) = persist(&mut self.disk, pledge);
+        signed.remove(0)
+    }
+
+    /// Lets the disk and the cosigner do their part, and returns the signatures that are released.
+    pub fn settle(&mut self) -> Vec<Signed> {
+        let exchange = |request: &_| self.cosigner.exchange(request);
+        self.safety.settle(exchange, |pledge| persist(&mut self.disk, pledge)).unwrap()
     }
 
     pub fn vote(&mut self, block: BlockRef) -> Result<VoteData, SafetyError> {
-        let pledge = self.safety.vote(&self.block_tree, self.block_tree.get(block).unwrap())?;
-        let Signed::Vote(vote) = self.persist(pledge) else { panic!("not a vote") };
+        self.safety.vote(&self.block_tree, self.block_tree.get(block).unwrap())?;
+        let [Signed::Vote(vote)] = &self.settle()[..] else { panic!("not a vote") };
         Ok(vote.vote_data)
     }
 
     pub fn confirm(&mut self) -> Result<VoteData, SafetyError> {
-        let pledge = self.safety.confirm(&self.block_tree)?;
-        let Signed::Vote(vote) = self.persist(pledge) else { panic!("not a vote") };
+        self.safety.confirm(&self.block_tree)?;
+        let [Signed::Vote(vote)] = &self.settle()[..] else { panic!("not a vote") };
         Ok(vote.vote_data)
     }
 
     pub fn time_out(&mut self) -> Timeout {
-        let pledge = self.safety.time_out().unwrap();
-        let Signed::Timeout(timeout) = self.persist(pledge) else { panic!("not a timeout") };
+        self.safety.time_out().unwrap();
+        let [Signed::Timeout(timeout)] = self.settle()[..] else { panic!("not a timeout") };
         timeout
+    }
+
+    /// Answers the roll call, and returns the key that is offered.
+    pub fn answer(&mut self, seed: u64, entropy: Entropy) -> VotingKey {
+        self.safety.answer(MemberId(0));
+        let mut poll = || {
+            self.settle();
+            self.safety.poll_answer(&node_key(0), &mut SeededRng::seed_from_u64(seed), entropy)
+        };
+        let pledge = poll().or_else(poll).expect("the cosigner has made its half");
+        let Signed::Answer(answer) = self.persist(pledge) else { panic!("not an answer") };
+        let Operation::Answer { key, possession, epoch, .. } = answer.operation() else {
+            panic!("not an answer")
+        };
+        assert!(key.is_possessed(&possession, NetworkId::ZERO, MemberId(0), epoch));
+        key
+    }
+
+    /// Enters the epoch after `epoch`, in which the validator has `key`, and erases the keys that this retires.
+    pub fn close(&mut self, epoch: u64, key: VotingKey) {
+        let certified = checkpoint(epoch, key);
+        self.committee = Arc::new(certified.checkpoint.next_committee().unwrap());
+        self.block_tree = BlockTree::new(certified.checkpoint.root(), certified.checkpoint.ledger_head);
+        self.safety.begin_epoch(certified.clone(), self.committee.clone());
+        self.safety.erase_retired_keys(.., &certified.checkpoint);
+        let pledge = self.safety.save();
+        self.persist(pledge);
+        self.settle();
     }
 
     pub fn restart(&mut self) {
@@ -190,5 +240,6 @@ impl Stage {
 
     pub fn restart_under(&mut self, checkpoint: &CertifiedCheckpoint) {
         self.safety = resume(checkpoint, &self.disk);
+        self.settle();
     }
 }

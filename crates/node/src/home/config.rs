@@ -30,7 +30,7 @@ pub struct Config {
     pub localnet: bool,
     /// The client API's certificate and key. Required unless `localnet` is set.
     pub api_tls: Option<ApiTls>,
-    /// Who may call the client API: for each name, the digest of a token and perhaps its expiry.
+    /// Who may call the client API: for each name, the digest of a token and perhaps its expiry and its member.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub credentials: BTreeMap<String, Grant>,
     /// Authenticated connections to the client API at once, divided among the credentials.
@@ -91,7 +91,7 @@ pub struct History {
     pub archive: Option<String>,
     /// Prunes archived segments beyond this many.
     pub keep_segments: Option<usize>,
-    /// Settings such as `endpoint` and `region`, over those in the environment.
+    /// Settings such as `endpoint` and `region`. `docs/storage.md` says what the environment adds to them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub s3: BTreeMap<String, String>,
     /// The network's public archives, each written like `archive`.
