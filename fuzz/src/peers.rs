@@ -51,7 +51,7 @@ fn start() -> Replica {
         tuning: Tuning::default(),
         rng: SeededRng::seed_from_u64(0),
         entropy: |_| (),
-        uptime: Default::default(),
+        pairing: Some(InMemory::pairing()),
     };
     let commit_proof = Some(CommitProof::Checkpoint(Arc::new(genesis.ledger_head)));
     let recovered = Recovered {
@@ -80,7 +80,7 @@ fn deliver(replica: &mut Replica, executor: &mut Executor, now: Time, event: Eve
                 }
                 Action::Send { to, message: Message::Challenge { epoch, nonce } } => {
                     let message =
-                        Message::Report { epoch, nonce, certificates: Vec::new(), has_timed_out: true };
+                        Message::Report { epoch, nonce, certificates: Vec::new() };
                     events
                         .extend(to.into_iter().map(|from| Event::Message { from, message: message.clone() }));
                 }
@@ -209,7 +209,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 epoch,
                 nonce: 1,
                 certificates: vec![ViewCertificate::Qc(Arc::new(commit_proof.clone()))],
-                has_timed_out: true,
             },
         ],
         vec![

@@ -1,10 +1,10 @@
 //! A network that is founded as real banks would found it, each with its own home, cosigner, keys and address.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpStream};
+use std::fs;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use epochal_client::{Client, Network, Options, Signer, VerifiedReceipt};
@@ -16,7 +16,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::command::{self, Child, DEADLINE, epochal, eventually, own_address, until};
+use crate::command::{self, Child, DEADLINE, eventually, own_address, until};
 
 /// Client 0 is the profile's, and owns accounts 0 and 1 in EUR, 2 in USD, and 3, which is full. Client 1 is
 /// for the SDK, and owns accounts 4 and 5.
@@ -39,6 +39,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// An empty folder, and addresses for nodes.
     pub fn empty() -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
@@ -183,8 +184,7 @@ impl Cluster {
 
     /// Returns once it listens.
     pub fn start_cosigner(&mut self, node: usize) {
-        self.cosigners.insert(node, self.logged("cosigner", &format!("cosigner-{node}")));
-        until("the cosigner listens", || TcpStream::connect(self.cosigner_address(node)).is_ok());
+        self.cosigners.insert(node, command::start_cosigner(self.path(), &format!("cosigner-{node}")));
     }
 
     /// With SIGKILL.
@@ -275,15 +275,7 @@ impl Cluster {
 
     /// Runs a command that becomes the node.
     pub fn spawn(&mut self, node: usize, line: &str) {
-        self.nodes.insert(node, self.logged(line, &format!("node-{node}")));
-    }
-
-    fn logged(&self, line: &str, home: &str) -> Child {
-        let log =
-            File::options().create(true).append(true).open(self.path().join(format!("{home}.log"))).unwrap();
-        let mut command = epochal(self.path(), &format!("{line} --home {home} --stop-with-stdin"));
-        command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
-        Child(command.spawn().unwrap())
+        self.nodes.insert(node, command::logged(self.path(), line, &format!("node-{node}")));
     }
 
     /// With SIGKILL.

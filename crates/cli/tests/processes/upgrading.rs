@@ -13,7 +13,7 @@ use epochal_storage::{FsDisk, Store};
 use crate::cluster::Cluster;
 use crate::command::until;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/first-release.tar.gz");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/first-release.tar.xz");
 const NODES: usize = 4;
 const OPENING: u64 = 1_000_000;
 
@@ -21,7 +21,7 @@ const OPENING: u64 = 1_000_000;
 fn unpack() -> Cluster {
     let mut cluster = Cluster::empty();
     let tar =
-        Command::new("tar").args(["--no-same-owner", "-xzf", FIXTURE, "-C"]).arg(cluster.path()).status();
+        Command::new("tar").args(["--no-same-owner", "-xJf", FIXTURE, "-C"]).arg(cluster.path()).status();
     assert!(tar.unwrap().success());
     for (node, name) in
         (0..NODES).map(|node| (node, format!("node-{node}"))).chain([(0, "uninstalled".into())])
