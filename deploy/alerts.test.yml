@@ -11,6 +11,10 @@ tests:
       - {series: 'epochal_trouble{instance="ill"}', values: 1x20}
       - {series: 'epochal_seated{instance="well"}', values: 1x20}
       - {series: 'epochal_seated{instance="ill"}', values: 1x20}
+      - {series: 'epochal_seated{instance="observer"}', values: 0x20}
+      - {series: 'epochal_cosigner_ready{instance="well"}', values: 1x20}
+      - {series: 'epochal_cosigner_ready{instance="ill"}', values: 0x20}
+      - {series: 'epochal_cosigner_ready{instance="observer"}', values: 0x20}
       - {series: 'epochal_voting{instance="well"}', values: 1x20}
       - {series: 'epochal_voting{instance="ill"}', values: 0x20}
       - {series: 'epochal_voting{instance="wiped"}', values: 1x20}
@@ -65,6 +69,7 @@ tests:
           - {labels: '{alertname="EpochalDown", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalNotReady", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalNeedsOperator", instance="ill"}', value: 1}
+          - {labels: '{alertname="EpochalCosignerUnavailable", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalSeatIdle", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalQuorumLost", instance="alone"}', value: 1}
           - {labels: '{alertname="EpochalRebuilding", instance="wiped"}', value: 1}

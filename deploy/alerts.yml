@@ -20,6 +20,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The node cannot go on by itself. The console says what it needs."}
 
+      - alert: EpochalCosignerUnavailable
+        expr: epochal_seated == 1 and epochal_cosigner_ready == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The node has a seat and cannot use its cosigner, so it does not vote."}
+
       - alert: EpochalSeatIdle
         expr: epochal_seated == 1 and epochal_voting == 0
         for: 5m

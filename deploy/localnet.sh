@@ -1,5 +1,5 @@
 # For the checks that need a running network. `start_localnet [EPOCHAL_BINARY [FLAG...]]` moves to a scratch folder
-# and sets $epochal, $apis, $consoles and $pids. Whatever is in $started is stopped on exit.
+# and sets $epochal, $apis, $consoles, $pids and $cosigner_pids. Whatever is in $started is stopped on exit.
 
 started=()
 
@@ -33,6 +33,7 @@ start_localnet() {
   await "the first transfer" has_settled
   mapfile -t apis < <(jq -r '.validators[]?.api' localnet.json)
   mapfile -t consoles < <(jq -r '.validators[]?.console' localnet.json)
+  mapfile -t cosigner_pids < <(jq -r '.validators[]?.cosigner_pid' localnet.json)
   mapfile -t pids < <(jq -r '.validators[]?.pid' localnet.json)
 }
 

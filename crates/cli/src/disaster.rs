@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_client::{Client, Network, now};
-use epochal_disaster::{Approval, CosignerLink, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down};
+use epochal_disaster::{
+    Approval, CosignerLink, Plan, Recovery, ReportOptions, SignedReport, Survivor, Tally, stand_down,
+};
 use epochal_keys::Location;
 use epochal_node::{Home, StoppedNode};
 use epochal_protocol::{Checkpoint, Hash, Position, codec};

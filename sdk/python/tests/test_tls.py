@@ -34,7 +34,7 @@ def issue_certificate(folder: Path, name: str) -> None:
 
 
 @pytest.fixture(scope="module")
-def profile(tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profile]:
+def profile(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profile]:
     folder, port, program = tmp_path_factory.mktemp("tls"), free_ports(), os.environ["EPOCHAL"]
     peer, api = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
 
@@ -43,8 +43,14 @@ def profile(tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profil
 
     issue_certificate(folder, "api")
     operator, governor, client = (run(f"keygen {role}.key") for role in ["operator", "governor", "client"])
+    run(f"cosigner init --home cosigner --address 127.0.0.1:{port + 2} --listen 127.0.0.1:{port + 2} --out pairing")
+    cosigner = subprocess.Popen([program, "cosigner", "--home", "cosigner"], cwd=folder, stderr=subprocess.PIPE)
+    request.addfinalizer(cosigner.communicate)
+    request.addfinalizer(cosigner.terminate)
+    assert cosigner.stderr and b"started" in cosigner.stderr.readline()
     run(
-        f"genesis founder --home home --name bank --address {peer} --stake 1000000 --operator-key {operator} "
+        "genesis founder --cosigner pairing --cosigner-shares-machine "
+        f"--home home --name bank --address {peer} --stake 1000000 --operator-key {operator} "
         f"--tls-certificate api.pem --tls-key api.key --peer-listen {peer} --api-listen {api} --out bank.json"
     )
     run(f"genesis assemble bank.json --name n --governor {governor} --client 0:{client} --accounts 0:EUR:9:2")

@@ -181,7 +181,7 @@ fn a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_after_a_clos
 
 /// Its own disk has only the key that has retired, and the half of that is erased.
 #[test]
-fn a_node_that_is_restored_to_before_a_close_observes_until_the_next() {
+fn a_node_that_is_restored_to_before_a_close_asks_for_another_and_votes_after_that() {
     let mut cluster = Cluster::running(&[1000; NODES], "");
     let traffic = Traffic::start(&cluster, NODES);
     back_up(&cluster, 3, "backup");
@@ -190,9 +190,10 @@ fn a_node_that_is_restored_to_before_a_close_observes_until_the_next() {
     cluster.kill(3);
     cluster.copy_folder("backup", "node-3");
     cluster.start(3);
-    until("it has caught up", || cluster.status(3).ready && cluster.status(3).epoch.0 > 1);
-    cluster.close_epoch();
     cluster.await_role(3, Role::Voting);
+    assert_eq!(cluster.status(3).epoch.0, 3);
+    // It erases nothing on the word of checkpoints that it has only heard.
+    cluster.close_epoch();
     until("the cosigner holds only the half of the node's key", || {
         let [node, cosigner] =
             [cluster.home(3).keys(), cluster.cosigner(3).keys()].map(|it| FsDisk::open(it).unwrap());
@@ -226,10 +227,11 @@ int fdatasync(int file) { return access("fault", F_OK) == 0 ? errno = EIO, -1 : 
     assert!(
         fs::read_to_string(cluster.path().join("cosigner-0.log")).unwrap().contains("without its storage")
     );
-    let pay = "transfer --from 0 --to 1 --amount 1 --sequence 1";
-    cluster.fails(&format!("{pay} --timeout 2s --idempotency-key second"), 4, "");
+    let pay = "transfer --from 0 --to 1 --amount 1 --idempotency-key second";
+    cluster.fails(&format!("{pay} --timeout 2s"), 4, "");
     cluster.start_cosigner(0);
-    cluster.succeeds(&format!("{pay} --idempotency-key second"));
+    cluster.succeeds(pay);
+    assert_eq!(cluster.json("balance 1")["balance"], 1_000_002);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -18,9 +18,11 @@ use crate::shell;
 const FOUNDERS: [char; 4] = ['a', 'b', 'c', 'd'];
 const NEWCOMER: char = 'e';
 const HOME: (&str, &str) = ("/var/lib/epochal", "home");
+const PAIRING: (&str, &str) = ("cosigner.pairing", "cosigner.pairing --cosigner-shares-machine");
 
 struct Banks<'a> {
     nodes: Vec<Child>,
+    cosigners: Vec<Child>,
     manual: &'a Manual,
     folder: TempDir,
     host: Ipv4Addr,
@@ -32,11 +34,12 @@ pub fn found_and_join(manual: &Manual) {
     for bank in FOUNDERS.into_iter().chain([NEWCOMER]) {
         fs::create_dir(folder.path().join(bank.to_string())).unwrap();
     }
-    let mut banks = Banks { nodes: Vec::new(), manual, folder, host, commands: Cell::new(0) };
+    let mut banks =
+        Banks { nodes: Vec::new(), cosigners: Vec::new(), manual, folder, host, commands: Cell::new(0) };
     banks.found();
-    assert_eq!(banks.commands.take(), 16);
+    assert_eq!(banks.commands.take(), 24);
     banks.join();
-    assert_eq!(banks.commands.take(), 9);
+    assert_eq!(banks.commands.take(), 11);
 
     banks.carry("epochal governor close");
     until("the newcomer votes", || {
@@ -52,15 +55,33 @@ pub fn found_and_join(manual: &Manual) {
     banks.run('a', "epochal transfer --from 0 --to 1 --amount 1minor --key payments.key");
 }
 
+/// Follows the runbook, with each command in a `shell`. Returns once the cosigner listens.
+pub fn set_up_cosigner(
+    manual: &Manual,
+    [home, file]: [&str; 2],
+    [address, admin]: [SocketAddr; 2],
+    shell: impl Fn(&str) -> Command,
+) -> Child {
+    let (home, place, admin) =
+        (("/var/lib/epochal-cosigner", home), format!("{address} --listen {address}"), admin.to_string());
+    let blanks = [home, ("cosigner.internal:7400", &place), ("127.0.0.1:7500", &admin), (PAIRING.0, file)];
+    shell::succeeds(shell(&manual.take("cosigner init --home", &blanks)));
+    let run = format!("exec {} --stop-with-stdin &> {}.log", manual.take("cosigner --home", &[home]), home.1);
+    let child = Child(shell(&run).stdin(Stdio::piped()).spawn().unwrap());
+    until("the cosigner listens", || TcpStream::connect(address).is_ok());
+    child
+}
+
 impl Banks<'_> {
     fn found(&mut self) {
         for bank in FOUNDERS {
+            self.set_up_cosigner(bank);
             let [operator, client] = self.make_keys(bank);
             let (name, file) = (format!("Bank {bank}"), format!("bank-{bank}.json"));
             let (address, listeners) = self.place(bank);
             let place =
                 [HOME, ("Bank A", &name), ("a.example:7100", &address), ("127.0.0.1:7300", &listeners)];
-            let own = [("PUBLIC_KEY", &*operator), ("PUBLIC_KEY", &client), ("bank-a.json", &file)];
+            let own = [("PUBLIC_KEY", &*operator), ("PUBLIC_KEY", &client), ("bank-a.json", &file), PAIRING];
             self.step(bank, "genesis founder --home", &[&place[..], &own].concat());
             self.send(bank, &file, &FOUNDERS);
         }
@@ -78,10 +99,11 @@ impl Banks<'_> {
     }
 
     fn join(&mut self) {
+        self.set_up_cosigner(NEWCOMER);
         let ([operator, _], (address, listeners)) = (self.make_keys(NEWCOMER), self.place(NEWCOMER));
         let place =
             [HOME, ("Bank E", "Bank e"), ("e.example:7100", &address), ("127.0.0.1:7300", &listeners)];
-        self.step(NEWCOMER, "apply --home", &[&place[..], &[("PUBLIC_KEY", &*operator)]].concat());
+        self.step(NEWCOMER, "apply --home", &[&place[..], &[("PUBLIC_KEY", &*operator), PAIRING]].concat());
         self.send(NEWCOMER, "bank-e.json", &FOUNDERS);
         self.carry(&self.manual.take("governor admit bank-e", &[(" …", "")]));
         for bank in ['c', 'd'] {
@@ -143,6 +165,14 @@ impl Banks<'_> {
         let number = serde_json::from_str::<Value>(&receipt).unwrap()["position"].to_string();
         until("the other has seen it", || self.run('b', "epochal governor motions").contains(&number));
         self.step('b', "governor approve NUMBER", &[("NUMBER", &number), ("…", "--key governor.key")]);
+    }
+
+    fn set_up_cosigner(&mut self, bank: char) {
+        let addresses = [17700, 17900].map(|base| SocketAddr::from((self.host, base + bank as u16)));
+        let child = set_up_cosigner(self.manual, ["cosigner", PAIRING.0], addresses, |script| {
+            self.shell(bank, &self.count(script.into()))
+        });
+        self.cosigners.push(child);
     }
 
     fn make_keys(&self, bank: char) -> [String; 2] {

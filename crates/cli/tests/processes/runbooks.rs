@@ -20,6 +20,7 @@ const A: u16 = 0;
 const E: u16 = 1;
 const OBSERVER: u16 = 2;
 const HOME: &str = "/var/lib/epochal";
+const PAIRING: &str = "cosigner.pairing";
 const ETC: (&str, &str) = ("/etc/epochal/", "");
 const BUCKET: (&str, &str) = ("s3://bucket/", "s3://history/");
 const AS_E: (&str, &str) = ("…", "--as 1 --key operator-e.key");
@@ -29,11 +30,12 @@ fn every_command_that_the_documents_show_works() {
     let (folder, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (_server, s3) = s3::serve(bucket.path());
     let (manual, host) = (Manual::read(), own_address());
-    let mut banks = Banks { nodes: BTreeMap::new(), manual, folder, host, s3 };
+    let mut banks = Banks { nodes: BTreeMap::new(), cosigners: BTreeMap::new(), manual, folder, host, s3 };
     banks.found();
     banks.join();
     banks.add_an_observer();
     banks.replace_a_disk();
+    banks.replace_the_cosigner();
     banks.replace_each_key();
     banks.recover_a_stolen_operator_key();
     banks.lose_the_quorum();
@@ -64,7 +66,9 @@ impl Banks {
         let [g0, g1, g2] = ["g0", "g1", "g2"].map(|name| self.keygen(name));
         let (address, admin) =
             (self.address(A), self.listeners(A) + " --tls-certificate api.pem --tls-key api.key");
-        let place = [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin)];
+        let pairing = self.set_up_cosigner(A);
+        let place =
+            [(HOME, "node-0"), ("a.example:7100", &address), ("127.0.0.1:7300", &admin), (PAIRING, &pairing)];
         self.step(
             "genesis founder --home",
             &[&place[..], &[("PUBLIC_KEY", operator), ("PUBLIC_KEY", client)]].concat(),
@@ -112,7 +116,8 @@ impl Banks {
             "governor admit --name",
             &[("KEY", &operator), ("KEY", &node), ("e.example:7100", &self.address(E))],
         );
-        self.start_empty(E);
+        let pairing = self.set_up_cosigner(E);
+        self.start_empty(E, &format!("--cosigner {pairing}"));
         self.step("member register-client", &[("PUBLIC_KEY", &treasury), AS_E]);
         self.step("account open", &[("…", "--as 1 --key treasury.key")]);
         self.run("epochal transfer --from 0 --to 10 --amount 5000minor");
@@ -125,7 +130,7 @@ impl Banks {
             "validator add-observer",
             &[("PUBLIC_KEY", &self.keygen_for("node-2", "observer:1")), AS_E],
         );
-        self.start_empty(OBSERVER);
+        self.start_empty(OBSERVER, "");
         self.awaits(OBSERVER, "observing, ready");
         self.stop(OBSERVER);
     }
@@ -149,8 +154,27 @@ impl Banks {
         });
 
         self.stop(E);
-        self.run("rm -r node-1");
-        self.start_empty(E);
+        self.run("cp -p node-1/cosigner.pairing saved.pairing && rm -r node-1");
+        self.start_empty(E, "--cosigner saved.pairing --cosigner-shares-machine");
+        self.votes_after_a_close();
+    }
+
+    fn replace_the_cosigner(&mut self) {
+        self.cosigners.remove(&E);
+        self.awaits(E, "cosigner    UNREACHABLE");
+        self.run("rm -r cosigner-1 cosigner-1.pairing");
+        let pairing = self.set_up_cosigner(E);
+        self.restart_after("observing", |this| {
+            this.step(
+                "cosigner pair --home DIR --cosigner FILE --replace",
+                &[("DIR", "node-1"), ("FILE", &pairing)],
+            );
+            // `upgrading` has homes that need it.
+            assert!(
+                this.step("migrate --home", &[(HOME, "node-1"), (PAIRING, &pairing)])
+                    .contains("no migration")
+            );
+        });
         self.votes_after_a_close();
     }
 
@@ -301,6 +325,7 @@ impl Banks {
 
 struct Banks {
     nodes: BTreeMap<u16, Child>,
+    cosigners: BTreeMap<u16, Child>,
     manual: Manual,
     folder: TempDir,
     host: Ipv4Addr,
@@ -403,6 +428,18 @@ impl Banks {
         self.nodes.insert(node, Child(self.shell(&script).stdin(Stdio::piped()).spawn().unwrap()));
     }
 
+    /// Returns its pairing file, with the option that lets it share this machine.
+    fn set_up_cosigner(&mut self, node: u16) -> String {
+        let at = |base: u16| SocketAddr::from((self.host, base + node));
+        let (home, file) = (format!("cosigner-{node}"), format!("cosigner-{node}.pairing"));
+        let child =
+            onboarding::set_up_cosigner(&self.manual, [&home, &file], [at(17400), at(17500)], |script| {
+                self.shell(script)
+            });
+        self.cosigners.insert(node, child);
+        file + " --cosigner-shares-machine"
+    }
+
     fn stop(&mut self, node: u16) {
         let mut child = self.nodes.remove(&node).unwrap();
         kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
@@ -410,12 +447,12 @@ impl Banks {
     }
 
     /// Joins, and resumes with the same command. The profile that it leaves must work.
-    fn start_empty(&mut self, node: u16) {
+    fn start_empty(&mut self, node: u16, options: &str) {
         let (home, key) = (format!("node-{node}"), format!("node-{node}.key"));
         let (peer, admin, digest) = (self.api(A), self.listeners(node), self.trusted("digest"));
         let place = [(HOME, &*home), ("node.key", &key), ("127.0.0.1:7300", &admin), ETC, ETC];
         let blanks = [&place[..], &[("a.example:7200", &peer), ("DIGEST", &digest)]].concat();
-        let join = self.manual.take("join --home", &blanks);
+        let join = format!("{} {options}", self.manual.take("join --home", &blanks));
         self.start(node, &join);
         until("it has a home", || self.folder.path().join(&home).join("trusted.checkpoint").exists());
         self.nodes.remove(&node);

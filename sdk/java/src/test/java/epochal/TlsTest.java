@@ -9,7 +9,9 @@ import epochal.ledger.Sender;
 import epochal.ledger.Transfer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +24,13 @@ class TlsTest {
 
     @TempDir
     Path folder;
+
+    private Optional<Process> cosigner = Optional.empty();
+
+    @AfterEach
+    void stopTheCosigner() {
+        cosigner.ifPresent(process -> process.destroyForcibly().onExit().join());
+    }
 
     @Test
     void onlyACallerWithACredentialPaysAndOnlyAtACertifiedNode() throws Exception {
@@ -89,8 +98,15 @@ class TlsTest {
     /** Prepares the home of the only validator, and returns the digest of genesis. */
     private String found() throws Exception {
         certificate("api");
+        epochal("cosigner init --home cosigner --address %1$s:7602 --listen %1$s:7602 --out pairing", Localnet.HOST);
+        Process started = new ProcessBuilder(Localnet.EPOCHAL, "cosigner", "--home", "cosigner")
+                .directory(folder.toFile())
+                .start();
+        cosigner = Optional.of(started);
+        assertTrue(started.errorReader().readLine().contains("started"));
         epochal(
                 "genesis founder --home home --name bank --stake 1000000 --out bank.json --tls-certificate api.pem"
+                        + " --cosigner pairing --cosigner-shares-machine"
                         + " --tls-key api.key --address %s --peer-listen %s --api-listen %s --operator-key %s",
                 PEER, PEER, API, epochal("keygen operator.key"));
         epochal(
