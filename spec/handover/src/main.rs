@@ -10,7 +10,6 @@ mod gains;
 mod halves;
 mod hearing;
 mod history;
-mod hold;
 mod keys;
 mod naming;
 mod node_keys;
@@ -21,7 +20,6 @@ mod stamps;
 mod summons;
 mod throttle;
 mod trust;
-mod wait;
 
 use std::{env, process::ExitCode, time::Instant};
 
@@ -38,8 +36,6 @@ fn main() -> ExitCode {
     check_keys(&mut cases);
     check_closing(&mut cases);
     check_restart(&mut cases);
-    check_wait(&mut cases);
-    check_hold(&mut cases);
     check_stamps(&mut cases);
     check_halves(&mut cases);
     check_fences(&mut cases);
@@ -190,60 +186,17 @@ fn check_closing(cases: &mut Cases) {
 }
 
 fn check_restart(cases: &mut Cases) {
-    use restart::{FALSE_ALARM, Flaw::*, Restart, SIGNED_TWICE};
-    const PLAIN: Restart = Restart { liar: true, roll_back: false, all_answer: false, flaw: None };
-    const ROLLED_BACK: Restart = Restart { roll_back: true, all_answer: true, ..PLAIN };
-    cases.check("restart", PLAIN, None);
-    cases.check("restart, rolled back, with a liar", ROLLED_BACK, None);
-    cases.check(
-        "restart, rolled back, with a cut",
-        Restart { liar: false, all_answer: false, ..ROLLED_BACK },
-        None,
-    );
-    // The limit. With `NeverOwnReport` it shows that no rule gives both safety and progress here.
-    cases.check(
-        "restart, rolled back, with both",
-        Restart { all_answer: false, ..ROLLED_BACK },
-        Some(SIGNED_TWICE),
-    );
-    for (flaw, rules, failure) in [
-        (SendBeforeRecord, PLAIN, FALSE_ALARM),
-        (OneViewOnly, ROLLED_BACK, SIGNED_TWICE),
-        (OwnReportAtOnce, ROLLED_BACK, SIGNED_TWICE),
-        (LeapIsIgnored, ROLLED_BACK, SIGNED_TWICE),
-        (NeverOwnReport, PLAIN, STALL),
-        (KeyWithoutRecord, PLAIN, SIGNED_TWICE),
-        (SitOut, PLAIN, STALL),
-        (BelieveClaims, PLAIN, STALL),
-        (NoProofOfEntry, PLAIN, STALL),
+    use restart::{Flaw::*, Restart, SIGNED_TWICE};
+    cases.check("restart, with a liar", Restart { liar: true, flaw: None }, None);
+    cases.check("restart, all honest", Restart { liar: false, flaw: None }, None);
+    for (flaw, failure) in [
+        (SendBeforeRecord, SIGNED_TWICE),
+        (NeverOwnReport, STALL),
+        (KeyWithoutRecord, SIGNED_TWICE),
+        (BelieveClaims, STALL),
+        (NoProofOfEntry, STALL),
     ] {
-        cases.check(&format!("restart/{flaw:?}"), Restart { flaw: Some(flaw), ..rules }, Some(failure));
-    }
-}
-
-fn check_wait(cases: &mut Cases) {
-    use wait::{CUT_SHORT, Flaw::*, Wait};
-    cases.check("wait", Wait(None), None);
-    for flaw in [
-        OldWaitIsBelieved,
-        ReportEndsSilence,
-        PauseCounts,
-        TimeOfDay,
-        NoteOutlivesASignature,
-        AnyNoteWillDo,
-        NoteNeverLapses,
-        ForeignSilenceIsIgnored,
-        ForeignSilenceIsNotPassedOn,
-    ] {
-        cases.check(&format!("wait/{flaw:?}"), Wait(Some(flaw)), Some(CUT_SHORT));
-    }
-}
-
-fn check_hold(cases: &mut Cases) {
-    use hold::{BYPASSED, Flaw::*, Hold};
-    cases.check("hold", Hold(None), None);
-    for flaw in [NoHold, HoldEndsWhenNeeded, StaleChallengeCounts] {
-        cases.check(&format!("hold/{flaw:?}"), Hold(Some(flaw)), Some(BYPASSED));
+        cases.check(&format!("restart/{flaw:?}"), Restart { liar: true, flaw: Some(flaw) }, Some(failure));
     }
 }
 

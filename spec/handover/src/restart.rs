@@ -3,15 +3,11 @@
 //! Anyone may restart at any moment. Data does not appear, since no rule here reads it: restoring
 //! old data is one more restart. All must come to be in one view that none of them has given up.
 //!
-//! One validator may also have its whole machine rolled back, signing record included. It must not sign twice even then.
-//! That may be to a copy of its memory, and it then has no start. All that can tell it so is a leap of its clock.
-//! Whether its timeouts can hide a QC is a question for `ordering.py` (`resume_no_raise`).
+//! The record never goes back here. `stamps.rs` shows how the cosigner makes that so.
 
 use crate::explore::{Move, QUORUM, Rules};
 
 pub const SIGNED_TWICE: &str = "an honest validator signs twice in one view";
-pub const FALSE_ALARM: &str =
-    "a validator that was not rolled back could meet a signature of its own above its record";
 
 /// Faults stop when anyone enters this view.
 const CALM_VIEW: usize = 4;
@@ -20,23 +16,14 @@ const LAST_VIEW: usize = CALM_VIEW + 3;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
     SendBeforeRecord,
-    /// A restarted validator sits out the view where it finds the committee, and not the next.
-    OneViewOnly,
-    /// Its own report counts at once, although every other seat would have answered.
-    OwnReportAtOnce,
     /// Its own report never counts.
     NeverOwnReport,
     /// A key whose record is gone is given an empty one.
     KeyWithoutRecord,
-    /// In the view where it finds the committee, a restarted validator does not even time out.
-    SitOut,
     /// An answer to a challenge is believed without the proof of its view.
     BelieveClaims,
     /// Neither resent timeouts nor replies carry the proof of entry to a view.
     NoProofOfEntry,
-    /// A validator that resumes from a copy of its memory goes on, although its clock has leapt. If its clock was set back too,
-    /// it is in the very state in which it signed before, and no rule can make it do otherwise.
-    LeapIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +32,6 @@ enum Stage {
     Entered,
     /// It has voted or, as leader, proposed.
     Signed,
-    SittingOut,
     TimedOut,
 }
 
@@ -56,19 +42,14 @@ pub struct Validator {
     stage: Stage,
     // In memory.
     waiting: bool,
-    /// Whether it must also time out in the view after this one.
-    sits_out_next: bool,
-    // What has ever happened to it, and what it has signed, by view.
-    has_snapshot: bool,
-    rolled_back: bool,
+    // What it has ever signed, by view.
     signatures: [u8; LAST_VIEW + 1],
     timeouts: [bool; LAST_VIEW + 1],
 }
 
 impl Validator {
     fn in_view(self, view: usize) -> Self {
-        let entered = Self { view, stage: Stage::Entered, sits_out_next: false, ..self };
-        if self.sits_out_next && view == self.view + 1 { entered.timed_out() } else { entered }
+        Self { view, stage: Stage::Entered, ..self }
     }
 
     fn signed(mut self) -> Self {
@@ -89,34 +70,12 @@ impl Validator {
 pub struct Restart {
     /// Whether the fourth seat is a liar's.
     pub liar: bool,
-    /// Whether one honest validator may have its signing record rolled back.
-    pub roll_back: bool,
-    /// Whether every seat answers a challenge before the wait for it runs out. A liar may answer with any view.
-    pub all_answer: bool,
     pub flaw: Option<Flaw>,
 }
 
 impl Restart {
     fn opened(&self, all: &[Validator], view: usize) -> bool {
         view == 1 || all.iter().filter(|v| v.timeouts[view - 1]).count() + usize::from(self.liar) >= QUORUM
-    }
-
-    fn challenged(&self, v: Validator, view: usize) -> Validator {
-        let sits_out_next = self.flaw != Some(Flaw::OneViewOnly);
-        let found = Validator { view, waiting: false, sits_out_next, ..v };
-        match self.flaw {
-            Some(Flaw::SitOut) => Validator { stage: Stage::SittingOut, ..found },
-            _ => found.timed_out(),
-        }
-    }
-
-    /// A validator counts its own report only after it has waited in vain for the others'.
-    fn counts_own_report(&self) -> bool {
-        match self.flaw {
-            Some(Flaw::OwnReportAtOnce) => true,
-            Some(Flaw::NeverOwnReport) => false,
-            _ => !self.all_answer,
-        }
     }
 
     /// All that `v` can do next, whether that is bound to happen, and what it becomes.
@@ -127,11 +86,12 @@ impl Restart {
             let top = all.iter().map(|peer| peer.view).max();
             for view in v.view..=LAST_VIEW {
                 let below = all.iter().filter(|peer| peer.view <= view).count();
-                let below = below - usize::from(!self.counts_own_report());
+                let below = below - usize::from(self.flaw == Some(Flaw::NeverOwnReport));
                 let believed = self.opened(all, view) || self.flaw == Some(Flaw::BelieveClaims);
                 if believed && below + usize::from(self.liar) >= QUORUM {
-                    let is_sure = Some(view) == top && (self.all_answer || below >= QUORUM);
-                    step("has its challenge answered", is_sure, self.challenged(v, view));
+                    let is_sure = Some(view) == top && below >= QUORUM;
+                    let found = if view > v.view { v.in_view(view) } else { v };
+                    step("has its challenge answered", is_sure, Validator { waiting: false, ..found });
                 }
             }
             return;
@@ -150,25 +110,14 @@ impl Restart {
                 step("signs in a later view, and loses power before recording it", false, next);
             }
         }
-        // What the others sign, and their restarts, are covered by the case without a roll-back.
-        if self.roll_back && !v.has_snapshot {
-            return;
-        }
         if v.stage == Stage::Entered {
             step("signs", false, v.signed());
         }
 
-        let restarted = Validator { waiting: true, sits_out_next: false, ..v };
+        let restarted = Validator { waiting: true, ..v };
         step("restarts", false, restarted);
-        let forgetful = Validator { rolled_back: true, ..restarted };
-        if v.has_snapshot && !v.rolled_back {
-            (1..=v.view).for_each(|view| step("restarts with an old record", false, forgetful.in_view(view)));
-            let resumed = Validator { waiting: self.flaw != Some(Flaw::LeapIsIgnored), ..forgetful };
-            (1..=v.view)
-                .for_each(|view| step("resumes from a copy of its memory", false, resumed.in_view(view)));
-        }
         if self.flaw == Some(Flaw::KeyWithoutRecord) {
-            step("restarts with no record", false, forgetful.in_view(1));
+            step("restarts with no record", false, restarted.in_view(1));
         }
     }
 }
@@ -178,10 +127,7 @@ impl Rules for Restart {
     type State = Vec<Validator>;
 
     fn start(&self) -> Self::State {
-        let mut all = vec![Validator::default().in_view(1); 4 - usize::from(self.liar)];
-        all[0].has_snapshot = self.roll_back;
-        all.sort_unstable();
-        all
+        vec![Validator::default().in_view(1); 4 - usize::from(self.liar)]
     }
 
     fn moves(&self, all: &Self::State) -> Vec<Move<Self::State>> {
@@ -208,12 +154,6 @@ impl Rules for Restart {
     }
 
     fn broken(&self, all: &Self::State) -> Option<&'static str> {
-        // A validator that meets such a signature falls silent, so none may exist without a roll-back.
-        let is_above_record =
-            |v: &Validator| (v.view + 1..=LAST_VIEW).any(|view| v.signatures[view] > 0 || v.timeouts[view]);
-        if all.iter().any(|v| !v.rolled_back && is_above_record(v)) {
-            return Some(FALSE_ALARM);
-        }
         all.iter().flat_map(|v| v.signatures).any(|count| count > 1).then_some(SIGNED_TWICE)
     }
 
