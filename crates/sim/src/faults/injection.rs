@@ -307,6 +307,12 @@ impl World {
         }
     }
 
+    /// Like [`Self::back_up`], and the restore will take its trust file back too.
+    pub fn back_up_with_trust(&mut self, id: MachineId) {
+        self.back_up(id);
+        self.machines[id].trust_backup = Some(self.machines[id].trust.clone());
+    }
+
     /// Kills a machine and puts its last backup back, if it has one. Even with its old keys disk it must contradict
     /// nothing that it has signed.
     pub fn restore(&mut self, id: MachineId, keys_too: bool) {
@@ -315,6 +321,9 @@ impl World {
         self.note(id, if keys_too { "old data and keys restored" } else { "old data restored" });
         let machine = &mut self.machines[id];
         (machine.data, machine.corrupted) = (data, false);
+        if let Some(trust) = machine.trust_backup.take() {
+            machine.trust = trust;
+        }
         if keys_too {
             machine.keys = keys;
             self.on_keys_replaced(id);
