@@ -1,5 +1,6 @@
 //! The failures that a script must tell apart, and their exit statuses.
 
+use std::io;
 use std::path::PathBuf;
 
 use epochal_client::{Error, OutboxError, Rejection, SignError, StatementError};
@@ -72,6 +73,10 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
     error.chain().find_map(|cause| {
         if let Some(error) = cause.downcast_ref::<Error>() {
             Some(reason_of_call(error))
+        } else if let Some(error) =
+            cause.downcast_ref().and_then(io::Error::get_ref).and_then(|it| it.downcast_ref())
+        {
+            Some(reason_of_call(error))
         } else if let Some(StatementError::Call(error)) = cause.downcast_ref() {
             Some(reason_of_call(error))
         } else if let Some(error) = cause.downcast_ref::<OutboxError>() {
@@ -89,7 +94,7 @@ pub fn reason(error: &anyhow::Error) -> Option<String> {
                 .or_else(|| cause.downcast_ref().map(reason_of_signing))
                 .or_else(|| cause.downcast_ref().map(reason_of_key))
                 .or_else(|| cause.is::<NoStatus>().then_some("timed_out"))
-                .or_else(|| cause.is::<std::io::Error>().then_some("file"));
+                .or_else(|| cause.is::<io::Error>().then_some("file"));
             reason.map(String::from)
         }
     })
@@ -105,6 +110,7 @@ fn reason_of_call(error: &Error) -> String {
         Error::SequenceTaken(_) => "sequence_taken",
         Error::CalledOff(_) => "called_off",
         Error::Trust(error) => reason_of_trust(error),
+        Error::Renewed => "trust_renewed",
         Error::UnknownDigest { .. } => "unknown_digest",
         Error::Usage(_) => "malformed",
     };

@@ -68,6 +68,7 @@ impl Session {
             trust_file: profile.trust_file,
             saved_trust: Cell::default(),
         };
+        session.seen_file.iter().for_each(|file| session.client.obey_renewals(file));
         // A file that cannot be read stops no payment. A read fails on it before it shows anything.
         match seen {
             Ok(seen) => session.client.resume(seen.unwrap_or_default()),
@@ -183,10 +184,9 @@ impl Session {
     }
 
     fn keep(&self, light_client: &LightClient) -> Result<()> {
-        let Some(path) = &self.trust_file else { return Ok(()) };
+        let (Some(path), Some(file)) = (&self.trust_file, &self.seen_file) else { return Ok(()) };
         // Another command may have learned more meanwhile, or renewed the trust.
-        trust_file::merge(light_client, path).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(())
+        file.merge_trust(light_client).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -87,15 +87,13 @@ impl Command {
                 let is_same =
                     old.as_ref().is_none_or(|old| old.latest().network == light_client.latest().network);
                 ensure!(is_same, "that checkpoint is of another network than {}", path.display());
-                // This comes first, since a rerun after a crash needs the old trust to judge by.
                 let (endpoints, options) = (profile.endpoints()?, profile.options()?);
                 let client = Client::new(Network::new(light_client.clone()), endpoints, options);
                 let (file, new) = (SeenFile::beside(&path, client.network().id()), light_client.clone());
                 let find = move |position| epoch_at(&client, position, network.timeout, output);
-                tokio::task::spawn_blocking(move || file.renew(old.as_ref(), &new, forget_position, find))
-                    .await??;
-                trust_file::save_replacing(profile.digest, &light_client, &path)
-                    .with_context(|| format!("cannot write {}", path.display()))?;
+                let renew =
+                    move || file.renew_replacing(profile.digest, old.as_ref(), &new, forget_position, find);
+                tokio::task::spawn_blocking(renew).await??;
                 light_client
             }
         };

@@ -45,12 +45,13 @@ pub struct Listing<T> {
 impl Client {
     /// Every currency, each with its proved supply.
     pub async fn currencies(&self, deadline: Duration) -> Result<Listing<CurrencyStatus>, Error> {
+        let admitted_at = self.admit(deadline).await?;
         let mut known = self.begin_listing(deadline).await?;
         for index in 0..=u8::MAX {
             let Some(status) = self.currency_at(index, deadline).await? else { break };
             known.items.push(status);
         }
-        Ok(known)
+        self.release(admitted_at, Ok(known))
     }
 
     /// One currency with its proved supply, or `None` if it is proved not to be registered. Its decimals never change,
@@ -88,7 +89,7 @@ impl Client {
         from: AccountId,
         deadline: Duration,
     ) -> Result<Listing<(AccountId, Account)>, Error> {
-        let seen = self.min_position()?;
+        let (admitted_at, seen) = (self.admit(deadline).await?, self.min_position()?);
         let call = GetAccountsRequest { client: owner.0, from: from.0, limit: 0, min_position: seen.0 };
         let subject = Subject::List(ListId::Accounts(owner));
         let listed = self.ask_for_page(subject, from.0, deadline, |client, connection| async move {
@@ -112,11 +113,8 @@ impl Client {
         let read =
             |id| async move { Ok::<_, Error>(self.balance(id, deadline).await?.account.map(|it| (id, it))) };
         let read: Vec<_> = stream::iter(numbers).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(Listing {
-            items: read.into_iter().flatten().collect(),
-            epoch: head.epoch,
-            position: head.position,
-        })
+        let items = read.into_iter().flatten().collect();
+        self.release(admitted_at, Ok(Listing { items, epoch: head.epoch, position: head.position }))
     }
 
     /// All of an account's lines after a mark, with proof that none is missing and that every balance is true.
@@ -129,6 +127,7 @@ impl Client {
         since: Mark,
         deadline: Duration,
     ) -> Result<AccountStatement, StatementError> {
+        let admitted_at = self.admit(deadline).await?;
         let (reading, _) = self.read(id, since.position, deadline).await?;
         let usual = self.prove_statement(id, &reading, since, deadline).await;
         if let Err(StatementError::Unproved(_)) = usual {
@@ -139,11 +138,11 @@ impl Client {
                 each.iter().map(|alone| alone.prove_statement(id, &reading, since, deadline)).collect();
             while let Some(proved) = proofs.next().await {
                 if proved.is_ok() {
-                    return proved;
+                    return self.release(admitted_at, proved);
                 }
             }
         }
-        usual
+        self.release(admitted_at, usual)
     }
 
     async fn prove_statement(

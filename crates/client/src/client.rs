@@ -94,11 +94,46 @@ impl Client {
     ///
     /// From now on no answer is returned before its position is on disk, and every read starts from the one there. While the
     /// file cannot be used, calls fail with [`Error::Unknown`]. Only the first path that a client is given counts.
+    ///
+    /// The client also [obeys the file's renewals](Self::obey_renewals).
     pub fn keep_position_beside(&self, trust_file: &Path) {
-        self.0
-            .verifier
-            .disk
-            .get_or_init(|| SeenWriter::new(SeenFile::beside(trust_file, self.network().id())));
+        let writer = || SeenWriter::new(SeenFile::beside(trust_file, self.network().id()));
+        self.obey_renewals(&self.0.verifier.disk.get_or_init(writer).file);
+    }
+
+    /// From now on no answer is returned unless this client's trust matches the latest renewal of that file's trust file.
+    /// Calls fail with [`Error::Renewed`] meanwhile. It is for a program that saves its position itself.
+    pub fn obey_renewals(&self, file: &SeenFile) {
+        self.0.verifier.fence.get_or_init(|| file.fence());
+    }
+
+    /// Begins a call, unless a renewal has fenced this client off. A call that is made of others needs this too, since a
+    /// renewal may come between them.
+    pub(crate) async fn admit(&self, deadline: Duration) -> Result<Epoch, Error> {
+        self.network().check_trust()?;
+        self.0.verifier.admit(deadline).await
+    }
+
+    /// Ends a call that was admitted so. Its outcome is withheld if a renewal has come that it does not rest on.
+    pub(crate) fn release<T, E: From<Error>>(
+        &self,
+        admitted_at: Epoch,
+        outcome: Result<T, E>,
+    ) -> Result<T, E> {
+        self.0.verifier.release(admitted_at)?;
+        outcome
+    }
+
+    /// Runs a call between those two, with the time that is left.
+    async fn fenced<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        deadline: Duration,
+        call: impl FnOnce(Duration) -> F,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let admitted_at = self.admit(deadline).await?;
+        self.0.verifier.poll_if_due();
+        self.release(admitted_at, call(deadline.saturating_sub(began.elapsed())).await)
     }
 
     /// The position that a read which starts now must reach.
@@ -199,9 +234,15 @@ impl Client {
         request: &Request,
         deadline: Duration,
     ) -> Result<VerifiedReceipt, Error> {
-        self.keep_trust_fresh()?;
+        let began = Instant::now();
+        self.admit(deadline).await?;
+        self.0.verifier.poll_if_due();
+        let deadline = deadline.saturating_sub(began.elapsed());
         let submission = Submission { request: request.clone(), seen: self.seen() };
-        let saved = self.kept(deadline, self.0.submissions.call(submission, route, deadline)).await?;
+        let saved = self.kept(deadline, self.0.submissions.call(submission, route, deadline)).await;
+        // The call may have joined an earlier one, so its receipt says under which checkpoint it was verified.
+        let verified_at = saved.as_ref().map_or(Epoch(u64::MAX), VerifiedReceipt::verified_at);
+        let saved = self.release(verified_at, saved)?;
         match saved.entry.request() {
             Some((logged, _)) if logged == request => Ok(saved),
             Some((logged, _))
@@ -269,9 +310,11 @@ impl Client {
         if state_tree::address_of(account).is_none() {
             return Err(Error::Usage(format!("there is no account {account}: their numbers are below 2^40")));
         }
-        self.keep_trust_fresh()?;
-        let read = Read { account, seen: self.min_position()?.max(at_least) };
-        self.kept(deadline, self.0.reads.call(read, Route::Usual, deadline)).await
+        let call = |deadline| async move {
+            let read = Read { account, seen: self.min_position()?.max(at_least) };
+            self.kept(deadline, self.0.reads.call(read, Route::Usual, deadline)).await
+        };
+        self.fenced(deadline, call).await
     }
 
     /// At least one verified entry, from that position on, and at most `limit` unless that is 0.
@@ -394,7 +437,7 @@ impl Client {
     /// Returns whether enough say that they have caught up. If not, an epoch may have closed that the honest ones have missed.
     pub async fn refresh(&self, deadline: Duration) -> Result<bool, Error> {
         let answered = timeout(deadline, self.0.verifier.poll_all()).await;
-        self.network().check_trust()?;
+        self.admit(Duration::ZERO).await?;
         match answered {
             Ok(Some(is_caught_up)) => Ok(is_caught_up),
             _ => Err(Error::Unknown {
@@ -459,8 +502,7 @@ impl Client {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        self.keep_trust_fresh()?;
-        unary::call(&self.0.pool, deadline, attempt).await
+        self.fenced(deadline, |deadline| unary::call(&self.0.pool, deadline, attempt)).await
     }
 
     /// The same for a page. An attempt may outlast the call, so it is given a clone of the client.
@@ -475,16 +517,11 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<Page<T>, AttemptError>> + Send + 'static,
     {
-        self.keep_trust_fresh()?;
         let attempt = |connection| attempt(self.clone(), connection).boxed();
-        self.0.readers.read(&self.0.pool, (subject, from), deadline, attempt).await
-    }
-
-    /// Starts a poll for checkpoints if one is due. It fails once trust has, since no answer could then be verified.
-    fn keep_trust_fresh(&self) -> Result<(), Error> {
-        self.network().check_trust()?;
-        self.0.verifier.poll_if_due();
-        Ok(())
+        self.fenced(deadline, |deadline| {
+            self.0.readers.read(&self.0.pool, (subject, from), deadline, attempt)
+        })
+        .await
     }
 }
 

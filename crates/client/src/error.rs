@@ -58,6 +58,13 @@ pub enum Error {
     /// Trust has expired, or has met a conflict and holds the evidence. Every call fails until it is renewed.
     #[error(transparent)]
     Trust(#[from] TrustError),
+    /// The trust file has been renewed to a checkpoint that this client does not hold. Every call fails until it does, or
+    /// the program is restarted. A submission may yet get its entry: send the same bytes again then.
+    #[error(
+        "trust has been renewed to a checkpoint that this program does not hold, so restart it; if a restart does not help, \
+         run `epochal trust renew` again"
+    )]
+    Renewed,
     /// Trust could not be established from this digest.
     #[error(
         "no endpoint gave a checkpoint with the digest {digest}; check the digest and the endpoints ({reason})"

@@ -106,7 +106,8 @@ impl Feed {
     pub async fn poll(&mut self, deadline: Duration) -> Result<Vec<FeedItem>, Error> {
         let began = Instant::now();
         let left = || deadline.saturating_sub(began.elapsed());
-        let mut page = self.fetch(deadline).await?;
+        let admitted_at = self.client.admit(deadline).await?;
+        let mut page = self.fetch(left()).await?;
         if page.is_last {
             // Its proof may be an old one. Once the client has seen a later ledger head, no node can repeat it.
             let pool = self.client.pool();
@@ -123,6 +124,7 @@ impl Feed {
                 }
             }
         }
+        let page = self.client.release(admitted_at, Ok::<_, Error>(page))?;
         self.next = page.notices.last().map_or(self.next, |last| last.receipt.entry.position.next());
         self.as_of = Some((page.head.epoch, page.head.position));
         Ok(page.notices.iter().flat_map(items).collect())

@@ -83,5 +83,12 @@ pub use {
     verified::{VerifiedBalance, VerifiedReceipt},
 };
 
+/// One list of `sdk/files.json`, which every SDK's tests read.
+#[cfg(all(test, feature = "transport"))]
+fn shared_cases(name: &str) -> Vec<serde_json::Value> {
+    let text = std::fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/files.json")).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&text).unwrap()[name].as_array().unwrap().clone()
+}
+
 #[cfg(feature = "transport")]
 const _: () = assert!(!epochal_protocol::TOY_SIGNATURES, "the SDK must never be built with toy signatures");

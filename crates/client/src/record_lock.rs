@@ -10,7 +10,7 @@ use rustix::io::Errno;
 /// Waits for the lock, which lasts until the file is closed.
 ///
 /// The kernel looks for deadlocks among processes, not threads. It sees one if each of two processes has a thread that
-/// holds one lock and another that wants a second. No thread holds two, so that wait will end.
+/// holds one lock and another that wants a second. Locks are taken in one order, so that wait will end.
 pub(crate) fn lock_exclusively(file: &File) -> io::Result<()> {
     loop {
         match fcntl_lock(file, FlockOperation::LockExclusive) {

@@ -19,7 +19,7 @@ impl Client {
     ///
     /// A proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
     pub async fn sequences(&self, sender: Sender, deadline: Duration) -> Result<Sequences, Error> {
-        let seen = self.min_position()?;
+        let (admitted_at, seen) = (self.admit(deadline).await?, self.min_position()?);
         let attempt =
             |connection: Arc<Connection>| async move { self.window(sender, seen, &connection).await };
         let (first, _) = self.ask(deadline, attempt).await?;
@@ -31,7 +31,8 @@ impl Client {
             timeout(limits::SECOND_OPINION_TIMEOUT, self.window(sender, seen, &connection)).await.ok()?.ok()
         });
         let newer = |a: Window, b: Window| if b.position > a.position { b } else { a };
-        Ok(join_all(opinions).await.into_iter().flatten().fold(first, newer).used)
+        let newest = join_all(opinions).await.into_iter().flatten().fold(first, newer);
+        self.release(admitted_at, Ok(newest.used))
     }
 
     async fn window(

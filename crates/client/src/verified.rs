@@ -90,6 +90,14 @@ fn hash_of(subtree: Subtree, known: &BTreeMap<Subtree, Hash>) -> Hash {
 }
 
 impl VerifiedReceipt {
+    /// The epoch of the checkpoint on which its commit proof rests.
+    pub(crate) fn verified_at(&self) -> Epoch {
+        match &self.run.commit_proof {
+            CommitProof::Checkpoint(head) => head.epoch,
+            commit => Epoch(commit.ledger_head().map_or(0, |head| head.epoch.0.saturating_sub(1))),
+        }
+    }
+
     /// The proof of this entry alone, for anyone who trusts the same checkpoints. Entries arrive with proofs that they
     /// share, so this one is derived on demand.
     pub fn receipt(&self) -> Receipt {

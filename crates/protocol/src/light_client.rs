@@ -109,6 +109,7 @@ pub struct LightClient {
     heard_at: Vec<Time>,
     committee: Arc<Committee>,
     conflict: Option<Arc<Conflict>>,
+    was_loaded: bool,
 }
 
 /// A checkpoint states any period that its signers like.
@@ -128,7 +129,15 @@ impl LightClient {
     pub fn renewed(pinned: Checkpoint, now: Time) -> Result<Self, Invalid> {
         let committee = Arc::new(pinned.next_committee()?);
         let (heard, heard_at) = Default::default();
-        Ok(Self { pinned: Arc::new(pinned), renewed_at: now, heard, heard_at, committee, conflict: None })
+        Ok(Self {
+            pinned: Arc::new(pinned),
+            renewed_at: now,
+            heard,
+            heard_at,
+            committee,
+            conflict: None,
+            was_loaded: false,
+        })
     }
 
     /// Everything that [`Self::load`] needs.
@@ -140,7 +149,7 @@ impl LightClient {
 
     /// Verifies every signature again. Expiry and a conflict show when the light client is used.
     pub fn load(SavedTrust { pinned, renewed_at, heard }: SavedTrust) -> Result<Self, TrustError> {
-        let mut light_client = Self::renewed(pinned, renewed_at)?;
+        let mut light_client = Self { was_loaded: true, ..Self::renewed(pinned, renewed_at)? };
         for (at, certified) in heard {
             match light_client.update_despite_expiry(Arc::unwrap_or_clone(certified), at) {
                 Ok(_) | Err(TrustError::Conflict(_)) => {}
@@ -161,7 +170,15 @@ impl LightClient {
             latest = checkpoint;
         }
         let committee = Arc::new(latest.next_committee()?);
-        Ok(Self { pinned: Arc::new(pinned), renewed_at, heard, heard_at, committee, conflict: None })
+        Ok(Self {
+            pinned: Arc::new(pinned),
+            renewed_at,
+            heard,
+            heard_at,
+            committee,
+            conflict: None,
+            was_loaded: true,
+        })
     }
 
     /// Takes in what another holder of the same trust has learned, as far as this one does not overrule it. Two
@@ -175,6 +192,11 @@ impl LightClient {
         if self.check(now).is_ok() {
             self.pin_by_age(now);
         }
+    }
+
+    /// Whether it began as [`SavedTrust`], and not as a checkpoint that was given out of band.
+    pub fn was_loaded(&self) -> bool {
+        self.was_loaded
     }
 
     /// The checkpoint that is trusted without signatures.

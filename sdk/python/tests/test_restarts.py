@@ -8,8 +8,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Json, Localnet, Serve
-from test_client import FIRST, GENESIS, REQUEST, RIVAL_HISTORY, TRUE_HISTORY, validator
-from test_shared_trust import checkpoint
+from test_client import GENESIS, REQUEST, TRUE_HISTORY, validator
 
 import epochal
 from epochal import Client, Profile
@@ -87,39 +86,3 @@ def test_a_position_beyond_the_close_of_its_epoch_stops_no_read(serve: Serve, tm
     (tmp_path / "epochal.seen").write_text(json.dumps([network, 1, 10**6]))
     with Client(profile) as client:
         assert client.balance(1) == reading
-
-
-@pytest.mark.parametrize("has_heard_rival", [True, False])
-def test_a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal(
-    serve: Serve, tmp_path: Path, has_heard_rival: bool
-) -> None:
-    """If it hears of the rival only afterwards, it takes the renewal in as it saves that."""
-    file, truth = tmp_path / "epochal.trust", checkpoint("checkpoint 1").checkpoint
-    before = epochal.LightClient(checkpoint("checkpoint 0").checkpoint)
-    if has_heard_rival:
-        before.update(checkpoint(RIVAL_HISTORY[1]))
-    before.save(file)
-    forger = serve(validator("receipt in epoch 2", history=RIVAL_HISTORY[:2]))
-    with Client(Profile([forger], GENESIS, file)) as misled:
-        # As `epochal trust renew` does.
-        renewed = json.dumps([truth.network.hex(), 1, truth.ledger_head.position, 1, FIRST])
-        file.with_suffix(".seen").write_text(renewed)
-        epochal.LightClient(truth).save(file)
-        with pytest.raises(epochal.OutcomeUnknown):
-            misled.submit(REQUEST, deadline=3)
-    assert file.with_suffix(".seen").read_text() == renewed
-    with Client(
-        Profile([serve(validator("receipt in epoch 2", history=TRUE_HISTORY))], GENESIS, file)
-    ) as new:
-        new.submit(REQUEST)
-
-
-def test_the_checkpoint_of_a_renewal_stays_with_the_position(localnet: Localnet, tmp_path: Path) -> None:
-    file = tmp_path / "epochal.trust"
-    line = [os.environ["EPOCHAL"], "trust", "renew", str(localnet.profile.digest), "--trust-file", str(file)]
-    shown = json.loads(subprocess.check_output([*line, "--json"], cwd=localnet.folder))
-    with Client(replace(localnet.profile, trust_file=file)) as client:
-        paid = pay(client, localnet, tmp_path / "outbox")
-    _, _, position, *fence = json.loads(file.with_suffix(".seen").read_text())
-    assert position >= paid
-    assert fence == [shown["epoch"], shown["digest"]]

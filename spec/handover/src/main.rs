@@ -46,6 +46,7 @@ fn main() -> ExitCode {
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_trust(&mut cases);
+    check_fence(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
@@ -349,6 +350,21 @@ fn check_disaster(cases: &mut Cases) {
         OneWitness,
     ] {
         cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
+    }
+}
+
+fn check_fence(cases: &mut Cases) {
+    use trust::{Fence, FenceFlaw::*, STALE_ANSWER, UNDONE};
+    cases.check("fence", Fence(None), None);
+    for (flaw, failure) in [
+        (UncomparedPasses, STALE_ANSWER),
+        (CheckedOnlyAtStart, STALE_ANSWER),
+        (MatchCoversEarlierAnswers, STALE_ANSWER),
+        (TrustIsReadFirst, STALE_ANSWER),
+        (RecordedFirst, STALE_ANSWER),
+        (PositionIsUnlocked, UNDONE),
+    ] {
+        cases.check(&format!("fence/{flaw:?}"), Fence(Some(flaw)), Some(failure));
     }
 }
 

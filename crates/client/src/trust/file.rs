@@ -11,14 +11,14 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use epochal_protocol::{Hash, LightClient, TrustError, codec};
-use parking_lot::{Mutex, MutexGuard};
 
-use crate::record_lock::lock_exclusively;
+use crate::trust::disk::{MAGIC, decode, folder_of, lock};
+use crate::trust::fence::{Fence, Fenced, Renewal};
 use crate::trust::network::now;
 
-const MAGIC: &[u8] = b"epochal trust 1\n";
-
 /// Replaces the file in one step, whatever it holds. That is for trust which starts afresh from a digest.
+///
+/// It is a renewal: every program that uses the file fails its calls until it holds this trust's latest checkpoint.
 pub fn save(light_client: &LightClient, path: &Path) -> io::Result<()> {
     save_replacing(None, light_client, path)
 }
@@ -28,13 +28,32 @@ pub fn save_replacing(digest: Option<Hash>, light_client: &LightClient, path: &P
     let _lock = lock(path)?;
     let mut digests = read(path).map(|(_, digests)| digests).unwrap_or_default();
     digests.extend(digest.into_iter().chain([light_client.pinned().digest()]));
-    write(light_client, &digests, path)
+    write(light_client, &digests, path)?;
+    // A program that starts accepts the renewal that it finds, so it must then find the renewed trust too.
+    Renewal::record(light_client, path)
 }
 
 /// Adds what the light client has learned to the file, and returns the result. What the file rules out is not added, so
 /// this undoes neither a renewal nor a conflict that another process has saved.
 pub fn merge(light_client: &LightClient, path: &Path) -> io::Result<LightClient> {
     let _lock = lock(path)?;
+    let is_fenced = Renewal::of(path)?
+        .is_some_and(|renewal| renewal.concerns(light_client) && !renewal.is_followed_by(light_client, path));
+    if is_fenced && path.try_exists()? { load(path) } else { add(light_client, path) }
+}
+
+/// Like [`merge`], for trust that may have matched the file's renewal with a checkpoint that it has since dropped.
+pub(super) fn merge_behind(fence: &Fence, light_client: &LightClient) -> io::Result<()> {
+    let _lock = lock(fence.trust_file())?;
+    match fence.check(light_client) {
+        Ok(_) => add(light_client, fence.trust_file()).map(drop),
+        Err(Fenced::Behind) => Ok(()),
+        Err(fenced) => Err(fenced.into()),
+    }
+}
+
+/// The caller holds the lock.
+fn add(light_client: &LightClient, path: &Path) -> io::Result<LightClient> {
     let (mut merged, mut digests) = match read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => (None, BTreeSet::new()),
         saved => saved.map(|(saved, digests)| (Some(saved), digests))?,
@@ -85,24 +104,8 @@ pub fn load_with(digest: Hash, path: &Path) -> io::Result<LightClient> {
 }
 
 fn read(path: &Path) -> io::Result<(LightClient, BTreeSet<Hash>)> {
-    let bytes = std::fs::read(path)?;
-    let bytes = bytes.strip_prefix(MAGIC).ok_or_else(|| io::Error::other("it is not a trust file"))?;
-    let (saved, digests): (_, Vec<Hash>) = codec::decode(bytes).map_err(io::Error::other)?;
+    let (saved, digests) = decode(path)?;
     Ok((LightClient::load(saved).map_err(io::Error::other)?, digests.into_iter().collect()))
-}
-
-/// The lock is on a file of its own, since the trust file is replaced by a rename. It is a POSIX record lock, the one kind
-/// that every SDK's language has. That belongs to the whole process, so its threads take turns first.
-pub(super) fn lock(path: &Path) -> io::Result<(File, MutexGuard<'static, ()>)> {
-    static TURN: Mutex<()> = Mutex::new(());
-    let turn = TURN.lock();
-    let file = File::options().append(true).create(true).open(path.with_added_extension("lock"))?;
-    lock_exclusively(&file)?;
-    Ok((file, turn))
-}
-
-pub(super) fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn write(light_client: &LightClient, digests: &BTreeSet<Hash>, path: &Path) -> io::Result<()> {

@@ -4,9 +4,12 @@
 //! - [`verifier`] is one client's use of it, with the highest position that the client has seen.
 //! - [`cross_check`] compares checkpoints with several validators', whenever [`polls`] says that it is time.
 //! - [`file`](mod@file) keeps the light client on disk, and [`seen`] the position.
+//! - [`fence`] stops a program whose trust file has been renewed to a history that it does not follow.
 
 pub mod cross_check;
 mod discovery;
+mod disk;
+pub mod fence;
 pub mod file;
 pub mod network;
 pub mod polls;

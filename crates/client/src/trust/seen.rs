@@ -4,19 +4,22 @@
 //! replaced by a rename. The command must report a payment even if the file cannot be written, as on a full disk. It then
 //! leaves a *note*: an empty file whose name holds the position, and which counts until it is merged.
 //!
-//! A renewal of trust that cuts the position back also records its checkpoint. That fences off the programs which are
-//! still following another history.
+//! Every writer first passes the trust file's [`Fence`], so a program on another history cannot undo a renewal.
 
 use std::fs::{self, DirEntry, File};
-use std::io::{self, ErrorKind, Result, Write};
+use std::io::{self, ErrorKind, Result};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use epochal_protocol::{Epoch, Hash, LightClient, NetworkId, Position};
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use tokio::task::spawn_blocking;
 
 use crate::Network;
-use crate::trust::file::{folder_of, lock};
+use crate::trust::disk::{self, folder_of, lock};
+use crate::trust::fence::{Fence, Fenced, Renewal};
+use crate::trust::file;
 
 /// How far a client has verified the log. Of two, the one with the later epoch is further.
 ///
@@ -30,14 +33,12 @@ pub struct Seen {
     pub position: Position,
 }
 
-/// The epoch and the digest of the checkpoint to which trust was renewed.
-type Fence = (Epoch, Hash);
-
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(serde::Deserialize)]
 #[serde(untagged)]
 enum Content {
     Plain(NetworkId, Epoch, Position),
-    Fenced(NetworkId, Epoch, Position, Epoch, Hash),
+    /// As the first release left it after a renewal. The last two elements are not used.
+    Renewed(NetworkId, Epoch, Position, IgnoredAny, IgnoredAny),
 }
 
 /// The file that holds a position. [`Client::keep_position_beside`](crate::Client::keep_position_beside) is its usual use.
@@ -45,12 +46,13 @@ enum Content {
 pub struct SeenFile {
     path: PathBuf,
     network: NetworkId,
+    fence: Arc<Fence>,
 }
 
 impl SeenFile {
     /// It has the trust file's name, with the extension `seen`.
     pub fn beside(trust_file: &Path, network: NetworkId) -> Self {
-        Self { path: trust_file.with_extension("seen"), network }
+        Self { path: trust_file.with_extension("seen"), network, fence: Fence::new(trust_file).into() }
     }
 
     /// The furthest position in the file and its notes. That of another network does not count.
@@ -58,26 +60,31 @@ impl SeenFile {
         Ok(self.read_with_notes()?.0)
     }
 
-    fn read_file(&self) -> Result<(Seen, Option<Fence>)> {
-        let content = match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
-            bytes => serde_json::from_slice(&bytes?).map_err(|_| io::Error::other("it holds no position"))?,
-        };
-        let (network, epoch, position, fence) = match content {
-            Content::Plain(network, epoch, position) => (network, epoch, position, None),
-            Content::Fenced(network, epoch, position, at, digest) => {
-                (network, epoch, position, Some((at, digest)))
-            }
-        };
-        Ok(if network == self.network { (Seen { epoch, position }, fence) } else { Default::default() })
+    /// Adds what the light client has learned to the trust file, as [`trust_file::merge`](crate::trust_file::merge) does. It
+    /// fails if that file has been renewed to another history.
+    pub fn merge_trust(&self, trust: &LightClient) -> Result<()> {
+        file::merge_behind(&self.fence, trust)
     }
 
-    fn read_with_notes(&self) -> Result<(Seen, Option<Fence>, Vec<PathBuf>)> {
+    pub(crate) fn fence(&self) -> Arc<Fence> {
+        self.fence.clone()
+    }
+
+    fn read_file(&self) -> Result<Seen> {
+        let content = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Seen::default()),
+            bytes => serde_json::from_slice(&bytes?).map_err(|_| io::Error::other("it holds no position"))?,
+        };
+        let (Content::Plain(network, epoch, position) | Content::Renewed(network, epoch, position, ..)) =
+            content;
+        Ok(if network == self.network { Seen { epoch, position } } else { Seen::default() })
+    }
+
+    fn read_with_notes(&self) -> Result<(Seen, Vec<PathBuf>)> {
         let read = || {
             // A note is deleted only once the file has it, so the notes are read first.
             let (notes, noted): (Vec<_>, Vec<_>) = self.notes()?.into_iter().unzip();
-            let (saved, fence) = self.read_file()?;
-            Ok((noted.into_iter().fold(saved, Seen::max), fence, notes))
+            Ok((noted.into_iter().fold(self.read_file()?, Seen::max), notes))
         };
         let path = self.path.display();
         read().map_err(|error| {
@@ -108,7 +115,7 @@ impl SeenFile {
 
     /// For when [`Self::raise`] has failed, and yet a receipt must be shown.
     pub fn leave_note(&self, Seen { epoch, position }: Seen, trust: &LightClient) -> Result<()> {
-        check_fence(self.read_file().ok().and_then(|(_, fence)| fence), trust)?;
+        self.check_fence(Seen { epoch, position }, trust)?;
         let note = self.path.with_file_name(format!("{}{}-{}", self.note_prefix(), epoch.0, position.0));
         match File::create_new(&note) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
@@ -116,7 +123,17 @@ impl SeenFile {
         }
         .map_err(|error| {
             explain(error, format!("cannot write {}, nor {}", self.path.display(), note.display()))
-        })
+        })?;
+        // A note takes no lock, so a renewal may have come meanwhile.
+        self.check_fence(Seen { epoch, position }, trust).inspect_err(|_| _ = fs::remove_file(&note))
+    }
+
+    /// A command that has verified nothing may end while it is behind a renewal.
+    fn check_fence(&self, seen: Seen, trust: &LightClient) -> Result<()> {
+        match self.fence.check(trust) {
+            Err(Fenced::Behind) if self.read().is_ok_and(|saved| seen <= saved) => Ok(()),
+            checked => Ok(checked.map(drop)?),
+        }
     }
 
     fn sync_folder(&self) -> Result<()> {
@@ -126,19 +143,23 @@ impl SeenFile {
     /// Returns once the disk has at least this position, which was verified under that trust. It fails if the trust file has
     /// since been renewed to another history.
     pub fn raise(&self, seen: Seen, trust: &LightClient) -> Result<()> {
-        let (saved, fence, _) = self.read_with_notes()?;
-        if seen <= saved {
-            check_fence(fence, trust)?;
+        if seen <= self.read()? {
+            self.check_fence(seen, trust)?;
             // Its writer may have been killed first.
             return self
                 .sync_folder()
                 .map_err(|error| explain(error, format!("cannot write {}", self.path.display())));
         }
-        self.update(|saved, fence| check_fence(fence, trust).map(|()| (saved.max(seen), fence)))
+        let _lock = self.lock()?;
+        self.fence.check(trust)?;
+        let (saved, notes) = self.read_with_notes()?;
+        self.write(saved.max(seen), &notes)
     }
 
-    /// After a renewal of trust, forgets what was seen beyond its latest checkpoint, unless the old trust had that
-    /// checkpoint too. It may have been part of a rival history, and no true node would ever reach it.
+    /// Renews the trust file to `new`, which fences off every program that follows another history.
+    ///
+    /// First it forgets what was seen beyond the new trust's latest checkpoint, unless the old trust had that
+    /// checkpoint too. That may have been part of a rival history, and no true node would ever reach it.
     ///
     /// But a position stays if `find` proves that the new history has an entry there, and gives that entry's epoch. The file
     /// is locked meanwhile, so that nobody raises it. If there is no proof, and the position is of an epoch that the new trust
@@ -150,69 +171,71 @@ impl SeenFile {
         may_forget: bool,
         find: impl FnOnce(Position) -> Option<Epoch>,
     ) -> Result<()> {
-        let latest = new.latest();
+        self.renew_replacing(None, old, new, may_forget, find)
+    }
+
+    /// Like [`Self::renew`], with a digest for [`trust_file::save_replacing`](crate::trust_file::save_replacing).
+    pub fn renew_replacing(
+        &self,
+        digest: Option<Hash>,
+        old: Option<&LightClient>,
+        new: &LightClient,
+        may_forget: bool,
+        find: impl FnOnce(Position) -> Option<Epoch>,
+    ) -> Result<()> {
+        // It is held until the renewal is recorded, or a misled program could raise the position again.
+        let _lock = self.lock()?;
+        let (latest, trust_file) = (new.latest(), self.fence.trust_file());
         // A command that was given a digest may have followed checkpoints that the old trust never heard of.
         let is_of_old_trust =
             |old: &LightClient| !self.read().is_ok_and(|saved| saved.epoch > old.latest().epoch().next());
-        // An earlier renewal's fence may be of a history that has since been given up.
-        let is_fenced = self.read_file().is_ok_and(|(_, fence)| check_fence(fence, new).is_err());
-        if !is_fenced
-            && old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old))
+        // An earlier renewal may have been to a history that has since been given up.
+        let was_given_up =
+            Renewal::of(trust_file).ok().flatten().is_some_and(|it| it.is_held_by(new) == Some(false));
+        // This comes first, since a rerun after a crash needs the old trust to judge by.
+        if was_given_up
+            || !old.is_some_and(|old| old.known(latest.epoch()) == Some(latest) && is_of_old_trust(old))
         {
-            return Ok(());
+            let close = Seen { epoch: latest.epoch(), position: latest.ledger_head.position };
+            self.cut_back(close, may_forget, find)?;
         }
-        let close = Seen { epoch: latest.epoch(), position: latest.ledger_head.position };
-        let mut outcome = Ok(());
-        self.update(|saved @ Seen { position, .. }, fence| {
-            let is_beyond = saved > close && position > close.position;
-            let kept = match is_beyond.then(|| find(position)).flatten() {
-                Some(epoch) => Seen { epoch, position },
-                None if is_beyond && saved.epoch > close.epoch && !may_forget => {
-                    outcome = Err(io::Error::other(format!(
-                        "nothing was renewed, so as not to forget position {position}; if the endpoints are behind, try again or \
-                         name others; if it is of a rival history, or a disaster recovery gave it up, add --forget-position"
-                    )));
-                    return Ok((saved, fence));
-                }
-                None => saved.min(close),
-            };
-            Ok((kept, Some((close.epoch, latest.digest()))))
-        })?;
-        outcome
+        file::save_replacing(digest, new, trust_file)
+            .map_err(|error| explain(error, format!("cannot write {}", trust_file.display())))
     }
 
-    fn update(
+    fn cut_back(
         &self,
-        change: impl FnOnce(Seen, Option<Fence>) -> Result<(Seen, Option<Fence>)>,
+        close: Seen,
+        may_forget: bool,
+        find: impl FnOnce(Position) -> Option<Epoch>,
     ) -> Result<()> {
-        let update = || {
-            let _lock = lock(&self.path)?;
-            let (saved, fence, notes) = self.read_with_notes()?;
-            let (Seen { epoch, position }, fence) = change(saved, fence)?;
-            let content = match fence {
-                None => Content::Plain(self.network, epoch, position),
-                Some((at, digest)) => Content::Fenced(self.network, epoch, position, at, digest),
-            };
-            let draft = self.path.with_extension("seen.new");
-            // A process that was killed may have left one.
-            let _ = fs::remove_file(&draft);
-            let mut file = File::create_new(&draft)?;
-            file.write_all(&serde_json::to_vec(&content)?)?;
-            file.sync_all()?;
-            fs::rename(&draft, &self.path)?;
-            self.sync_folder()?;
+        let (saved @ Seen { position, .. }, notes) = self.read_with_notes()?;
+        let is_beyond = saved > close && position > close.position;
+        let kept = match is_beyond.then(|| find(position)).flatten() {
+            Some(epoch) => Seen { epoch, position },
+            None if is_beyond && saved.epoch > close.epoch && !may_forget => {
+                return Err(io::Error::other(format!(
+                    "nothing was renewed, so as not to forget position {position}; if the endpoints are behind, try again or \
+                     name others; if it is of a rival history, or a disaster recovery gave it up, add --forget-position"
+                )));
+            }
+            None => saved.min(close),
+        };
+        self.write(kept, &notes)
+    }
+
+    fn lock(&self) -> Result<impl Sized> {
+        lock(&self.path).map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
+    }
+
+    /// The caller holds the lock, and has read these notes under it.
+    fn write(&self, Seen { epoch, position }: Seen, notes: &[PathBuf]) -> Result<()> {
+        let write = || {
+            disk::replace(&self.path, &serde_json::to_vec(&(self.network, epoch, position))?)?;
             notes.iter().try_for_each(fs::remove_file)
         };
-        update().map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
+        write().map_err(|error| explain(error, format!("cannot write {}", self.path.display())))
     }
-}
-
-/// Trust that has not come as far as the fence passes, since what it verifies is of an epoch that has closed.
-fn check_fence(fence: Option<Fence>, trust: &LightClient) -> Result<()> {
-    if fence.is_some_and(|(epoch, digest)| trust.known(epoch).is_some_and(|ours| ours.digest() != digest)) {
-        return Err(io::Error::other("trust has been renewed to another history, so restart this program"));
-    }
-    Ok(())
 }
 
 fn explain(error: io::Error, what: String) -> io::Error {

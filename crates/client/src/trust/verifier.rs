@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use epochal_protocol::{CommitProof, LedgerHead, Position};
+use epochal_protocol::{CommitProof, Epoch, LedgerHead, Position};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -13,9 +14,10 @@ use crate::transport::attempt::AttemptError;
 use crate::transport::connection::Connection;
 use crate::transport::pool::Pool;
 use crate::trust::cross_check;
+use crate::trust::fence::{Fence, Fenced};
 use crate::trust::polls::{CheckpointPoller, enough_of};
 use crate::trust::seen::{Seen, SeenWriter};
-use crate::{Network, limits, now};
+use crate::{Error, Network, Stage, limits, now};
 
 /// Verifies commit proofs for one client.
 pub struct Verifier {
@@ -27,18 +29,69 @@ pub struct Verifier {
     given: AtomicU64,
     /// Where the position outlives the process, if anywhere.
     pub disk: OnceLock<SeenWriter>,
+    /// The renewals that it obeys, if it has a trust file.
+    pub fence: OnceLock<Arc<Fence>>,
+    /// Held by the one call that polls for a renewal's checkpoint.
+    catching_up: tokio::sync::Mutex<()>,
 }
 
 impl Verifier {
     pub fn new(network: Network, pool: Arc<Pool>) -> Self {
         let polls = network.polls_of(&pool).into();
-        Self { network, pool, polls, verified: Mutex::default(), given: 0.into(), disk: OnceLock::new() }
+        Self {
+            network,
+            pool,
+            polls,
+            verified: Mutex::default(),
+            given: 0.into(),
+            disk: OnceLock::new(),
+            fence: OnceLock::new(),
+            catching_up: Default::default(),
+        }
     }
 
     /// Call it when the pool's endpoints have changed.
     pub fn follow_pool(&self) {
         let mut polls = self.polls.write();
         *polls = self.network.polls_of(&self.pool);
+    }
+
+    /// Begins a call, unless a renewal has fenced this client off. Returns the epoch of the oldest checkpoint under which the
+    /// call can verify anything, for [`Self::release`].
+    pub async fn admit(&self, deadline: Duration) -> Result<Epoch, Error> {
+        let Some(fence) = self.fence.get() else { return Ok(Epoch(0)) };
+        let check = || {
+            let trust = self.network.current();
+            fence.check(&trust).map(|_| trust.latest().epoch())
+        };
+        match check() {
+            Err(Fenced::Behind) => {
+                let catch_up = async {
+                    let _alone = self.catching_up.lock().await;
+                    if matches!(check(), Err(Fenced::Behind)) {
+                        self.poll_all().await;
+                    }
+                };
+                let _ = Box::pin(timeout(deadline, catch_up)).await;
+                check()
+            }
+            checked => checked,
+        }
+        .map_err(|fenced| fenced.at(Stage::NotSent))
+    }
+
+    /// Ends a call. What it verified before trust had reached a renewal's checkpoint may be forged, even if trust has by now.
+    pub fn release(&self, admitted_at: Epoch) -> Result<(), Error> {
+        let Some(fence) = self.fence.get() else { return Ok(()) };
+        let is_too_early = match fence.check(&self.network.current()) {
+            Err(Fenced::Behind) => true,
+            checked => admitted_at < checked.map_err(|fenced| fenced.at(Stage::Pending))?,
+        };
+        if is_too_early {
+            let reason = "trust was renewed during the call".into();
+            return Err(Error::Unknown { code: None, stage: Stage::Pending, reason });
+        }
+        Ok(())
     }
 
     /// No read that starts now may be older.

@@ -113,27 +113,6 @@ async fn a_program_that_still_follows_a_rival_history_does_not_undo_a_renewal() 
     assert_eq!(read(&informed).await, paid);
 }
 
-/// It has held the rival's checkpoints for a trusting period, and so has pinned the last and dropped the others.
-#[tokio::test]
-#[epochal_known_bug::known_bug("S54")]
-async fn nor_does_one_that_has_followed_it_for_a_trusting_period() {
-    let (scene, folder) = (Scene::new(1), tempfile::tempdir().unwrap());
-    let (file, mut rival) = (file(&scene, folder.path()), scene.history());
-    rival.commit((0..10).map(|_| scene.request()));
-    (0..3).for_each(|_| rival.close());
-    let misled = LightClient::new(rival.latest().clone()).unwrap();
-    scene.chain.lock().history.close();
-    file.renew(Some(&misled), &LightClient::new(scene.history().latest().clone()).unwrap(), false, |_| None)
-        .unwrap();
-
-    let renewed = file.read().unwrap();
-    _ = file.raise(
-        Seen { epoch: rival.latest().epoch(), position: rival.latest().ledger_head.position },
-        &misled,
-    );
-    assert_eq!(file.read().unwrap(), renewed);
-}
-
 /// The trust file was moved aside and started again from a true digest, so it already has the renewal's checkpoint.
 #[tokio::test]
 async fn a_renewal_lifts_the_fence_of_a_history_that_was_given_up() {
@@ -145,7 +124,7 @@ async fn a_renewal_lifts_the_fence_of_a_history_that_was_given_up() {
 
     scene.chain.lock().history.close();
     let client = start(&scene, 0, folder.path());
-    client.refresh(DEADLINE).await.unwrap();
+    assert!(matches!(client.refresh(DEADLINE).await, Err(Error::Renewed)));
     let trust = scene.network.light_client();
     assert!(file.raise(Seen::default(), &trust).is_err());
     file.renew(Some(&trust), &LightClient::new(trust.latest().clone()).unwrap(), false, |_| None).unwrap();

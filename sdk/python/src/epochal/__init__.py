@@ -38,7 +38,9 @@ from .errors import (
     KeyReused,
     Malformed,
     OutcomeUnknown,
+    Renewed,
     SequenceTaken,
+    TrustError,
 )
 from .movement import Kind, Movement, movements
 from .operations import (
@@ -67,7 +69,7 @@ from .records import Account, CurrencyStatus, parse_account, printed_account
 from .request import Request, Role, SecretKey, Sender, Signer
 from .slots import Sequences
 from .statement import AccountStatement, FeedItem, FeedPage, Line, Lines, Listing, Mark
-from .trust import Conflict, Expired, LightClient, TrustError
+from .trust import Conflict, Expired, LightClient
 
 __all__ = [
     "Accept",
@@ -129,6 +131,7 @@ __all__ = [
     "Refusal",
     "Refused",
     "Reject",
+    "Renewed",
     "Request",
     "Resolved",
     "Return",

@@ -4,10 +4,11 @@ import asyncio
 import base64
 import contextlib
 import functools
+import inspect
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Hashable, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from .access import tls_for, token_for
 from .certificates import LedgerHead
@@ -17,6 +18,7 @@ from .discovery import likeliest_first
 from .endpoint import Answer, Endpoint, Problem, number, unbase64
 from .entry import Entry
 from .errors import CalledOff, Declined, Invalid, OutcomeUnknown, SequenceTaken
+from .fence import Fence
 from .flow import Flow
 from .limits import (
     DEADLINE,
@@ -55,6 +57,7 @@ from .statement import (
 from .trust import LightClient
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 
 @dataclass(frozen=True)
@@ -78,6 +81,28 @@ class _Page:
     is_last: bool
     """Whether the feed had no more under that head."""
     source: Endpoint
+
+
+def _fenced(
+    call: Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    """Withholds a call's outcome unless it rests on the trust file's latest renewal, as of the call's end."""
+    place = list(inspect.signature(call).parameters).index("deadline") - 1
+
+    @functools.wraps(call)
+    async def fenced(self: "AsyncClient", /, *args: P.args, **named: P.kwargs) -> T:
+        deadline: Any = args[place] if place < len(args) else named.get("deadline", DEADLINE)
+        admitted_at = await self._cross_check.admit(deadline)
+        try:
+            answer = await call(self, *args, **named)
+        except Exception:
+            # Some errors hold a receipt, or rest on a proof.
+            self._cross_check.release(admitted_at)
+            raise
+        self._cross_check.release(admitted_at)
+        return answer
+
+    return fenced
 
 
 class AsyncClient:
@@ -126,15 +151,17 @@ class AsyncClient:
         urls = list(dict.fromkeys(profile.endpoints))
         tokens = [token_for(url, profile.token, is_first=url == urls[0]) for url in urls]
         endpoints = list(map(Endpoint, urls, tokens, tls_for(urls, profile.ca_file)))
+        fence = Fence(profile.trust_file) if profile.trust_file else None
         try:
             light_client = await _first_light_client(profile, endpoints, deadline)
             light_client.check()
         except BaseException:
             await asyncio.gather(*(endpoint.close() for endpoint in endpoints))
             raise
-        disk = SeenFile(profile.trust_file, light_client) if profile.trust_file else None
-        return cls(endpoints, CrossCheck(light_client, endpoints, profile.trust_file), disk)
+        disk = SeenFile(fence.trust_file, light_client, fence) if fence else None
+        return cls(endpoints, CrossCheck(light_client, endpoints, fence), disk)
 
+    @_fenced
     async def submit(self, request: Request, deadline: float = DEADLINE) -> Receipt:
         """Sends the request, again and elsewhere if need be, until it holds a verified receipt.
 
@@ -185,6 +212,7 @@ class AsyncClient:
             if races > MAX_RACES:
                 raise OutcomeUnknown("it lost every race for a sequence; call again with the same key")
 
+    @_fenced
     async def receipt(self, sender: Sender, sequence: int, deadline: float = DEADLINE) -> Receipt | None:
         """The receipt of whatever request used that sequence.
 
@@ -205,6 +233,7 @@ class AsyncClient:
                 return None
             raise
 
+    @_fenced
     async def balance(self, account: int, deadline: float = DEADLINE) -> VerifiedBalance:
         """A proved reading, no older than anything that this client had verified when it was called."""
         return await self._balance(account, 0, deadline)
@@ -214,6 +243,7 @@ class AsyncClient:
         found, head = await self._read(account, LeafProof.account, deadline, at_least)
         return VerifiedBalance(head.epoch, head.position, found, head.time)
 
+    @_fenced
     async def currencies(self, deadline: float = DEADLINE) -> Listing[str, CurrencyStatus]:
         """Every currency by its code, each with its proved supply. Decimals never change, and may be kept."""
         first = await self.balance(0, deadline=deadline)
@@ -244,6 +274,7 @@ class AsyncClient:
 
         return await self._ask(attempt, deadline)
 
+    @_fenced
     async def log(self, start: int, limit: int = 0, deadline: float = DEADLINE) -> list[Entry]:
         """At least one verified entry from that position on, and at most `limit` unless that is 0."""
         require(start >= 1, "the first entry is at position 1")
@@ -280,6 +311,7 @@ class AsyncClient:
                 start = entries[-1].position + 1
                 yield entries
 
+    @_fenced
     async def statement(
         self,
         account: int,
@@ -320,6 +352,7 @@ class AsyncClient:
 
         return attempt
 
+    @_fenced
     async def proved_statement(
         self, account: int, since: Mark | None = None, deadline: float = DEADLINE
     ) -> AccountStatement:
@@ -368,6 +401,7 @@ class AsyncClient:
             reading.account, reading.epoch, reading.position, reading.time, since, lines
         )
 
+    @_fenced
     async def accounts(self, owner: int, start: int = 0, deadline: float = DEADLINE) -> Listing[int, Account]:
         """A page of a client's accounts from that number on, which is empty if there are no more.
 
@@ -394,6 +428,7 @@ class AsyncClient:
         numbers, head = await self._read_on(("accounts", owner), start, attempt, deadline)
         return Listing(await self._read_all(numbers, deadline), head.epoch, head.position)
 
+    @_fenced
     async def feed(self, owner: int, start: int = 1, deadline: float = DEADLINE) -> FeedPage:
         """The next payments and holds of a client's accounts from that position on; perhaps none yet.
 
@@ -458,6 +493,7 @@ class AsyncClient:
             found |= {each: read.account for each, read in zip(some, readings, strict=True) if read.account}
         return found
 
+    @_fenced
     async def sequences(self, sender: Sender, deadline: float = DEADLINE) -> Sequences:
         """The sequences that a sender has used, with proof, and no older than anything verified before.
 

@@ -2,27 +2,27 @@
 a close that the others hide, or a fork."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 import time
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
 from . import limits
 from .certificates import CertifiedCheckpoint, LedgerHead
 from .codec import decode
 from .endpoint import Endpoint, Problem, unbase64
-from .errors import Invalid
+from .errors import Invalid, OutcomeUnknown
+from .fence import BehindRenewal, Fence
 from .proofs import CommitProof, LogPage, RangeProof
 from .retry_loop import ATTEMPT_ERRORS, LIES
 from .trust import Behind, Conflict, Diverges, Expired, LightClient
 
 
 class CrossCheck:
-    def __init__(
-        self, light_client: LightClient, endpoints: Sequence[Endpoint], trust_file: Path | None
-    ) -> None:
-        self.light_client, self._trust_file = light_client, trust_file
+    def __init__(self, light_client: LightClient, endpoints: Sequence[Endpoint], fence: Fence | None) -> None:
+        self.light_client, self._fence = light_client, fence
+        self._catching_up = asyncio.Lock()
         self._endpoints, self._turns = endpoints, itertools.cycle(endpoints)
         self._rejecting: set[Endpoint] = set()
         self._poll: asyncio.Task[None] | None = None
@@ -38,6 +38,45 @@ class CrossCheck:
             self._due = time.monotonic() + limits.POLL_GAP
             self._poll = asyncio.create_task(self._run_poll())
         return self._poll
+
+    async def admit(self, deadline: float) -> int:
+        """Begins a call, unless a renewal has fenced this client off.
+
+        Returns the epoch of the oldest checkpoint under which the call can verify anything, for `release`.
+        """
+        if self._fence:
+            self.light_client.check()
+            if self._is_behind(self._fence):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(deadline), self._catching_up:
+                        await self._catch_up(self._fence)
+                self._fence.check(self.light_client)
+        return self.light_client.latest.epoch
+
+    def release(self, admitted_at: int) -> None:
+        """Ends a call. What it verified before trust had reached a renewal's checkpoint may be forged."""
+        with contextlib.suppress(BehindRenewal):
+            if not self._fence or admitted_at >= self._fence.check(self.light_client):
+                return
+        raise OutcomeUnknown("trust was renewed during the call; it is safe to resend the same") from None
+
+    def _is_behind(self, fence: Fence) -> bool:
+        try:
+            fence.check(self.light_client)
+        except BehindRenewal:
+            return True
+        return False
+
+    async def _catch_up(self, fence: Fence) -> None:
+        if not self._is_behind(fence):
+            return
+        waiting = {asyncio.create_task(self._try_to_compare(each)) for each in self._endpoints}
+        try:
+            while waiting and self._is_behind(fence):
+                _, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in waiting:
+                task.cancel()
 
     async def verify_commit(self, commit_proof: CommitProof, sender: Endpoint) -> LedgerHead:
         """The light client may have slept through a close, after which retired keys could forge answers.
@@ -193,8 +232,10 @@ class CrossCheck:
             if changed:
                 # A checkpoint that one validator gave is held against the others' at once.
                 self._due = -math.inf
-                if self._trust_file:
-                    self.light_client.merge(self._trust_file)
+                if self._fence:
+                    # If the record of renewals cannot be read, every call says so.
+                    with contextlib.suppress(OutcomeUnknown):
+                        self.light_client.merge(self._fence.trust_file, self._fence)
 
 
 async def _holds_log(endpoint: Endpoint, head: LedgerHead) -> bool:

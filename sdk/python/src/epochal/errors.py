@@ -20,6 +20,23 @@ class Invalid(EpochalError):
     """A signature or a proof that does not hold."""
 
 
+class TrustError(EpochalError):
+    """Why `LightClient` would not accept something."""
+
+
+class Renewed(TrustError):
+    """The trust file has been renewed to a checkpoint that this client does not hold.
+
+    Every call fails until it does, or the program is restarted. A request may yet get its entry.
+    """
+
+    def __str__(self) -> str:
+        return (
+            "trust has been renewed to a checkpoint that this program does not hold, so restart it; "
+            "if a restart does not help, run `epochal trust renew` again"
+        )
+
+
 class KeyReused(EpochalError):
     """An idempotency key was used before, for another operation. Nothing was sent."""
 

@@ -10,7 +10,7 @@ def lock_exclusively(file: IO[Any]) -> None:
     """Waits for the lock, which lasts until the file is closed.
 
     The kernel looks for deadlocks among processes, not threads. It sees one if each of two processes has a
-    thread that holds one lock and another that wants a second. No thread holds two, so that wait will end.
+    thread that holds one lock and another that wants a second. Locks come in one order, so the wait will end.
     """
     while True:
         try:

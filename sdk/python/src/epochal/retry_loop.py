@@ -11,13 +11,14 @@ from typing import Generic, TypeVar
 from . import limits
 from .endpoint import Endpoint, Problem, Unreachable
 from .errors import Declined, Invalid, Malformed, OutcomeUnknown
+from .fence import BehindRenewal
 from .flow import Flow
 from .trust import Behind, Diverges, Overruled, Retired
 
 T = TypeVar("T")
 
 LIES = (Malformed, Invalid, Overruled, Diverges)
-ATTEMPT_ERRORS = (Unreachable, TimeoutError, Problem, Behind, Retired, *LIES)
+ATTEMPT_ERRORS = (Unreachable, TimeoutError, Problem, Behind, BehindRenewal, Retired, *LIES)
 """What another validator, or the same one later, may do better than."""
 
 _NOT_YET_KNOWN = {"UNKNOWN_SENDER", "WRONG_KEY", "NOT_FOUND"}
@@ -139,7 +140,7 @@ class RetryLoop(Generic[T]):
             is_informed = error.position >= self._seen
             if error.code in _HOPELESS or (error.code in _NOT_YET_KNOWN and is_informed):
                 self._declined[endpoint] = error
-        elif not isinstance(error, Behind | Retired):
+        elif not isinstance(error, Behind | BehindRenewal | Retired):
             self._failed.add(endpoint)
             down = limits.EJECT_SLOW if isinstance(error, TimeoutError) else limits.EJECT_DOWN
             endpoint.eject(limits.EJECT_BYZANTINE if isinstance(error, LIES) else down)

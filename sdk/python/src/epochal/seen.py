@@ -10,16 +10,13 @@ from typing import NamedTuple
 
 from .endpoint import Problem
 from .errors import OutcomeUnknown
+from .fence import Fence
 from .outbox import sync_folder
 from .record_lock import lock_exclusively
 from .trust import LightClient
 
 # A POSIX record lock belongs to the whole process, so threads take turns.
 _TURN = threading.Lock()
-_RENEWED = "trust has been renewed to another history, so restart this program"
-
-_Fence = tuple[int, str] | tuple[()]
-"""The epoch and the digest of the checkpoint to which trust was renewed, if it was."""
 
 
 class Seen(NamedTuple):
@@ -30,9 +27,9 @@ class Seen(NamedTuple):
 
 
 class SeenFile:
-    def __init__(self, trust_file: Path, trust: LightClient) -> None:
+    def __init__(self, trust_file: Path, trust: LightClient, fence: Fence) -> None:
         self._path, self._network = Path(trust_file).absolute().with_suffix(".seen"), trust.network.hex()
-        self._trust = trust
+        self._trust, self._fence = trust, fence
         self._note_name = re.compile(rf"{re.escape(self._path.name)}-{self._network[:16]}-([0-9]+)-([0-9]+)")
         self._wanted = self._saved = Seen()
         self._turn = asyncio.Lock()
@@ -45,8 +42,6 @@ class SeenFile:
 
     async def keep(self, seen: Seen) -> None:
         """Returns once the disk has at least this. The calls that arrive during one write share the next."""
-        if self._trust.has_changed_history:
-            raise Problem("NOT_YET", f"it answered, but {_RENEWED}")
         if seen <= self._saved:
             return
         self._wanted = max(self._wanted, seen)
@@ -62,41 +57,35 @@ class SeenFile:
                     ) from error
                 self._saved = wanted
 
-    def _read_with_notes(self) -> tuple[Seen, _Fence, list[str]]:
+    def _read_with_notes(self) -> tuple[Seen, list[str]]:
         # A note is deleted only once the file has it, so the notes are read first.
         notes = [note for note in map(self._note_name.fullmatch, os.listdir(self._path.parent)) if note]
         found = [Seen(int(note[1]), int(note[2])) for note in notes]
-        saved, fence = self._read_file()
-        return max([saved, *found]), fence, [note[0] for note in notes]
+        return max([self._read_file(), *found]), [note[0] for note in notes]
 
-    def _read_file(self) -> tuple[Seen, _Fence]:
+    def _read_file(self) -> Seen:
         try:
             saved = json.loads(self._path.read_bytes())
         except FileNotFoundError:
-            return Seen(), ()
+            return Seen()
         match saved:
-            case [str(network), int(), int(), *_] if network != self._network:
-                return Seen(), ()
-            case [str(), int(epoch), int(position)]:
-                return Seen(epoch, position), ()
-            case [str(), int(epoch), int(position), int(at), str(digest)]:
-                return Seen(epoch, position), (at, digest)
+            # The first release appended two elements after a renewal.
+            case [str(network), int(epoch), int(position), *rest] if len(rest) in (0, 2):
+                return Seen(epoch, position) if network == self._network else Seen()
         raise ValueError("it holds no position")
 
     def _raise(self, seen: Seen) -> None:
         with _TURN, self._path.with_suffix(".seen.lock").open("a") as lock:
             lock_exclusively(lock)
-            saved, fence, notes = self._read_with_notes()
-            is_fenced = len(fence) == 2 and self._trust.contradicts(fence[0], bytes.fromhex(fence[1]))
-            if is_fenced or self._trust.has_changed_history:
-                raise ValueError(_RENEWED)
+            self._fence.check(self._trust)
+            saved, notes = self._read_with_notes()
             if seen <= saved:
                 sync_folder(self._path.parent)  # Its writer may have been killed first.
                 return
             draft = self._path.with_suffix(".seen.new")
             draft.unlink(missing_ok=True)
             with draft.open("x") as file:
-                json.dump([self._network, *seen, *fence], file)
+                json.dump([self._network, *seen], file)
                 file.flush()
                 os.fsync(file.fileno())
             draft.replace(self._path)

@@ -12,7 +12,9 @@ from pathlib import Path
 from .certificates import CertifiedCheckpoint, Checkpoint, Committee, LedgerHead, Qc
 from .codec import U64, Hash, decode, encode, require
 from .domains import hash_as
-from .errors import EpochalError, Invalid, Malformed
+from .errors import Invalid, Malformed, Renewed
+from .errors import TrustError as TrustError
+from .fence import Fence, Renewal, record_beside
 from .proofs import CommitProof, Receipt
 from .record_lock import lock_exclusively
 
@@ -22,10 +24,6 @@ _MICROS = 1_000_000
 # A POSIX record lock belongs to the whole process, so its threads take turns first.
 _FILE_TURN = threading.Lock()
 _RENEW = "get the digest of a recent checkpoint from a source that you trust, and start from that"
-
-
-class TrustError(EpochalError):
-    """Why `LightClient` would not accept something."""
 
 
 class Behind(TrustError):
@@ -79,16 +77,20 @@ class _Saved:
         return decode(cls, data.removeprefix(_MAGIC))
 
     def write(self, path: Path) -> None:
-        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-            file.write(_MAGIC + encode(self))
-            file.flush()
-            os.fsync(file.fileno())
-            os.replace(file.name, path)
-        folder = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        _replace(path, _MAGIC + encode(self))
+
+
+def _replace(path: Path, content: bytes) -> None:
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+        os.replace(file.name, path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
 
 
 @contextlib.contextmanager
@@ -219,19 +221,32 @@ class LightClient:
         return head
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Replaces the trust in the file, in one step. It keeps a conflict, and `epochal` can read it."""
+        """Replaces the trust in the file, in one step. It keeps a conflict, and `epochal` can read it.
+
+        It is a renewal: every program with that file fails its calls until it holds this latest checkpoint.
+        """
         with self._lock, _locked(Path(path)):
             with contextlib.suppress(FileNotFoundError, Invalid, Malformed):
                 self._digests.update(_Saved.read(Path(path)).digests)
             self._saved().write(Path(path))
+            # A program that starts accepts the renewal that it finds, so it must then find this trust too.
+            _replace(record_beside(Path(path)), bytes(Renewal.to(self)))
 
-    def merge(self, path: str | os.PathLike[str]) -> None:
-        """Saves to a file that others share, and takes in what they have saved: a renewal, or a conflict."""
+    def merge(self, path: str | os.PathLike[str], fence: Fence | None = None) -> None:
+        """Saves to a file that others share, and takes in what they have saved: a renewal, or a conflict.
+
+        A client gives its `fence`, and then nothing happens unless it has matched the latest renewal.
+        """
         path = Path(path)
         with self._lock, _locked(path):
+            try:
+                _ = fence and fence.check(self)
+            except Renewed:
+                return
+            may_replace = fence is not None or not record_beside(path).exists()
             # A file that is missing or damaged has nothing to lose.
             with contextlib.suppress(FileNotFoundError, Invalid, Malformed):
-                self._take_in(_Saved.read(path))
+                self._take_in(_Saved.read(path), may_replace)
             self._saved().write(path)
 
     @classmethod
@@ -275,7 +290,8 @@ class LightClient:
         rival = [_Heard(0, self._conflict[1])] if self._conflict else []
         return _Saved(self.pinned, self._renewed_at, (*self._heard, *rival), tuple(sorted(self._digests)))
 
-    def _take_in(self, saved: _Saved) -> None:
+    def _take_in(self, saved: _Saved, may_replace: bool) -> None:
+        """Trust that has expired in the file gives way to later trust here, if this `may_replace` it."""
         theirs = [heard.certified.checkpoint for heard in saved.heard]
         if self._held(saved.pinned.epoch) == saved.pinned or self.pinned in theirs:
             self._digests.update(saved.digests)
@@ -291,22 +307,26 @@ class LightClient:
         try:
             renewed.check()
         except Expired:
-            if renewed.latest.epoch < self.pinned.epoch:
+            if may_replace and renewed.latest.epoch < self.pinned.epoch:
                 self._digests.update(saved.digests)
                 return
         except Conflict:
             pass
         if common := renewed._held(min(self.latest.epoch, renewed.latest.epoch)):
-            self.has_changed_history |= self.contradicts(common.epoch, common.digest)
+            self.has_changed_history |= self._held(common.epoch) != common
         self.pinned, self._renewed_at, self._heard = renewed.pinned, renewed._renewed_at, renewed._heard
         self._committee, self._conflict, self._verified = renewed._committee, renewed._conflict, set()
         self._digests = renewed._digests
 
-    def contradicts(self, epoch: int, digest: bytes) -> bool:
-        """Whether it holds a checkpoint of that epoch with another digest."""
+    def digest_of(self, epoch: int) -> bytes | None:
+        """The digest of the checkpoint that it holds for that epoch, if any."""
         with self._lock:
             ours = self._held(epoch)
-        return ours is not None and ours.digest != digest
+        return ours.digest if ours else None
+
+    def contradicts(self, epoch: int, digest: bytes) -> bool:
+        """Whether it holds a checkpoint of that epoch with another digest."""
+        return self.digest_of(epoch) not in (None, digest)
 
     def _held(self, epoch: int) -> Checkpoint | None:
         nth = epoch - self.pinned.epoch

@@ -12,6 +12,7 @@ import epochal.ledger.Movement;
 import epochal.ledger.Request;
 import epochal.ledger.Sender;
 import epochal.transport.Endpoint;
+import epochal.transport.Fence;
 import epochal.transport.Readers;
 import epochal.transport.Reads;
 import epochal.transport.Submissions;
@@ -67,7 +68,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>{@link OutcomeUnknownException}, if it has no verified answer in time;
  *   <li>{@link DeclinedException}, if several validators would not take it;
- *   <li>{@link VerificationException}, if the light client has expired or has found a fork.
+ *   <li>{@link VerificationException}, if the light client has expired, has found a fork, or does not match
+ *       a renewal of its trust file.
  * </ul>
  */
 public final class Client implements AutoCloseable {
@@ -80,10 +82,10 @@ public final class Client implements AutoCloseable {
     private final Readers readers = new Readers();
     private final Submissions submissions;
 
-    Client(List<Endpoint> endpoints, LightClient lightClient, Path trustFile, Duration timeout) {
+    Client(List<Endpoint> endpoints, LightClient lightClient, Fence fence, Duration timeout) {
         this.endpoints = endpoints;
         network = lightClient.pinned().network();
-        verifier = new Verifier(lightClient, endpoints, trustFile);
+        verifier = new Verifier(lightClient, endpoints, fence);
         reads = new Reads(endpoints, timeout, verifier::check);
         submissions = new Submissions(endpoints, verifier, timeout);
     }
@@ -151,6 +153,10 @@ public final class Client implements AutoCloseable {
      * which does not prove that there will be none.
      */
     public Optional<Receipt> receipt(Sender sender, long sequence) {
+        return verifier.fenced(() -> findReceipt(sender, sequence));
+    }
+
+    private Optional<Receipt> findReceipt(Sender sender, long sequence) {
         long seen = verifier.begin();
         var call = GetReceiptRequest.newBuilder()
                 .setSender(sender.toString())
@@ -175,7 +181,7 @@ public final class Client implements AutoCloseable {
 
     /** Reads an account. The reading is never older than anything that this client had verified before. */
     public VerifiedBalance balance(long account) {
-        return balance(account, 0);
+        return verifier.fenced(() -> balance(account, 0));
     }
 
     private VerifiedBalance balance(long account, long atLeast) {
@@ -189,6 +195,10 @@ public final class Client implements AutoCloseable {
 
     /** Returns every currency by its code, each with its proved supply. Decimals never change, and may be kept. */
     public Listing<String, CurrencyStatus> currencies() {
+        return verifier.fenced(() -> readCurrencies());
+    }
+
+    private Listing<String, CurrencyStatus> readCurrencies() {
         var currencies = new Listing<String, CurrencyStatus>(balance(0));
         LongStream.range(0, LeafProof.MAX_CURRENCIES)
                 .map(index -> LeafProof.FIRST_SUPPLY_ACCOUNT + index)
@@ -201,6 +211,10 @@ public final class Client implements AutoCloseable {
 
     /** Returns a page of at least one entry, from that position on. The first entry is at position 1. */
     public List<Entry> log(long from) {
+        return verifier.fenced(() -> readLog(from));
+    }
+
+    private List<Entry> readLog(long from) {
         require(from >= 1, "the first entry is at position 1");
         var call = GetLogRequest.newBuilder().setFrom(from).build();
         return readers.log(reads, from, verifier.beginForEntries(), endpoint -> {
@@ -229,19 +243,26 @@ public final class Client implements AutoCloseable {
     public Stream<Entry> follow(long from) {
         var next = new AtomicLong(from);
         var page = new ArrayDeque<Entry>();
+        var admittedAt = new AtomicLong();
         Supplier<Entry> entries = () -> {
-            while (page.isEmpty()) {
+            while (true) {
                 try {
-                    page.addAll(log(next.get()));
-                    next.addAndGet(page.size());
+                    if (page.isEmpty()) {
+                        admittedAt.set(verifier.admit());
+                        page.addAll(log(next.get()));
+                    }
+                    // A renewal may have come since the page was read.
+                    verifier.release(admittedAt.get());
+                    next.incrementAndGet();
+                    return page.remove();
                 } catch (OutcomeUnknownException e) {
+                    page.clear();
                     if (Thread.currentThread().isInterrupted()
                             || endpoints.get(0).isClosed()) {
                         throw e;
                     }
                 }
             }
-            return page.remove();
         };
         return Stream.iterate(entries, UnaryOperator.identity()).map(Supplier::get);
     }
@@ -253,6 +274,10 @@ public final class Client implements AutoCloseable {
      * @throws VerificationException if the mark is wrong, or every node left a line out
      */
     public Statement statement(long account, Statement.Mark since) {
+        return verifier.fenced(() -> proveStatement(account, since));
+    }
+
+    private Statement proveStatement(long account, Statement.Mark since) {
         VerifiedBalance reading = balance(account, since.position());
         var call = GetStatementRequest.newBuilder().setAccount(account).build();
         Function<Reads, Statement> prove = among -> Statement.prove(
@@ -271,6 +296,10 @@ public final class Client implements AutoCloseable {
      * does not prove that there was no such payment. Some endpoint must keep statements.
      */
     public Listing<Long, Entry> search(long account, UUID reference) {
+        return verifier.fenced(() -> findEntries(account, reference));
+    }
+
+    private Listing<Long, Entry> findEntries(long account, UUID reference) {
         var call = GetStatementRequest.newBuilder()
                 .setAccount(account)
                 .setReference(reference.toString().replace("-", ""))
@@ -289,6 +318,10 @@ public final class Client implements AutoCloseable {
      * that none is left out. Some endpoint must keep statements.
      */
     public Listing<Long, Account> accounts(int client, long from) {
+        return verifier.fenced(() -> readAccounts(client, from));
+    }
+
+    private Listing<Long, Account> readAccounts(int client, long from) {
         long seen = verifier.begin();
         var call = GetAccountsRequest.newBuilder()
                 .setClient(client)
@@ -322,6 +355,10 @@ public final class Client implements AutoCloseable {
      * proved that none is left out, so one honest endpoint that keeps statements is enough.
      */
     public Feed feed(int client, long from) {
+        return verifier.fenced(() -> readFeed(client, from));
+    }
+
+    private Feed readFeed(int client, long from) {
         long began = System.nanoTime();
         FeedPage page = notices(reads, client, from);
         if (page.isLast) {
@@ -401,6 +438,10 @@ public final class Client implements AutoCloseable {
      * proof can still be stale, which would waste requests. So it is the newest that up to three validators give promptly.
      */
     public Sequences sequences(Sender sender) {
+        return verifier.fenced(() -> readSequences(sender));
+    }
+
+    private Sequences readSequences(Sender sender) {
         long seen = verifier.begin();
         var call = GetSequenceRequest.newBuilder()
                 .setSender(sender.toString())

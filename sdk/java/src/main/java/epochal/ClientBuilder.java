@@ -4,6 +4,7 @@ import static epochal.MalformedException.require;
 
 import epochal.codec.Bytes;
 import epochal.transport.Endpoint;
+import epochal.transport.Fence;
 import epochal.transport.Reads;
 import epochal.transport.TrustFiles;
 import epochal.trust.Checkpoint;
@@ -85,16 +86,17 @@ public final class ClientBuilder {
                 String accepted = certificates == null ? null : Access.certificatesFor(url, certificates);
                 endpoints.add(new Endpoint(address, Access.tokenFor(url, token, endpoints.isEmpty()), accepted));
             }
-            LightClient lightClient = lightClient(endpoints);
+            Fence fence = trustFile == null ? null : new Fence(trustFile);
+            LightClient lightClient = lightClient(endpoints, fence);
             lightClient.check();
-            return new Client(endpoints, lightClient, trustFile, timeout);
+            return new Client(endpoints, lightClient, fence, timeout);
         } catch (IOException | RuntimeException e) {
             endpoints.forEach(Endpoint::close);
             throw e;
         }
     }
 
-    private LightClient lightClient(List<Endpoint> endpoints) throws IOException {
+    private LightClient lightClient(List<Endpoint> endpoints, Fence fence) throws IOException {
         if (trustFile != null && !Files.notExists(trustFile)) {
             return TrustFiles.load(trustFile, digest);
         }
@@ -102,7 +104,7 @@ public final class ClientBuilder {
         Checkpoint pinned = new Reads(endpoints, timeout, () -> {}).ask(0, endpoint -> endpoint.find(digest));
         var lightClient = new LightClient(pinned, InstantSource.system());
         if (trustFile != null) {
-            TrustFiles.merge(lightClient, trustFile);
+            TrustFiles.merge(lightClient, fence);
         }
         return lightClient;
     }

@@ -5,7 +5,7 @@ package epochal;
  * reason {@linkplain #isFatal is fatal}, or if a statement is incomplete.
  */
 public final class VerificationException extends EpochalException {
-    /** The verdicts of {@code docs/vectors.md}. */
+    /** The verdicts of {@code docs/vectors.md}, and one of the trust file. */
     public enum Reason {
         /** A signature, a proof or a committee does not hold, or it does not answer the question. */
         INVALID,
@@ -20,7 +20,9 @@ public final class VerificationException extends EpochalException {
         /** One committee certified two checkpoints. The trust file holds the evidence. */
         CONFLICT,
         /** The latest checkpoint is older than its trusting period. */
-        EXPIRED
+        EXPIRED,
+        /** The trust file has been renewed to a checkpoint that this client does not hold. */
+        RENEWED
     }
 
     private final Reason reason;
@@ -45,6 +47,6 @@ public final class VerificationException extends EpochalException {
 
     /** Returns whether every call will fail until a new client is started from a recent digest. */
     public boolean isFatal() {
-        return reason == Reason.CONFLICT || reason == Reason.EXPIRED;
+        return reason == Reason.CONFLICT || reason == Reason.EXPIRED || reason == Reason.RENEWED;
     }
 }

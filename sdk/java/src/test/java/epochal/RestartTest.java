@@ -75,31 +75,6 @@ class RestartTest {
         }
     }
 
-    @Test
-    void aProgramThatStillFollowsAnotherHistoryDoesNotUndoARenewal() throws Exception {
-        Path file = folder.resolve("epochal.seen");
-        String trust = folder.resolve("epochal.trust").toString();
-        String shown = Localnet.run(
-                net.file("."), Localnet.EPOCHAL, "trust", "renew", net.digest, "--json", "--trust-file", trust);
-        String digest = Vectors.JSON.readTree(shown).get("digest").asText();
-        try (Client client = start(net.endpoints)) {
-            long paid = client.submit(payment()).position();
-            String saved = Files.readString(file);
-            assertTrue(
-                    saved.contains(digest)
-                            && Vectors.JSON.readTree(saved).get(2).asLong() >= paid,
-                    saved);
-
-            // As if trust had been renewed to another checkpoint of that epoch.
-            String renewed = saved.replace(digest, "0".repeat(64));
-            Files.writeString(file, renewed);
-            Request payment = payment();
-            var error = assertThrows(OutcomeUnknownException.class, () -> client.submit(payment));
-            assertTrue(error.getMessage().contains("renewed"), error.getMessage());
-            assertEquals(renewed, Files.readString(file));
-        }
-    }
-
     /** Another caller with the same key may go on to pay, so nobody may be told to sign again. */
     @Test
     void aKeyThatLosesEveryRaceIsNotSaidToHaveFailed() throws Exception {

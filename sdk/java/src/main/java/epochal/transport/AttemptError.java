@@ -52,7 +52,7 @@ final class AttemptError extends RuntimeException {
             return switch (verdict.reason()) {
                 case INVALID, OVERRULED, DIVERGES -> unnamed(error.getMessage(), Limits.EJECT_BYZANTINE);
                 // Honest validators cause the first two around a handover, and are not to blame for the others.
-                case BEHIND, RETIRED, CONFLICT, EXPIRED -> unnamed(error.getMessage(), 0);
+                case BEHIND, RETIRED, CONFLICT, EXPIRED, RENEWED -> unnamed(error.getMessage(), 0);
             };
         } else if (error instanceof MalformedException) {
             return unnamed(error.getMessage(), Limits.EJECT_BYZANTINE);

@@ -13,7 +13,7 @@ public final class RecordLocks {
      * Waits for the lock, which lasts until the channel is closed.
      *
      * <p>The kernel looks for deadlocks among processes, not threads. It sees one if each of two processes has a thread
-     * that holds one lock and another that wants a second. No thread holds two, so that wait will end.
+     * that holds one lock and another that wants a second. Locks come in one order, so that wait will end.
      */
     public static void lock(FileChannel channel) throws IOException {
         while (true) {

@@ -1,7 +1,6 @@
 package epochal.transport;
 
 import epochal.OutcomeUnknownException;
-import epochal.codec.Bytes;
 import epochal.trust.LightClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,28 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The highest position that the programs with one trust file have verified. {@code docs/formats.md} has the files. */
 final class SeenFile {
+    /** The first release appended two elements after a renewal. */
     private static final Pattern CONTENT =
             Pattern.compile("\\s*\\[\\s*\"(\\p{XDigit}{64})\"\\s*,\\s*(\\d+)\\s*,\\s*(\\d+)"
-                    + "(\\s*,\\s*(\\d+)\\s*,\\s*\"(\\p{XDigit}{64})\")?\\s*]\\s*");
-    private static final String RENEWED = "trust has been renewed to another history, so restart this program";
+                    + "(?:\\s*,\\s*\\d+\\s*,\\s*\"\\p{XDigit}{64}\")?\\s*]\\s*");
     /** The file's lock belongs to the whole process, so threads take turns first. */
     private static final Object TURN = new Object();
 
-    /** The checkpoint to which trust was renewed. */
-    private record Fence(long epoch, Bytes digest) {}
-
-    /** The fence is null if there is none. */
-    private record Content(Seen seen, Fence fence) {}
-
+    private final Fence fence;
     private final LightClient trust;
     private final Path file;
     private final String network;
@@ -41,7 +33,9 @@ final class SeenFile {
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
     private boolean hasLastWriteBegun = true;
 
-    SeenFile(Path trustFile, LightClient trust) {
+    SeenFile(Fence fence, LightClient trust) {
+        Path trustFile = fence.trustFile();
+        this.fence = fence;
         String name = trustFile.getFileName().toString().replaceFirst("(?<=.)\\.[^.]*$", "") + ".seen";
         this.file = trustFile.toAbsolutePath().resolveSibling(name);
         this.trust = trust;
@@ -51,7 +45,7 @@ final class SeenFile {
 
     Seen read() {
         try {
-            return readAfter(notes()).seen;
+            return readAfter(notes());
         } catch (IOException | UncheckedIOException | NumberFormatException e) {
             throw new OutcomeUnknownException("cannot read " + file + ", so a read could be too old: " + e);
         }
@@ -59,9 +53,6 @@ final class SeenFile {
 
     /** Completes once the disk has at least this. All the calls that arrive during one write share the next. */
     synchronized CompletableFuture<Void> keep(Seen seen) {
-        if (trust.hasChangedHistory()) {
-            return CompletableFuture.failedFuture(new CompletionException(new IOException(RENEWED)));
-        }
         if (!seen.isBeyond(saved)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -100,19 +91,14 @@ final class SeenFile {
         synchronized (TURN) {
             try (var channel = TrustFiles.openLock(file)) {
                 RecordLocks.lock(channel);
+                fence.check(trust).orElseThrow(Fence::renewed);
                 Map<Path, Seen> notes = notes();
-                Content content = readAfter(notes);
-                Fence fence = content.fence;
-                if ((fence != null && trust.contradicts(fence.epoch, fence.digest)) || trust.hasChangedHistory()) {
-                    throw new IOException(RENEWED);
-                }
-                if (!seen.isBeyond(content.seen)) {
+                if (!seen.isBeyond(readAfter(notes))) {
                     // Its writer may have been killed first.
                     DurableFiles.syncFolder(file.getParent());
                     return;
                 }
-                String text = "[\"" + network + "\"," + seen.epoch() + "," + seen.position()
-                        + (fence == null ? "" : "," + fence.epoch + ",\"" + fence.digest + "\"") + "]";
+                String text = "[\"" + network + "\"," + seen.epoch() + "," + seen.position() + "]";
                 DurableFiles.replace(file, text.getBytes(StandardCharsets.US_ASCII));
                 for (Path note : notes.keySet()) {
                     Files.delete(note);
@@ -135,26 +121,18 @@ final class SeenFile {
     }
 
     /** A note is deleted only once the file has it, so the notes are read first. */
-    private Content readAfter(Map<Path, Seen> notes) throws IOException {
+    private Seen readAfter(Map<Path, Seen> notes) throws IOException {
         Seen noted = notes.values().stream().reduce(Seen.NOTHING, Seen::max);
         Matcher content;
         try {
             content = CONTENT.matcher(Files.readString(file));
         } catch (NoSuchFileException e) {
-            return new Content(noted, null);
+            return noted;
         }
         if (!content.matches()) {
             throw new IOException("it holds no position");
         }
-        if (!content.group(1).equals(network)) {
-            return new Content(noted, null);
-        }
         var seen = new Seen(Long.parseLong(content.group(2)), Long.parseLong(content.group(3)));
-        Fence fence = content.group(4) == null
-                ? null
-                : new Fence(
-                        Long.parseLong(content.group(5)),
-                        Bytes.of(HexFormat.of().parseHex(content.group(6))));
-        return new Content(noted.max(seen), fence);
+        return content.group(1).equals(network) ? noted.max(seen) : noted;
     }
 }

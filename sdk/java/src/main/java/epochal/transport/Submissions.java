@@ -78,6 +78,7 @@ public final class Submissions implements AutoCloseable {
         long deadline = Scheduling.now() + timeout.toMillis();
         var future = new CompletableFuture<Receipt>();
         try {
+            verifier.admit();
             long seen = verifier.beginForEntries();
             if (!places.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
                 throw new OutcomeUnknownException("it was never sent, because the queue stayed full");
@@ -136,13 +137,19 @@ public final class Submissions implements AutoCloseable {
         placesReturned = ended;
     }
 
-    private void complete(long tag, Request sent, Receipt receipt, CompletableFuture<Void> kept) {
+    private void complete(long tag, Request sent, Receipt receipt, CompletableFuture<Void> kept, long verifiedAt) {
         CompletableFuture<Receipt> future = callers.remove(tag);
         if (future == null) {
             return;
         }
         kept.whenCompleteAsync(
                 (unused, unsaved) -> {
+                    try {
+                        verifier.release(verifiedAt);
+                    } catch (EpochalException e) {
+                        future.completeExceptionally(e);
+                        return;
+                    }
                     if (unsaved != null) {
                         future.completeExceptionally(new OutcomeUnknownException(SeenFile.reasonOf(unsaved)));
                     } else if (receipt.request().equals(sent)) {
@@ -258,9 +265,9 @@ public final class Submissions implements AutoCloseable {
         private void verify(ReceiptBatch.Group group, List<Runnable> events) {
             verifyThat(group.getTagsCount() > 0, "a group has no receipts");
             LedgerHead head;
+            var proof = Borsh.decode(CommitProof.class, group.getCommitProof().toByteArray());
             try {
-                head = verifier.verifyLogOnly(
-                        Borsh.decode(CommitProof.class, group.getCommitProof().toByteArray()), endpoint);
+                head = verifier.verifyLogOnly(proof, endpoint);
             } catch (VerificationException | AttemptError e) {
                 if (e instanceof VerificationException verdict
                         && verdict.reason() != VerificationException.Reason.RETIRED) {
@@ -271,6 +278,8 @@ public final class Submissions implements AutoCloseable {
                 group.getTagsList().forEach(tag -> events.add(failure(tag, AttemptError.of(e))));
                 return;
             }
+            // A certificate rests on the checkpoint before its epoch.
+            long verifiedAt = proof instanceof CommitProof.Qc ? Math.max(head.epoch() - 1, 0) : head.epoch();
             // The callers wait for the disk, so that the stream need not.
             var kept = verifier.kept(head).orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
             Iterator<Long> tags = group.getTagsList().iterator();
@@ -284,7 +293,7 @@ public final class Submissions implements AutoCloseable {
                     Receipt receipt = Receipt.of(entry, sent.sender(), sent.sequence());
                     events.add(() -> {
                         dispatcher.onReceipt(validator, tag, Scheduling.now());
-                        complete(tag, sent, receipt, kept);
+                        complete(tag, sent, receipt, kept, verifiedAt);
                     });
                 }
             }

@@ -1,5 +1,6 @@
 package epochal.transport;
 
+import epochal.EpochalException;
 import epochal.MalformedException;
 import epochal.VerificationException;
 import epochal.codec.Bytes;
@@ -41,12 +42,21 @@ public final class TrustFiles {
     }
 
     /**
-     * Takes in what the file holds and then replaces it, so that neither a renewal nor a conflict is undone. The file's
-     * lock belongs to the whole process, so threads take turns first.
+     * Takes in what the file holds and then replaces it, so that no conflict is undone. It does nothing unless the
+     * light client has matched the latest renewal. The file's lock belongs to the whole process, so threads take turns first.
      */
-    public static synchronized void merge(LightClient lightClient, Path file) throws IOException {
+    public static synchronized void merge(LightClient lightClient, Fence fence) throws IOException {
+        Path file = fence.trustFile();
         try (var channel = openLock(file)) {
             RecordLocks.lock(channel);
+            try {
+                if (fence.check(lightClient).isEmpty()) {
+                    return;
+                }
+            } catch (EpochalException e) {
+                // Every call says so.
+                return;
+            }
             try {
                 lightClient.merge(Files.readAllBytes(file));
             } catch (NoSuchFileException | MalformedException | VerificationException e) {

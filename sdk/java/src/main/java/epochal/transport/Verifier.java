@@ -2,6 +2,8 @@ package epochal.transport;
 
 import static epochal.VerificationException.verifyThat;
 
+import epochal.EpochalException;
+import epochal.OutcomeUnknownException;
 import epochal.VerificationException;
 import epochal.VerificationException.Reason;
 import epochal.trust.CertifiedCheckpoint;
@@ -9,7 +11,6 @@ import epochal.trust.CommitProof;
 import epochal.trust.LedgerHead;
 import epochal.trust.LightClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Verifies commit proofs, and remembers the highest position among them. It keeps the light client up to date from
@@ -33,7 +35,8 @@ public final class Verifier {
 
     private final LightClient lightClient;
     private final List<Endpoint> endpoints;
-    private final Path trustFile;
+    /** It is null if there is no trust file. */
+    private final Fence fence;
     /** Where the position outlives the process. It is null if there is no trust file. */
     private final SeenFile disk;
     /** The highest position that the caller has vouched for. */
@@ -48,6 +51,7 @@ public final class Verifier {
     private final Map<Endpoint, CompletableFuture<Boolean>> comparisons = new HashMap<>();
     private final Set<Endpoint> rejecting = ConcurrentHashMap.newKeySet();
     private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Integer> catchingUp = CompletableFuture.completedFuture(0);
     private int nextToPoll;
     private volatile long pollDue;
     /** When the last poll that found enough began. It is by the system's clock, which runs through a suspension. */
@@ -55,12 +59,12 @@ public final class Verifier {
 
     private volatile boolean hasPollFailed;
 
-    /** Creates one that saves the light client whenever it changes, unless the file is null. */
-    public Verifier(LightClient lightClient, List<Endpoint> endpoints, Path trustFile) {
+    /** Creates one that saves the light client whenever it changes, unless the fence is null. */
+    public Verifier(LightClient lightClient, List<Endpoint> endpoints, Fence fence) {
         this.lightClient = lightClient;
         this.endpoints = endpoints;
-        this.trustFile = trustFile;
-        disk = trustFile == null ? null : new SeenFile(trustFile, lightClient);
+        this.fence = fence;
+        disk = fence == null ? null : new SeenFile(fence, lightClient);
     }
 
     /** Returns the highest position verified, here or by any program with this trust file. */
@@ -81,6 +85,52 @@ public final class Verifier {
     /** Raises that position. */
     public void hasSeen(long position) {
         given.accumulateAndGet(position, Math::max);
+    }
+
+    /** Runs a call, and withholds its outcome if, by its end, trust has been renewed to a checkpoint that it does not rest on. */
+    public <T> T fenced(Supplier<T> call) {
+        long admittedAt = admit();
+        T answer;
+        try {
+            answer = call.get();
+        } catch (EpochalException e) {
+            // Some errors rest on a proof.
+            release(admittedAt);
+            throw e;
+        }
+        release(admittedAt);
+        return answer;
+    }
+
+    /**
+     * Throws if a renewal has fenced this client off. Returns the epoch of the oldest checkpoint under which a call that
+     * begins now can verify anything, for {@link #release}.
+     */
+    public long admit() {
+        check();
+        if (fence != null && fence.check(lightClient).isEmpty()) {
+            catchUp().join();
+            fence.check(lightClient).orElseThrow(Fence::renewed);
+        }
+        return lightClient.latest().epoch();
+    }
+
+    /** Throws unless answers may be shown. What was verified before trust had reached a renewal's checkpoint may be forged. */
+    public void release(long admittedAt) {
+        if (fence != null && admittedAt < fence.check(lightClient).orElse(Long.MAX_VALUE)) {
+            throw new OutcomeUnknownException("trust was renewed during the call");
+        }
+    }
+
+    /** Asks every endpoint for its checkpoints. The calls that are behind a renewal share that. */
+    private synchronized CompletableFuture<Integer> catchUp() {
+        if (catchingUp.isDone()) {
+            var answers = endpoints.stream()
+                    .map(endpoint -> CompletableFuture.supplyAsync(() -> compare(endpoint), Scheduling.WORKERS))
+                    .toList();
+            catchingUp = count(answers, answers.size() / 2 + 1, Limits.POLL_GRACE);
+        }
+        return catchingUp;
     }
 
     /** Begins a call, and returns the position that its answer must reach. It throws if no answer could verify. */
@@ -354,13 +404,13 @@ public final class Verifier {
     }
 
     private void save() {
-        if (trustFile == null) {
+        if (fence == null) {
             return;
         }
         try {
-            TrustFiles.merge(lightClient, trustFile);
+            TrustFiles.merge(lightClient, fence);
         } catch (IOException e) {
-            LOG.log(System.Logger.Level.ERROR, "cannot save the light client to " + trustFile, e);
+            LOG.log(System.Logger.Level.ERROR, "cannot save the light client to " + fence.trustFile(), e);
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -134,7 +135,7 @@ public final class LightClient {
         }
         Checkpoint common =
                 renewed.held(Math.min(latest().epoch(), renewed.latest().epoch()));
-        hasChangedHistory |= common != null && contradicts(common.epoch(), common.digest());
+        hasChangedHistory |= common != null && !common.equals(held(common.epoch()));
         digests.clear();
         digests.addAll(file.digests);
         pinned = renewed.pinned;
@@ -149,6 +150,11 @@ public final class LightClient {
     /** Returns whether a renewal of its trust file has taken the place of a checkpoint that it held. */
     public boolean hasChangedHistory() {
         return hasChangedHistory;
+    }
+
+    /** Returns the digest of the checkpoint that it holds for that epoch, if any. */
+    public synchronized Optional<Bytes> digestOf(long epoch) {
+        return Optional.ofNullable(held(epoch)).map(Checkpoint::digest);
     }
 
     /** Returns whether it holds a checkpoint of that epoch with another digest. */

@@ -1,0 +1,90 @@
+"""A renewal of a trust file fences off every program that uses that file. See `docs/formats.md`."""
+
+import re
+import secrets
+import threading
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from .errors import OutcomeUnknown, Renewed
+
+if TYPE_CHECKING:
+    from .trust import LightClient
+
+_RECORD = re.compile(rb"epochal renewal 1 ([0-9a-f]{64}) ([0-9a-f]{64}) ([0-9]+) ([0-9a-f]{64})\n")
+
+
+class Renewal(NamedTuple):
+    """The record of a trust file's latest renewal. Its id tells two renewals to one checkpoint apart."""
+
+    id: str
+    network: str
+    epoch: int
+    digest: str
+
+    @classmethod
+    def to(cls, trust: "LightClient") -> "Renewal":
+        return cls(secrets.token_hex(32), trust.network.hex(), trust.latest.epoch, trust.latest.digest.hex())
+
+    @classmethod
+    def parse(cls, record: bytes) -> "Renewal":
+        if not (fields := _RECORD.fullmatch(record)):
+            raise ValueError("it is damaged or of a later version; run `epochal trust renew` again")
+        return cls(fields[1].decode(), fields[2].decode(), int(fields[3]), fields[4].decode())
+
+    def __bytes__(self) -> bytes:
+        return f"epochal renewal 1 {self.id} {self.network} {self.epoch} {self.digest}\n".encode()
+
+
+def record_beside(trust_file: Path) -> Path:
+    return trust_file.absolute().with_name(trust_file.name + ".renewal")
+
+
+class BehindRenewal(Renewed):
+    """The light client may yet reach the renewal's checkpoint."""
+
+
+class Fence:
+    """One program's standing with the renewals of one trust file. Make it before the trust is loaded."""
+
+    def __init__(self, trust_file: Path) -> None:
+        self.trust_file = Path(trust_file).absolute()
+        self._record, self._lock = record_beside(self.trust_file), threading.Lock()
+        try:
+            self._at_start = self._read()
+        except OutcomeUnknown:
+            self._at_start = None  # It fails each check, and counts as new once it can be read.
+        self._last_found = self._at_start
+        """It still counts if its record is deleted."""
+        self._matched: Renewal | None = None
+        """Trust only moves forward, so a match outlasts the checkpoint that showed it."""
+
+    def check(self, trust: "LightClient") -> int:
+        """Raises unless the trust matches the latest renewal.
+
+        An answer then counts if it was verified under the checkpoint of the epoch returned, or a later one.
+        """
+        if trust.has_changed_history:
+            raise Renewed
+        with self._lock:
+            self._last_found = renewal = self._read() or self._last_found
+        is_old = renewal == self._at_start
+        if renewal is None or (is_old and renewal.network != trust.network.hex()):
+            return 0
+        if renewal != self._matched:
+            if trust.latest.epoch < renewal.epoch:
+                raise BehindRenewal
+            ours = trust.digest_of(renewal.epoch)
+            if not (is_old if ours is None else ours.hex() == renewal.digest):
+                raise Renewed
+            self._matched = renewal
+        return renewal.epoch
+
+    def _read(self) -> Renewal | None:
+        try:
+            with open(self._record, "rb", buffering=0) as file:
+                return Renewal.parse(file.readall())
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError) as error:
+            raise OutcomeUnknown(f"cannot read {self._record}: {error}") from error
