@@ -7,7 +7,7 @@ behind, and would answer no summons. Its join and every leave waited, at every c
 
 **Cause.** Nothing tied what leaders can order to what a newcomer is served. Quicker fetches only moved the point at which it lost.
 
-**Fix.** Backpressure: [the throttle](../docs/protocol.md#the-throttle). The member says that it lags, and validators hold the log to about 3 MiB/s, whoever leads. Among equal seats, the smallest newcomer's share of the honest
+**Fix.** Backpressure: the throttle. The member says that it lags, and validators hold the log to about 3 MiB/s, whoever leads. Among equal seats, the smallest newcomer's share of the honest
 servers is about 5 MiB/s. In the simulator, one that asks for a hundredth of the stake fetches about 26,000 entries a second under siege, while the attackers order 4,000. The roll call also waits for it, up to a minute.
 A seated member that asks for a rise holds up leaves in the same way, so it is treated alike.
 

@@ -65,6 +65,7 @@ a transfer's. The files and types that they name may have moved.
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
+| 1010 | [Serve a newcomer faster, and never slow the log for it](1010-serve-a-newcomer-faster.md) | |
 | 095 | [Carrying the log on after a quorum is lost](095-disaster-recovery.md) | |
 | 096 | [A checkpoint that only its digest can vouch for](096-the-recovery-link.md) | |
 
@@ -161,6 +162,7 @@ a transfer's. The files and types that they name may have moved.
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
+| 1011 | [A guard on the main job](1011-a-guard-on-the-main-job.md) | |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 
@@ -465,7 +467,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 646 | [U23: `verify` passed a folder without a segment, and an archive without a checkpoint](646-what-verify-passed.md) | |
 | 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | A known issue |
 | 648 | [Damage to a node's folder, and other doubts: no further bug](648-damage-that-did-no-harm.md) | |
-| 655 | [S1: the log is throttled for a newcomer that lags](655-a-throttle-for-a-newcomer.md) | |
+| 655 | [S1: the log is throttled for a newcomer that lags](655-a-throttle-for-a-newcomer.md) | Superseded by [1010](1010-serve-a-newcomer-faster.md) |
 | 665 | [R10: the lab could not change a committee while most of its validators were not running](665-the-labs-governors-named-everyone.md) | |
 | 666 | [R11: rows that disagreed with the log gave a statement with no lines](666-rows-that-disagree-with-the-log.md) | |
 | 667 | [R12: a leaver was released although an entry had already rotted at all its successors](667-rot-from-before-a-departure.md) | |
@@ -538,8 +540,8 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 878 | [V73: a close let a page of one entry overtake a slow endpoint](878-a-close-wasted-a-trial.md) | |
 | 879 | [V74: a client cannot find its sequence while most of its endpoints are in doubt](879-most-endpoints-are-in-doubt.md) | A known issue |
 | 890 | [BUG: S50, without the governors a lost member holds the others up for ever](890-no-governors-after-a-disaster.md) | A known issue |
-| 891 | [BUG: S51, a newcomer that falls behind throttles the log](891-a-paused-newcomer-throttles-the-log.md) | A known issue |
-| 892 | [BUG: S52, a tenth of an epoch can be too short for a newcomer under siege](892-a-tenth-of-an-epoch-is-too-short.md) | A known issue |
+| 891 | [BUG: S51, a newcomer that falls behind throttles the log](891-a-paused-newcomer-throttles-the-log.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
+| 892 | [BUG: S52, a tenth of an epoch can be too short for a newcomer under siege](892-a-tenth-of-an-epoch-is-too-short.md) | Fixed by [1010](1010-serve-a-newcomer-faster.md) |
 | 893 | [BUG: S53, readmitting a removed newcomer let in those that waited for it](893-a-readmission-ended-the-wait.md) | |
 | 894 | [BUG: S54, a program that was misled for a trusting period undoes a renewal](894-a-long-misled-program-undoes-a-renewal.md) | A known issue |
 | 895 | [What remains of V43 and V62 breaks no promise](895-a-slowed-reader-breaks-no-promise.md) | |
@@ -547,7 +549,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 906 | [O9 and O30: after a start or a pause, handshakes held up every call](906-everyone-dials-at-once.md) | |
 | 907 | [O8: a burst on a starved host waits for over 30 s](907-a-burst-on-a-starved-host.md) | A known issue |
 | 908 | [O11: one restart stalls a starved bare quorum for over 10 s](908-a-restart-on-a-starved-host.md) | A known issue |
-| 909 | [The throttle on real processes](909-the-throttle-on-real-processes.md) | |
+| 909 | [The throttle on real processes](909-the-throttle-on-real-processes.md) | Superseded by [1010](1010-serve-a-newcomer-faster.md) |
 | 910 | [The soak again, in part](910-a-short-soak.md) | |
 | 920 | [Y13: an answer that went stale while it was written kept a roll call open for ever](920-an-answer-that-went-stale.md) | |
 | 921 | [O35: a statement that ran out of time gave no reason](921-a-statement-with-no-reason.md) | |

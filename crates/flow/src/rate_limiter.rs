@@ -23,6 +23,16 @@ impl RateLimiter {
         Self { bytes_per_second: u64::from(mib_per_second.max(1)) << 20, paid: Time(0) }
     }
 
+    /// Changes the rate for what is charged from now on.
+    pub fn set_rate(&mut self, mib_per_second: u32) {
+        *self = Self { paid: self.paid, ..Self::new(mib_per_second) };
+    }
+
+    /// The present rate.
+    pub fn bytes_per_second(&self) -> u64 {
+        self.bytes_per_second
+    }
+
     /// Records that so many bytes have been sent.
     pub fn charge(&mut self, now: Time, bytes: usize) {
         let micros = (bytes as u64).saturating_mul(1_000_000) / self.bytes_per_second;

@@ -42,7 +42,12 @@ fn stdout_of(output: Output) -> String {
 }
 
 fn summary_of(output: Output) -> Value {
-    let summary: Value = serde_json::from_str(stdout_of(output).lines().last().unwrap()).unwrap();
+    summary_of_any_verdict(&stdout_of(output))
+}
+
+/// The summary of a run that broke no promise, whether or not it passed.
+fn summary_of_any_verdict(stdout: &str) -> Value {
+    let summary: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert_eq!((&summary["violations"], &summary["unresolved"]), (&json!([]), &json!(0)));
     summary
 }
@@ -95,13 +100,14 @@ fn assert_changes(rows: &str, unmet: &[(&str, u32)], joined_and_left: (u32, u32)
     let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
     let output = lab(folder.path(), &flags).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr).into_owned();
-    let summary = summary_of(output);
+    assert_eq!(output.status.code(), Some(1), "a newcomer is missing: {said}");
+    let summary = summary_of_any_verdict(&String::from_utf8_lossy(&output.stdout));
+    assert_eq!(summary["failures"], json!([]));
 
     let reported = summary["unmet_changes"].as_array().unwrap().iter();
     let reported: Vec<_> = reported.map(|change| json!([change["action"], change["validator"]])).collect();
     assert_eq!(json!(reported), json!(unmet), "{said}");
-    let verdict = format!("Verdict: no promise broken, but {} of the changes", unmet.len());
-    assert!(said.contains(&verdict), "{said}");
+    assert!(said.contains("Verdict: failed") && said.contains("`join 5` at"), "{said}");
     let handover = &summary["handovers"][0];
     assert_eq!(json!([handover["joined"], handover["left"]]), json!(joined_and_left), "{said}");
 }
@@ -131,7 +137,8 @@ fn the_committee_is_changed_while_most_of_the_validators_that_the_events_name_ar
     let folder = tempfile::tempdir().unwrap();
     write_events(folder.path(), "0,kill,3,\n500,join,4 5 6,100\n");
     let flags = format!("run --out out --seconds 2 --events events.csv {SMALL}");
-    assert_eq!(summary_of(lab(folder.path(), &flags).output().unwrap())["failures"], json!([]));
+    let stdout = lab(folder.path(), &flags).output().unwrap().stdout;
+    assert_eq!(summary_of_any_verdict(&String::from_utf8_lossy(&stdout))["failures"], json!([]));
 }
 
 #[test]

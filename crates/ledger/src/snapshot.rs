@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use epochal_protocol::log_tree::Frontier;
 use epochal_protocol::{
-    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey, Time,
+    Checkpoint, Committee, Epoch, Hash, LedgerHead, MemberId, NetworkId, Position, PublicKey,
 };
 
 use crate::epoch::{history, roll_call};
@@ -86,9 +86,9 @@ impl Snapshot {
         gaining.map(|member| member.answering_key()).collect()
     }
 
-    /// When the roll call opens unless the governors call it sooner, and the length of an epoch.
-    pub fn schedule(&self) -> (Time, Duration) {
-        (roll_call::scheduled_at(&self.registry), self.registry.header.rules.epoch())
+    /// The length of an epoch that the governors do not close early.
+    pub fn epoch_length(&self) -> Duration {
+        self.registry.header.rules.epoch()
     }
 
     /// The status of every member that was ever admitted, in the order of their numbers.

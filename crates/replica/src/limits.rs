@@ -1,5 +1,7 @@
 //! The bounds on a replica's queues and messages. State sync has its own, in `sync/state/limits.rs`.
 
+use std::ops::RangeInclusive;
+
 use epochal_protocol::Entry;
 pub(crate) use epochal_protocol::limits::WINDOW;
 
@@ -63,11 +65,9 @@ pub(crate) const CALLS_PER_STEP: usize = 256;
 pub(crate) const WAITING_READS: usize = 16 << 10;
 /// Balances that the executor proves before a block gets a turn. Twice as many may be with it.
 pub(crate) const BALANCE_BATCH: usize = 2048;
-/// Reads of history that one node key may have waiting: a replay's ranges, one backfill and one page of
-/// checkpoints.
-pub(crate) const READS_PER_PEER: usize = REPLAY_RANGES + 2;
-/// The rate at which history is read, for all peers together.
-pub(crate) const SERVED_HISTORY_MIB_PER_SECOND: u32 = 32;
+/// Reads of history that one node key may have waiting: the ranges of a replay in a small committee, one backfill and one
+/// page of checkpoints.
+pub(crate) const READS_PER_PEER: usize = *REPLAY_RANGES.start() + 2;
 /// One page of the log, for a client or a peer.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
 /// Checkpoints in one answer.
@@ -77,9 +77,11 @@ pub(crate) const CHECKPOINT_PAGE: usize = 8;
 pub(crate) const REPLAY_STEP_BYTES: usize = 512 << 10;
 pub(crate) const REPLAY_IN_FLIGHT_BYTES: usize = 4 * REPLAY_STEP_BYTES;
 pub(crate) const REPLAY_AHEAD_BYTES: usize = 16 << 20;
-/// The ranges of the log that a replay fetches at once, and the most entries in each.
-pub(crate) const REPLAY_RANGES: usize = 8;
-pub(crate) const REPLAY_RANGE: u64 = 4096;
+/// The ranges of the log that a replay fetches at once: one for each seat, within these bounds. A crowded server gives a member
+/// only its share, so in a large committee it takes many servers to outrun the log.
+pub(crate) const REPLAY_RANGES: RangeInclusive<usize> = 8..=48;
+/// The most entries in all those ranges together. The more ranges, the smaller each, so that it comes in time from a crowded server.
+pub(crate) const REPLAY_WINDOW: u64 = 32 << 10;
 
 /// What entries count for against these bounds: about the memory that they take.
 pub(crate) fn bytes_of(entries: &[Entry]) -> usize {

@@ -140,12 +140,7 @@ pub enum Message {
     /// The sender has the node key that waits for a seat, and also that seat's voting key. So its link is the seat's.
     StandIn(StandIn),
     /// The sender has fallen far behind. That counts if its member asks for more stake.
-    Lagging {
-        /// It was near the head, and could still answer a summons. If not, it is helped only when a roll call is near.
-        is_slipping: bool,
-    },
-    /// Such a member has said so to the sender, which asks that the log be throttled for a while.
-    Throttle,
+    Lagging,
 }
 
 /// Where a node claims to be. It is unverified, so it only prompts a request or a hint, and never moves the view or

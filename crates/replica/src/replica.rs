@@ -22,12 +22,10 @@ use rand::Rng;
 
 use crate::blocks::SmallShardEngine;
 use crate::context::Context;
-use crate::epoch::Reconfiguration;
+use crate::epoch::{Laggards, Lagging, Reconfiguration, Standing};
 use crate::execution::{ExecutorHandle, Fatal};
 use crate::mempool::{Payer, Requests};
-use crate::ordering::{
-    self, Distance, Env, Expiry, Lagging, Next, Orderer, Outcome, Pacemaker, Standing, Throttle,
-};
+use crate::ordering::{self, Env, Expiry, Next, Orderer, Outcome, Pacemaker};
 use crate::outbox::Outbox;
 use crate::peers::{Participation, Peers, Prober, StandIns};
 use crate::queries::{Balances, GateKeeper, Reads};
@@ -79,7 +77,7 @@ pub struct Replica {
     startup: Startup,
 
     lagging: Lagging,
-    throttle: Throttle,
+    laggards: Laggards,
 
     // Clients' reads.
     gate_keeper: GateKeeper,
@@ -134,7 +132,7 @@ impl Replica {
             serving: Serving::new(&cx),
             startup,
             lagging: Lagging::default(),
-            throttle: Throttle::default(),
+            laggards: Laggards::default(),
             gate_keeper: GateKeeper::default(),
             reads: Reads::default(),
             balances: Balances::default(),
@@ -265,7 +263,7 @@ impl Replica {
         self.close_epoch();
         self.execute();
         self.start_up();
-        self.throttle();
+        self.report_lag();
         // Consensus, which others are waiting for.
         self.check_view_timeout();
         self.lead();
@@ -369,11 +367,7 @@ impl Replica {
 
     /// Checks signatures a little ahead of the blocks that will carry them, if we lead or are about to.
     fn check_proposal_queue(&mut self) {
-        // A payload that missed the close may be larger than a throttled view.
-        if self.epoch.is_closing()
-            && self.next_leader().key == self.cx.me
-            && !self.throttle.binds_leader(&self.cx)
-        {
+        if self.epoch.is_closing() && self.next_leader().key == self.cx.me {
             for payload in self.ordering.take_carried() {
                 self.requests.push_carried(payload, self.cx.now, &mut self.out);
             }
@@ -458,8 +452,7 @@ impl Replica {
 
     fn vote(&mut self) {
         if self.can_vote() {
-            let is_throttled = self.throttle.binds_view(&self.cx, self.pacemaker.entered());
-            self.order(|ordering, env| ordering.vote(env, is_throttled));
+            self.order(|ordering, env| ordering.vote(env));
         }
     }
 
@@ -560,6 +553,7 @@ impl Replica {
         if !committed.executions.is_empty() {
             self.out.reached(Milestone::Committed(self.catch_up.position()));
         }
+        self.serving.on_committed(self.cx.now, &committed);
         let governs = committed.executions.iter().any(|(_, execution)| execution.governs);
         self.out.store(Task::Commit(committed));
         self.out.wake();
@@ -582,32 +576,25 @@ impl Replica {
     fn read_governance(&mut self) {
         self.catch_up.on_governance(&mut self.out);
         if let Some(executor) = self.catch_up.executor() {
-            self.throttle.on_governance(executor.committed());
+            self.laggards.on_governance(executor.committed());
             self.epoch.on_governance(&self.cx, executor.committed(), &mut self.out);
         }
     }
 
-    /// Says so if we lag, and slows the log for another that does.
-    fn throttle(&mut self) {
+    /// Tells the validators if we are far behind, so that a roll call waits for us.
+    fn report_lag(&mut self) {
         let (position, mean_bytes) = (self.catch_up.position(), self.catch_up.mean_bytes());
         let head = ordering::committed_position(&self.cx, &self.safety);
         // A node's first copy of the state has no position yet. It is not behind while it keeps up with the effects.
         let is_only_new = !self.startup.is_awake() && self.catch_up.keeps_up_with_first_copy(head);
-        let is_beyond = |distance| {
-            let is_beyond =
-                |head: Position| Distance::of(head.0.saturating_sub(position.0), mean_bytes) > distance;
-            is_beyond(head) || self.epoch.is_summoned(&self.cx, is_beyond)
-        };
+        let is_far = |head: Position| Lagging::is_far(head.0.saturating_sub(position.0), mean_bytes);
         let standing = Standing {
             is_awake: self.startup.is_awake(),
             is_live: self.catch_up.is_live(),
             is_summoned: self.epoch.is_summoned(&self.cx, |_| true),
-            is_far: !is_only_new && is_beyond(Distance::Near),
-            is_lost: is_beyond(Distance::Far),
+            is_far: !is_only_new && (is_far(head) || self.epoch.is_summoned(&self.cx, is_far)),
         };
         self.lagging.poll(&self.cx, standing, &self.peers, &mut self.out);
-        self.throttle.poll(&self.cx, &self.peers, &mut self.out);
-        self.ordering.throttle(self.throttle.binds_leader(&self.cx));
     }
 
     fn answer_roll_call(&mut self) {
@@ -622,7 +609,7 @@ impl Replica {
         if !(self.is_ready() && self.epoch.can_attend()) {
             return;
         }
-        let Self { cx, safety, throttle, catch_up, out, .. } = self;
+        let Self { cx, safety, laggards, catch_up, out, .. } = self;
         let vouchable = catch_up.vouchable();
         let executor = catch_up.executor_mut().expect("a node that is ready is live");
         let has_changed = self.epoch.attend_roll_call(cx, executor, vouchable, out);
@@ -630,7 +617,7 @@ impl Replica {
             catch_up.reread_history(member, out);
         }
         let executor = catch_up.executor_mut().expect("a node that is ready is live");
-        self.epoch.work_towards_close(cx, safety, executor, has_changed, throttle, out);
+        self.epoch.work_towards_close(cx, safety, executor, has_changed, laggards, out);
         if self.epoch.has_own_requests() {
             let route = self.route();
             if let Some(message) =

@@ -36,6 +36,8 @@ pub struct Tuning {
     pub far_blocks: u64,
     /// How fast a node backfills old history after a state sync. It slows to a fifth of this while pings come back late.
     pub backfill_bytes_per_s: u64,
+    /// The most history that this node serves, to all its peers together. Keep it within what its link can spare.
+    pub serve_history_mib_per_second: u32,
     /// How far ahead of our clock a block's time may be.
     pub clock_drift_ms: u64,
     /// The settings of state sync.
@@ -71,6 +73,7 @@ impl Default for Tuning {
             grace_ms: 2000,
             far_blocks: 32,
             backfill_bytes_per_s: 80 << 20,
+            serve_history_mib_per_second: 128,
             clock_drift_ms: 2000,
             copy: StateSyncTuning::default(),
         }

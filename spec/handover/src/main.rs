@@ -19,7 +19,6 @@ mod roll_call;
 mod seating;
 mod stamps;
 mod summons;
-mod throttle;
 mod trust;
 mod wait;
 
@@ -31,7 +30,6 @@ fn main() -> ExitCode {
     let mut cases = Cases { filter: env::args().nth(1), run: 0, surprises: 0 };
     check_roll_call(&mut cases);
     check_summons(&mut cases);
-    check_throttle(&mut cases);
     check_seating(&mut cases);
     check_gains(&mut cases);
     check_node_keys(&mut cases);
@@ -103,14 +101,6 @@ fn check_summons(cases: &mut Cases) {
     cases.check("summons", Summons(None), None);
     for (flaw, failure) in [(NoSummons, KEPT_OUT), (OneSummons, EARLY), (AnswerFromAfar, UNFIT)] {
         cases.check(&format!("summons/{flaw:?}"), Summons(Some(flaw)), Some(failure));
-    }
-}
-
-fn check_throttle(cases: &mut Cases) {
-    use throttle::{Flaw::*, OUTRUN, REFUSED, Throttle, UNASKED};
-    cases.check("throttle", Throttle(None), None);
-    for (flaw, failure) in [(OneThrottles, UNASKED), (EnforceEarly, REFUSED), (NeverEnforce, OUTRUN)] {
-        cases.check(&format!("throttle/{flaw:?}"), Throttle(Some(flaw)), Some(failure));
     }
 }
 

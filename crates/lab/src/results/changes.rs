@@ -1,7 +1,7 @@
 //! The joins, leaves and changes of stake that were asked for and never took effect.
 //!
 //! The ledger may postpone a change, so this breaks no promise. But a run that was meant to measure a
-//! handover has then measured something else.
+//! handover has then measured something else, so one that lacks a newcomer fails.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +20,13 @@ pub struct Unmet {
     pub stake: u64,
     /// How many epochs closed afterwards without it.
     pub closes: usize,
+}
+
+impl Unmet {
+    /// Whether a newcomer went without the seat that it asked for.
+    pub fn is_join(&self) -> bool {
+        self.action == "join"
+    }
 }
 
 pub fn unmet(marks: &[Mark], node_keys: &[PublicKey], history: &History) -> Vec<Unmet> {

@@ -143,8 +143,13 @@ impl Summary {
             records.failures.iter().chain(hosts.iter().flat_map(|host| &host.failures)).collect();
         let mut joins: Vec<_> = hosts.iter().flat_map(|host| host.joins.clone()).collect();
         joins.sort_by_key(|join| join.validator);
+        let unmet_changes = changes::unmet(&records.marks, &records.node_keys, history);
+        let has_its_newcomers = !unmet_changes.iter().any(Unmet::is_join);
         Ok(Self {
-            passed: violations.is_empty() && failures.is_empty() && waits.unresolved() == 0,
+            passed: violations.is_empty()
+                && failures.is_empty()
+                && waits.unresolved() == 0
+                && has_its_newcomers,
             offered_per_s: whole.offered_per_s,
             settled_per_s: whole.settled_per_s,
             p50_ms: whole.waits.p50,
@@ -155,7 +160,7 @@ impl Summary {
             unresolved: waits.unresolved(),
             violations,
             failures: failures.into_iter().cloned().collect(),
-            unmet_changes: changes::unmet(&records.marks, &records.node_keys, history),
+            unmet_changes,
             handovers: handovers(history, waits),
             joins,
             cpu_us_per_transfer_per_validator: round(per_validator.cores * 1e6 / whole.settled_per_s, 2),

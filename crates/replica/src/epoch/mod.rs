@@ -13,8 +13,10 @@
 
 mod early;
 mod handover;
+mod lagging;
 mod own_requests;
 mod reconfiguration;
 mod roll_call;
 
+pub(crate) use lagging::{Laggards, Lagging, Standing};
 pub(crate) use reconfiguration::Reconfiguration;

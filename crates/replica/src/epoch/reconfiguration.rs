@@ -8,12 +8,12 @@ use epochal_protocol::{
 
 use super::early::EarlyMessages;
 use super::handover::Handover;
+use super::lagging::Laggards;
 use super::own_requests::OwnRequests;
 use super::roll_call::RollCallState;
 use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::mempool::Leader;
-use crate::ordering::Throttle;
 use crate::outbox::Outbox;
 use crate::peers::{Flow, Peers};
 use crate::sync::{Startup, Vouchable};
@@ -161,7 +161,7 @@ impl Reconfiguration {
         safety: &Safety,
         executor: &mut ExecutorHandle,
         has_changed: bool,
-        throttle: &Throttle,
+        laggards: &Laggards,
         out: &mut Outbox,
     ) {
         let Self { roll_call, own_requests, .. } = self;
@@ -169,7 +169,7 @@ impl Reconfiguration {
         if safety.seat().is_none() || cx.stands_in() {
             own_requests.ask_for_rekeying(cx, safety, directory.committed(), out);
         }
-        roll_call.work_towards_close(cx, directory, has_changed, throttle, own_requests, out);
+        roll_call.work_towards_close(cx, directory, has_changed, laggards, own_requests, out);
     }
 
     // ---- The checkpoint ----

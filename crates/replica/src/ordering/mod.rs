@@ -11,7 +11,6 @@ mod leader_updates;
 mod orderer;
 mod pacemaker;
 mod proposer;
-mod throttle;
 mod timing;
 mod turn_ceiling;
 mod unverified;
@@ -22,7 +21,6 @@ mod voter;
 pub(crate) use orderer::{Env, Next, Orderer, Outcome};
 pub(crate) use pacemaker::Pacemaker;
 pub(crate) use proposer::Supply;
-pub(crate) use throttle::{Distance, Lagging, Standing, Throttle};
 pub(crate) use view_timer::Expiry;
 pub(crate) use voter::committed_position;
 

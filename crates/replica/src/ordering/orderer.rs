@@ -261,13 +261,6 @@ impl Orderer {
         self.carryover.take_new()
     }
 
-    /// A term keeps the budget with which it began.
-    pub fn throttle(&mut self, binds_leader: bool) {
-        if !self.epoch.proposer.has_term() {
-            self.epoch.budget = self.epoch.budget.throttled(binds_leader);
-        }
-    }
-
     // ---- Blocks: from the network into the tree ----
 
     pub fn on_block(&mut self, env: &mut Env, from: PublicKey, block: Block) -> Result<(), Invalid> {
@@ -381,9 +374,8 @@ impl Orderer {
 
     // ---- Votes ----
 
-    pub fn vote(&mut self, env: &mut Env, is_throttled: bool) {
-        let budget = self.epoch.budget.throttled(is_throttled);
-        Voter::vote(env.cx, env.safety, &self.epoch.tree, budget, env.out);
+    pub fn vote(&mut self, env: &mut Env) {
+        Voter::vote(env.cx, env.safety, &self.epoch.tree, self.epoch.budget, env.out);
     }
 
     pub fn confirm(&mut self, env: &mut Env) {

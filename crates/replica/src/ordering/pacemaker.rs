@@ -153,6 +153,7 @@ impl Pacemaker {
     }
 
     /// When the present view began.
+    #[cfg(test)]
     pub fn entered(&self) -> Time {
         self.view_timer.entered()
     }

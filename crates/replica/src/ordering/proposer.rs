@@ -301,8 +301,7 @@ impl Proposer {
             (false, true) => Duration::ZERO,
             (false, false) => Duration::from_millis(cx.tuning.heartbeat_ms),
         };
-        let heartbeat = previous + Duration::from_millis(cx.tuning.heartbeat_ms);
-        let due = (previous + wait).max(heartbeat.min(term.began + term.budget.pause_after(term.bytes)));
+        let due = previous + wait;
         Some(if has_own_qc && supply.lets_term_end(term) { term.ends.min(due) } else { due })
     }
 

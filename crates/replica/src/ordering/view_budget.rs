@@ -11,8 +11,6 @@
 //! nor keep it large by handing over while honest leaders fail. It never falls to nothing: if honest leaders proposed only
 //! empty blocks, attackers could help those through, and so have the budget restored without any request being placed.
 
-use std::time::Duration;
-
 use epochal_protocol::limits::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MAX_VIEW_BYTES};
 
 use crate::limits::CARRIED_BYTES;
@@ -31,33 +29,18 @@ const LEAST: usize = 256 << 10;
 const MAX_HALVINGS: u32 = (MAX_VIEW_BYTES / LEAST).ilog2();
 /// How far a block can exceed what it should hold: by its last request, and by the answers and accusations that follow.
 const OVERSHOOT: usize = 2 * MAX_REQUEST_BYTES;
-/// What voters allow under [the throttle](super::throttle), and the bytes that a leader then proposes in a second. With
-/// Byzantine leaders' full views between theirs, the log grows by about 3 MiB/s at most.
-const THROTTLED: usize = 512 << 10;
-const THROTTLED_RATE: u64 = 1 << 20;
 
 /// The budget, as the certificates that opened the recent views give it. Validators that saw the same ones agree on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ViewBudget {
     unstrained: usize,
     strain: u32,
-    is_throttled: bool,
 }
 
 impl ViewBudget {
     pub fn new(seats: usize) -> Self {
         let unstrained = (FOR_ALL_SEATS / seats).clamp(LEAST_UNSTRAINED, MAX_VIEW_BYTES);
-        Self { unstrained, strain: 0, is_throttled: false }
-    }
-
-    /// The same budget, with or without the throttle.
-    pub fn throttled(self, is_throttled: bool) -> Self {
-        Self { is_throttled, ..self }
-    }
-
-    /// How long into our term we stay idle, once it holds so many bytes. A small budget alone would only make for short terms.
-    pub fn pause_after(self, bytes: usize) -> Duration {
-        Duration::from_micros(if self.is_throttled { bytes as u64 * 1_000_000 / THROTTLED_RATE } else { 0 })
+        Self { unstrained, strain: 0 }
     }
 
     /// A TC has ended a view.
@@ -86,8 +69,7 @@ impl ViewBudget {
     }
 
     fn under(self, strain: u32) -> usize {
-        let strained = self.unstrained >> (strain.saturating_sub(TOLERATED) / FAILURE);
-        if self.is_throttled { strained.min(THROTTLED) } else { strained }
+        self.unstrained >> (strain.saturating_sub(TOLERATED) / FAILURE)
     }
 }
 

@@ -358,9 +358,14 @@ impl Peers {
         cx.committee.seats().iter().map(|seat| seat.node_key).filter(|key| self.is_connected(key)).collect()
     }
 
-    /// The flow to which a peer's requests are charged in every fair queue.
+    /// The flow to which a peer's requests are charged in a fair queue.
     pub fn flow(&self, peer: &PublicKey) -> Flow {
         self.weights.of(peer)
+    }
+
+    /// The same flow in the queues for history and state, where stake counts for nothing.
+    pub fn sync_flow(&self, peer: &PublicKey) -> Flow {
+        self.weights.for_sync(peer)
     }
 
     /// The member whose node or observer it is, unless it is only a seed, or is this node.

@@ -1,5 +1,4 @@
-//! How a node divides what its peers compete for: served blocks, history and state, the leader's queue, and the
-//! memory for early messages.
+//! How a node divides what its peers compete for: served blocks, the leader's queue, and the memory for early messages.
 //!
 //! Each member is one flow of a fair queue, however many node keys it connects with, so registering observers gains
 //! it nothing. Seven eighths of the seats' weight go by stake, and one eighth equally. Members without a seat, who
@@ -8,6 +7,9 @@
 //!
 //! A newcomer counts as if it had the seat that it asks for, which it can take at any close. It must keep up with the log
 //! to answer the roll call, and Byzantine leaders can make it fetch all their blocks from servers that they crowd.
+//!
+//! History and state are divided otherwise. The log grows as fast for a small bank as for a large one, so every member that
+//! has a seat, or asks for one, gets an equal share of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,7 +38,11 @@ pub(crate) type Flow = epochal_flow::Flow<FlowKey>;
 
 /// The flow of every known node key.
 #[derive(Debug, Default)]
-pub(crate) struct Weights(BTreeMap<PublicKey, Flow>);
+pub(crate) struct Weights {
+    flows: BTreeMap<PublicKey, Flow>,
+    /// Those of the members that have a seat, or ask for one.
+    staked: BTreeSet<FlowKey>,
+}
 
 impl Weights {
     /// `others` are the node keys that the ledger names, observers' among them, each with its member and the stake that
@@ -66,18 +72,27 @@ impl Weights {
                 None => seatless_weight,
             },
         };
-        Self(owners.iter().map(|(&key, &member)| (key, flow(member))).collect())
+        Self {
+            flows: owners.iter().map(|(&key, &member)| (key, flow(member))).collect(),
+            staked: stakes.keys().map(|&member| flow(member).key).collect(),
+        }
     }
 
     /// The node keys of a peer's member, if it has one.
     pub fn kin(&self, peer: &PublicKey) -> impl Iterator<Item = &PublicKey> {
-        let flow = self.0.get(peer).map(|flow| flow.key);
-        self.0.iter().filter(move |(_, other)| Some(other.key) == flow).map(|(key, _)| key)
+        let flow = self.flows.get(peer).map(|flow| flow.key);
+        self.flows.iter().filter(move |(_, other)| Some(other.key) == flow).map(|(key, _)| key)
     }
 
     /// The flow to which a peer's requests are charged.
     pub fn of(&self, peer: &PublicKey) -> Flow {
-        self.0.get(peer).copied().unwrap_or(STRANGERS)
+        self.flows.get(peer).copied().unwrap_or(STRANGERS)
+    }
+
+    /// The flow to which its requests for history and state are charged.
+    pub fn for_sync(&self, peer: &PublicKey) -> Flow {
+        let flow = self.of(peer);
+        if self.staked.contains(&flow.key) { Flow { weight: MEAN_WEIGHT, ..flow } } else { flow }
     }
 }
 
@@ -110,11 +125,14 @@ mod tests {
         assert_eq!(weights.of(&observer), weights.of(&key(1)));
         let flows = [key(0), key(1), newcomer, seed].map(|peer| weights.of(&peer));
         assert_eq!(flows.map(|flow| flow.weight), [1740, 307, 256, 128]);
+        let for_sync = [key(0), key(1), newcomer, seed].map(|peer| weights.for_sync(&peer).weight);
+        assert_eq!(for_sync, [1024, 1024, 256, 128]);
         assert_eq!(BTreeSet::from(flows.map(|flow| flow.key)).len(), 4);
 
         // It has asked for a seat. A rise that a sitting member has asked for counts for nothing.
         let others = [(observer, MemberId(1), Stake(500)), (newcomer, MemberId(2), Stake(100))];
         let weights = Weights::new(key(0), &[seat(0, 90), seat(1, 10)], others.into_iter());
         assert_eq!([key(0), key(1), newcomer].map(|peer| weights.of(&peer).weight), [1337, 262, 1472]);
+        assert_eq!(weights.for_sync(&newcomer).weight, 1024);
     }
 }

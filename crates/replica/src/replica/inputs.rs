@@ -57,7 +57,7 @@ impl Replica {
         }
         match (&message, self.stand_ins.name_of(peer)) {
             // These speak of the sender's own key.
-            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging { .. }, Some(_)) => {
+            (Message::StandIn(_) | Message::Answer(_) | Message::Lagging, Some(_)) => {
                 self.receive(peer, message)
             }
             (_, Some(name)) => self.receive(name, message),
@@ -146,8 +146,7 @@ impl Replica {
             // The end of an epoch.
             Message::Answer(answer) => self.on_answer(from, answer)?,
             Message::RollCall { position, .. } => self.epoch.on_summons(&self.cx, &from, position),
-            Message::Lagging { is_slipping } => self.throttle.on_lagging(&self.cx, &from, is_slipping),
-            Message::Throttle => self.throttle.on_request(&self.cx, from),
+            Message::Lagging => self.laggards.on_lagging(&self.cx, &from),
             Message::CheckpointShare { digest, share, commit_proof } => {
                 if !self.epoch.is_closing() {
                     self.order(|ordering, env| ordering.learn_from(env, &commit_proof))?;
@@ -184,17 +183,25 @@ impl Replica {
                 self.serving.on_fetch_blocks(&self.cx, self.safety.high_qc(), flow(), from, newest, count)
             }
             Message::FetchCheckpoints { from: first, limit } => {
-                self.serving.on_fetch_checkpoints(&self.cx, flow(), from, first, limit)
+                self.serving.on_fetch_checkpoints(&self.cx, &self.peers, from, first, limit)
             }
             Message::FetchEntries { from: first, through, under } => {
                 let request = HistoryRequest::Entries { from: first, through, under };
-                self.serving.on_fetch_entries(flow(), from, request, self.catch_up.position(), &mut self.out)
+                let length = self.catch_up.position();
+                self.serving.on_fetch_entries(&self.peers, from, request, length, &mut self.out)
             }
             Message::Entries { from: first, under, proved } => {
                 self.catch_up.on_entries(now, from, (first, under), proved, &mut self.peers, &mut self.out)
             }
             Message::StateSync(StateSyncMessage::Ask { id, at_least, want }) => {
-                let refusal = self.serving.state_server().asked(now, flow(), from, id, at_least, want);
+                let refusal = self.serving.state_server().asked(
+                    now,
+                    self.peers.sync_flow(&from),
+                    from,
+                    id,
+                    at_least,
+                    want,
+                );
                 refusal.into_iter().for_each(|refusal| refusal.emit(&mut self.out));
             }
             Message::StateSync(StateSyncMessage::Answer { .. }) if !self.catch_up.is_fetching_state() => {}

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 
 use epochal_flow::{FairQueue, RateLimiter};
 use epochal_protocol::{Epoch, Position, PublicKey, Time};
+use epochal_storage::Committed;
 
+use super::serving_rate::{FLOOR_MIB_PER_SECOND, ServingRate};
 use crate::outbox::Outbox;
 use crate::peers::{Flow, FlowKey, MEAN_WEIGHT};
 use crate::{Message, Requester, Task, limits};
@@ -44,23 +46,32 @@ impl HistoryRequest {
 pub(crate) struct HistoryServer {
     waiting: FairQueue<FlowKey, (PublicKey, HistoryRequest)>,
     limiter: RateLimiter,
+    rate: ServingRate,
+    most_mib_per_second: u32,
     reading: VecDeque<(PublicKey, Flow)>,
     /// When the disk turned to the oldest read under way.
     reading_since: Time,
 }
 
-impl Default for HistoryServer {
-    fn default() -> Self {
+impl HistoryServer {
+    /// A server that never goes faster than this.
+    pub fn new(most_mib_per_second: u32) -> Self {
         Self {
             waiting: FairQueue::new(QUANTUM_BYTES / MEAN_WEIGHT, limits::WAITING_PEER_REQUESTS),
-            limiter: RateLimiter::new(limits::SERVED_HISTORY_MIB_PER_SECOND),
+            limiter: RateLimiter::new(FLOOR_MIB_PER_SECOND),
+            rate: ServingRate::default(),
+            most_mib_per_second,
             reading: VecDeque::new(),
             reading_since: Time(0),
         }
     }
-}
 
-impl HistoryServer {
+    /// The log has grown by these blocks.
+    pub fn on_committed(&mut self, now: Time, committed: &Committed) {
+        let bytes = committed.executions.iter().map(|(_, execution)| limits::bytes_of(&execution.entries));
+        self.rate.on_committed(now, bytes.sum());
+    }
+
     /// Queues a request, unless it is waiting already. A peer that has too many waiting loses its oldest, which it
     /// has most likely given up on.
     pub fn ask(&mut self, flow: Flow, peer: PublicKey, request: HistoryRequest) {
@@ -106,6 +117,7 @@ impl HistoryServer {
         self.reading.push_back((peer, flow));
         assert!(self.reading.len() <= MAX_READS, "the queue forms here, and not on the disk's lane");
         self.waiting.charge(flow, OVERHEAD_BYTES);
+        self.limiter.set_rate(self.rate.mib_per_second(now, self.most_mib_per_second));
         self.limiter.charge(now, OVERHEAD_BYTES);
         Some((peer, request))
     }
@@ -115,7 +127,7 @@ impl HistoryServer {
         let oldest = self.reading.iter().position(|(reader, _)| *reader == peer);
         let (_, flow) = oldest.and_then(|index| self.reading.remove(index)).expect("the read was begun");
         let took = now - std::mem::replace(&mut self.reading_since, now);
-        let bytes_per_second = f64::from(limits::SERVED_HISTORY_MIB_PER_SECOND << 20);
+        let bytes_per_second = self.limiter.bytes_per_second() as f64;
         self.waiting.charge(flow, bytes.max((took.as_secs_f64() * bytes_per_second) as usize));
         self.limiter.charge(now, bytes);
     }
@@ -147,7 +159,7 @@ mod tests {
     /// Nine keys of one member and one of another ask all that they can for ten seconds. Each of the nine's reads has
     /// the given size and duration. Returns how many pages each member got.
     fn pages_served(crowds_page: (usize, Duration)) -> (usize, usize) {
-        let (mut server, mut now, mut disk) = (HistoryServer::default(), Time(1_000_000), VecDeque::new());
+        let (mut server, mut now, mut disk) = (HistoryServer::new(128), Time(1_000_000), VecDeque::new());
         let (mut to_honest, mut to_crowd) = (0, 0);
         while now < Time(11_000_000) {
             for from in 0..4 {
@@ -185,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_peer_has_only_its_newest_requests_waiting() {
-        let mut server = HistoryServer::default();
+        let mut server = HistoryServer::new(128);
         (0..100).for_each(|from| server.ask(member(0), HONEST, page(from)));
         let oldest = 100 - limits::READS_PER_PEER as u64;
         assert_eq!(server.begin_read(Time(0)), Some((HONEST, page(oldest))));

@@ -18,6 +18,7 @@ mod mode;
 mod range_fetch;
 mod replay;
 mod serving;
+mod serving_rate;
 mod startup;
 pub(crate) mod state;
 

@@ -32,6 +32,8 @@ pub(crate) struct Replay {
     /// The bytes of `entries`, and those of what the ranges hold.
     ordered_bytes: usize,
     unordered_bytes: usize,
+    /// How many ranges are fetched at once.
+    width: usize,
     /// The entries in the next range. Large entries make for short ranges, so that several still fit in memory.
     range_length: u64,
     /// How many entries have been verified, and their bytes.
@@ -54,6 +56,7 @@ impl Replay {
             None => CommitProof::Checkpoint(Arc::new(cx.initial_head())),
         };
         let goal = *commit_proof.ledger_head().expect("a commit certificate commits");
+        let width = cx.seats().clamp(*limits::REPLAY_RANGES.start(), *limits::REPLAY_RANGES.end());
         (goal.position >= position).then(|| Self {
             commit_proof,
             goal,
@@ -61,7 +64,8 @@ impl Replay {
             ranges: VecDeque::new(),
             ordered_bytes: 0,
             unordered_bytes: 0,
-            range_length: limits::REPLAY_RANGE,
+            width,
+            range_length: limits::REPLAY_WINDOW / width as u64,
             fetched: (0, 0),
             unassigned: position.next(),
             idle_peers: Vec::new(),
@@ -108,7 +112,7 @@ impl Replay {
             self.idle_peers.extend(range.peer());
             self.ranges.pop_front();
         }
-        while self.unassigned <= self.goal.position && self.ranges.len() < limits::REPLAY_RANGES {
+        while self.unassigned <= self.goal.position && self.ranges.len() < self.width {
             let through = Position(self.unassigned.0 + self.range_length - 1).min(self.goal.position);
             let range = RangeFetch::new(self.unassigned, through, self.goal, self.idle_peers.pop());
             self.ranges.push_back((range, Vec::new()));
@@ -139,7 +143,7 @@ impl Replay {
     /// the first, since none of it can be executed until that one is done.
     pub fn poll(&mut self, cx: &Context, peers: &mut Peers, timeout: Duration, out: &mut Outbox) {
         let open_ranges = if self.ordered_bytes + self.unordered_bytes < limits::REPLAY_AHEAD_BYTES {
-            limits::REPLAY_RANGES
+            self.width
         } else {
             usize::from(self.ordered_bytes < limits::REPLAY_AHEAD_BYTES)
         };
@@ -175,8 +179,8 @@ impl Replay {
             self.ranges.iter_mut().find(|(range, _)| range.awaits(from)).expect("it is awaited");
         let Some(ProvedEntries { entries, .. }) = range.on_verified(cx, page, peers) else { return };
         let bytes = limits::bytes_of(&entries);
-        let fitting = limits::REPLAY_AHEAD_BYTES / limits::REPLAY_RANGES * entries.len() / bytes;
-        self.range_length = (fitting as u64).clamp(1, limits::REPLAY_RANGE);
+        let fitting = limits::REPLAY_AHEAD_BYTES / self.width * entries.len() / bytes;
+        self.range_length = (fitting as u64).clamp(1, limits::REPLAY_WINDOW / self.width as u64);
         self.unordered_bytes += bytes;
         self.fetched = (self.fetched.0 + entries.len() as u64, self.fetched.1 + bytes as u64);
         fetched.extend(entries);

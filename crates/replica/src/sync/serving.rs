@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::execution::ExecutorHandle;
 use crate::outbox::Outbox;
 use crate::peers::{Flow, Peers};
-use crate::{Message, StateSyncMessage, limits};
+use crate::{Committed, Message, StateSyncMessage, limits};
 
 /// Owns peers' fetches until they are answered.
 pub(crate) struct Serving {
@@ -31,7 +31,7 @@ impl Serving {
         Self {
             deferred: DeferredFetches::default(),
             block_server: BlockServer::default(),
-            history_server: HistoryServer::default(),
+            history_server: HistoryServer::new(cx.tuning.serve_history_mib_per_second),
             state_server: StateSyncServer::new(&cx.tuning.copy),
         }
     }
@@ -41,6 +41,11 @@ impl Serving {
         self.state_server.share_with(cx.seats());
         let seats = cx.committee.seats().iter();
         self.block_server.set_seats(seats.map(|seat| (seat.node_key, peers.flow(&seat.node_key))));
+    }
+
+    /// The log has grown, and history is served in proportion.
+    pub fn on_committed(&mut self, now: Time, committed: &Committed) {
+        self.history_server.on_committed(now, committed);
     }
 
     pub fn set_observers(&mut self, observers: impl Iterator<Item = PublicKey>) {
@@ -119,24 +124,28 @@ impl Serving {
     pub fn on_fetch_checkpoints(
         &mut self,
         cx: &Context,
-        flow: Flow,
+        peers: &Peers,
         peer: PublicKey,
         from: Epoch,
         limit: u8,
     ) {
         let latest = cx.checkpoint.checkpoint.epoch();
         if from == latest {
-            self.block_server.ask(flow, peer, BlockRequest::LatestCheckpoint);
+            self.block_server.ask(peers.flow(&peer), peer, BlockRequest::LatestCheckpoint);
         } else if from < latest {
             let limit = limits::CHECKPOINT_PAGE.min(limit.into());
-            self.history_server.ask(flow, peer, HistoryRequest::Checkpoints { from, limit });
+            self.history_server.ask(
+                peers.sync_flow(&peer),
+                peer,
+                HistoryRequest::Checkpoints { from, limit },
+            );
         }
     }
 
     /// What lies beyond the `length` of our log is refused at once.
     pub fn on_fetch_entries(
         &mut self,
-        flow: Flow,
+        peers: &Peers,
         peer: PublicKey,
         request: HistoryRequest,
         length: Position,
@@ -144,7 +153,7 @@ impl Serving {
     ) {
         match request.refusal(length) {
             Some(refusal) => out.send(peer, refusal),
-            None => self.history_server.ask(flow, peer, request),
+            None => self.history_server.ask(peers.sync_flow(&peer), peer, request),
         }
     }
 
@@ -212,12 +221,12 @@ mod tests {
     /// What the node does when seat 1 has asked for something.
     fn serve(
         fixture: &mut Fixture,
-        ask: impl FnOnce(&mut Serving, &Context, Flow, &mut Outbox),
+        ask: impl FnOnce(&mut Serving, &Context, &Peers, &mut Outbox),
     ) -> Vec<Action> {
         let Fixture { cx, safety, tree, peers, out, .. } = fixture;
         let mut serving = Serving::new(cx);
         serving.set_seats(cx, peers);
-        ask(&mut serving, cx, peers.flow(&node(1)), out);
+        ask(&mut serving, cx, peers, out);
         let blocks = HeldBlocks { tree, pending: &Default::default(), fetcher: &Default::default() };
         serving.serve_log(cx, safety, blocks, out);
         out.take_actions()
@@ -228,8 +237,8 @@ mod tests {
         let mut fixture = Fixture::new();
         fixture.enter_next_epoch();
         let [earlier, latest, future] = [0, 1, 2].map(|from| {
-            serve(&mut fixture, |serving, cx, flow, _| {
-                serving.on_fetch_checkpoints(cx, flow, node(1), Epoch(from), 1)
+            serve(&mut fixture, |serving, cx, peers, _| {
+                serving.on_fetch_checkpoints(cx, peers, node(1), Epoch(from), 1)
             })
         });
         assert!(matches!(earlier[..], [Action::Store(Task::ReadCheckpoints { .. })]), "{earlier:?}");
@@ -240,8 +249,8 @@ mod tests {
     #[test]
     fn entries_beyond_the_log_are_refused_without_a_read() {
         let request = HistoryRequest::Entries { from: Position(1), through: Position(9), under: Position(9) };
-        let actions = serve(&mut Fixture::new(), |serving, _, flow, out| {
-            serving.on_fetch_entries(flow, node(1), request, Position(5), out)
+        let actions = serve(&mut Fixture::new(), |serving, _, peers, out| {
+            serving.on_fetch_entries(peers, node(1), request, Position(5), out)
         });
         let [Action::Send { message: Message::Entries { under, proved: None, .. }, .. }] = actions[..] else {
             panic!("{actions:?}")

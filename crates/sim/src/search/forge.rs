@@ -182,8 +182,7 @@ impl Forge {
             Move::Reminder { views_ahead } => {
                 Message::Challenge { epoch, nonce: known.view.0 + u64::from(views_ahead) }
             }
-            Move::Lagging => Message::Lagging { is_slipping: true },
-            Move::Throttle => Message::Throttle,
+            Move::Lagging => Message::Lagging,
             Move::Frame { victim } => {
                 let accusation = world.retired_key_accusation(self.setting.victim(victim))?;
                 forward(Payload::new([&node_request(world, id, &accusation)?]))

@@ -237,7 +237,6 @@ impl Draw for Move {
             20 => Self::FetchHistory,
             21 => Self::Challenge,
             22 => Self::Reminder { views_ahead: small(rng, 80, 2) },
-            23 if flag => Self::Throttle,
             23 => Self::Lagging,
             24 => Self::Frame { victim: rng.within(0..=9) as u8 },
             _ => Self::Repeat { kind: Kind::draw(rng), age, garbled: spoiled },

@@ -249,8 +249,6 @@ pub(super) enum Move {
     },
     /// Says that the sender is far behind.
     Lagging,
-    /// Asks that the log be throttled.
-    Throttle,
     /// Evidence against the honest validator in this place, made with its first voting key once that has retired.
     Frame {
         victim: u8,

@@ -10,9 +10,8 @@ use crate::script::*;
 
 /// It has asked for a seat, and runs no node, so scripts speak for it.
 const NEWCOMER: MachineId = 4;
-/// Between what [`time_for_batches`] is with the throttle and without it.
+/// Far more than [`time_for_batches`] takes on a network that nobody slows.
 const SLOW: Duration = seconds(2);
-const LAGGING: Message = Message::Lagging { is_slipping: true };
 
 fn with_a_newcomer() -> Verdict<World> {
     let mut world =
@@ -24,7 +23,7 @@ fn with_a_newcomer() -> Verdict<World> {
 }
 
 fn tell_everyone(world: &mut World) {
-    (0..4).for_each(|to| world.slip(NEWCOMER, to, LAGGING));
+    (0..4).for_each(|to| world.slip(NEWCOMER, to, Message::Lagging));
 }
 
 /// How long it takes until the goal holds, while a lie is repeated.
@@ -66,48 +65,23 @@ fn time_for_batches(world: &mut World, lie: fn(&mut World)) -> Verdict<Duration>
 }
 
 #[test]
-fn a_minority_and_a_dead_newcomer_throttle_nothing() -> Verdict {
-    let lie = |world: &mut World| {
-        (1..4).for_each(|to| world.slip(0, to, LAGGING));
-        (0..4).for_each(|to| world.slip(0, to, Message::Throttle));
-        (1..4).for_each(|to| world.slip(NEWCOMER, to, Message::Throttle));
-    };
-    assert!(time_for_batches(&mut with_a_newcomer()?, lie)? < SLOW);
-    Ok(())
-}
-
-/// Two voters hear a blocking set ask for the throttle, and the leader m3 does not.
-#[test]
-fn a_newcomer_that_tells_only_some_fails_no_view() -> Verdict {
-    let lie = |world: &mut World| {
-        world.slip(NEWCOMER, 1, LAGGING);
-        (1..3).for_each(|to| world.slip(0, to, Message::Throttle));
-    };
+fn a_lying_newcomer_slows_no_request_and_fails_no_view_before_a_roll_call_or_in_it() -> Verdict {
     let mut world = with_a_newcomer()?;
-    let timeouts = world.coverage.count("TimedOut");
-    time_for_batches(&mut world, lie)?;
-    assert_eq!(world.coverage.count("TimedOut"), timeouts);
+    let (timeouts, epoch) = (world.coverage.count("TimedOut"), world.history.epoch());
+    assert!(time_for_batches(&mut world, tell_everyone)? < SLOW);
+    world.call_close();
+    assert!(time_for_batches(&mut world, tell_everyone)? < SLOW);
+    assert_eq!((world.coverage.count("TimedOut"), world.history.epoch()), (timeouts, epoch));
     Ok(())
 }
 
 #[test]
-fn a_leader_that_ignores_the_throttle_is_held_to_it() -> Verdict {
+fn a_member_that_asks_for_no_more_stake_cannot_hold_a_roll_call() -> Verdict {
+    let lie = |world: &mut World| (1..4).for_each(|to| world.slip(0, to, Message::Lagging));
     let mut world = with_a_newcomer()?;
-    world.lose_messages(Box::new(|_, to, message| to == 3 && matches!(message, Message::Throttle)));
-    assert!(time_for_batches(&mut world, tell_everyone)? > SLOW);
-    Ok(())
-}
-
-#[test]
-fn a_lying_newcomer_slows_the_log_for_a_minute_and_fails_no_view() -> Verdict {
-    let mut world = with_a_newcomer()?;
-    let timeouts = world.coverage.count("TimedOut");
-    assert!(time_for_batches(&mut world, tell_everyone)? > SLOW);
-    assert_eq!(world.coverage.count("TimedOut"), timeouts);
-    lie_for(&mut world, tell_everyone, seconds(70))?;
-    // It has earned a few seconds by the time of one of these at most.
-    let times = [time_for_batches(&mut world, tell_everyone)?, time_for_batches(&mut world, tell_everyone)?];
-    assert!(times.iter().any(|time| *time < SLOW), "{times:?}");
+    let epoch = world.history.epoch();
+    world.call_close();
+    assert!(time_until(&mut world, lie, |world| world.history.epoch() > epoch)? < seconds(5));
     Ok(())
 }
 
@@ -131,7 +105,7 @@ fn a_lying_newcomer_holds_a_roll_call_for_a_minute_and_nothing_once_it_is_cancel
     Ok(())
 }
 
-/// Its state sync takes long, and an epoch closes meanwhile. The clients send more than a throttled log takes.
+/// Its state sync takes long, and an epoch closes meanwhile.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
 fn an_honest_newcomer_that_misses_a_roll_call_slows_no_client() -> Verdict {
@@ -147,7 +121,7 @@ fn an_honest_newcomer_that_misses_a_roll_call_slows_no_client() -> Verdict {
 /// The same newcomer is still syncing when the governors call the next close.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-fn nor_does_one_that_is_still_syncing_at_the_next_roll_call() -> Verdict {
+fn a_newcomer_that_is_still_syncing_at_its_second_roll_call_slows_no_client() -> Verdict {
     let load =
         "--clients 200 --warm-up 1 --stakes 10 --rate 30000 --cache-mib 256 --accounts 300000 --seconds 9";
     let join = "--tune copy.fetch_mib_per_second=1 --event 1000,join,4,10 --event 2000,close-epoch";
@@ -159,8 +133,7 @@ fn nor_does_one_that_is_still_syncing_at_the_next_roll_call() -> Verdict {
 /// A newcomer that has followed the head is paused for five seconds. To its node, that is just what a siege is like.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("S51")]
-fn nor_does_one_that_was_paused() -> Verdict {
+fn a_newcomer_that_was_paused_slows_no_client() -> Verdict {
     let load = "--clients 200 --warm-up 1 --stakes 10 --rate 30000 --cache-mib 256 --seconds 14";
     let pause = "--event 1000,join,4,10 --event 4000,pause,4 --event 9000,resume,4";
     let report = Load::from_flags(&format!("{load} {pause}")).run()?;

@@ -1,0 +1,61 @@
+//! How fast a node serves history: a multiple of the rate at which the log grows, between a floor and a cap.
+//!
+//! A newcomer catches up only if its share of the servers exceeds the log's rate, which Byzantine leaders can raise.
+//! So the servers follow that rate, by an exponentially weighted moving average, and the log never slows for them.
+//! Journal 1010 has the measurements.
+
+use std::time::Duration;
+
+use epochal_protocol::Time;
+
+/// At 150 seats, of which a third crowd the servers beside 30 newcomers, each newcomer gets over twice the log's rate.
+const MULTIPLE: f64 = 5.0;
+/// The rate while the log grows slowly.
+pub(super) const FLOOR_MIB_PER_SECOND: u32 = 32;
+/// The average's time constant. It spans several turns, since Byzantine leaders add to the log in bursts.
+const MEMORY: Duration = Duration::from_secs(4);
+
+/// The log's recent growth.
+#[derive(Debug, Default)]
+pub(super) struct ServingRate {
+    /// The bytes committed until `at`, each discounted by its age then.
+    bytes: f64,
+    at: Time,
+}
+
+impl ServingRate {
+    /// The log has grown by so many bytes.
+    pub fn on_committed(&mut self, now: Time, bytes: usize) {
+        (self.bytes, self.at) = (self.recent_bytes(now) + bytes as f64, now);
+    }
+
+    /// The rate for all peers together. The operator's `cap` outranks the floor.
+    pub fn mib_per_second(&self, now: Time, cap: u32) -> u32 {
+        let wanted = MULTIPLE * self.recent_bytes(now) / MEMORY.as_secs_f64() / f64::from(1 << 20);
+        (wanted as u32).max(FLOOR_MIB_PER_SECOND).min(cap)
+    }
+
+    /// The discount is `1 / (1 + x)`, which over short steps compounds to `exp(-x)`, and is the same on every platform.
+    fn recent_bytes(&self, now: Time) -> f64 {
+        self.bytes / (1.0 + (now - self.at).div_duration_f64(MEMORY))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_is_five_times_the_rate_of_the_log_between_the_floor_and_the_cap() {
+        let (mut rate, mut now) = (ServingRate::default(), Time(0));
+        let served = [1, 20, 100, 0].map(|log_mib_per_second| {
+            for _ in 0..3200 {
+                now = now + Duration::from_millis(10);
+                rate.on_committed(now, (log_mib_per_second << 20) / 100);
+            }
+            rate.mib_per_second(now, 128)
+        });
+        assert_eq!(served, [32, 100, 128, 32]);
+        assert_eq!(rate.mib_per_second(now, 8), 8);
+    }
+}

@@ -1,0 +1,33 @@
+# 1010. Serve a newcomer faster, and never slow the log for it
+
+It deletes [the throttle](655-a-throttle-for-a-newcomer.md), which 1b93e7e4 still holds, and closes [S51](891-a-paused-newcomer-throttles-the-log.md) and [S52](892-a-tenth-of-an-epoch-is-too-short.md).
+
+**The problem.** The main job ran at 1b93e7e4 on 36 machines, with no fault and no attacker. Its worst-window p99 was 12.5 s, and had been 0.6. The 30 newcomers finished their state sync, found themselves
+behind, and had the log throttled three times. From second 57 to 82 it settled about 10,000 of 30,000 transfers a second. S51 had been filed as the price of a rare pause or a lie, and it was the ordinary join.
+
+The throttle had been narrowed twice already ([710](710-an-honest-join-throttled-the-log.md), [780](780-a-newcomer-that-is-still-syncing.md)). No third rule could work, since validators cannot tell an honest
+node that is slow from one under siege. And the two open bugs pulled apart: S51 wanted less throttling, and S52 more.
+
+**The choice.** A newcomer catches up if it is served faster than the log grows. The throttle lowered the second rate for everyone. Now the first is raised, for those who are behind:
+
+1. History and state go in equal shares to all members that have a seat or ask for one. By stake, a newcomer with a hundredth of the stake had about a sixth of the mean share, and needed as many bytes as anyone.
+2. A node serves history at five times its log's recent rate, from 32 MiB/s, as before, to a cap of 128 that the operator can set. A node cannot measure what its link can spare.
+3. A replay fetches one range for each seat, from 8 to 48, within the same 32,768 entries in flight. Up to eight seats nothing changes.
+
+`Lagging` and the roll call's extra minute stay, since they hold up only a close. The message `Throttle`, the rationing of time, the throttled budget, their model and three planted bugs are gone.
+
+| Considered | Why not |
+|---|---|
+| No throttle, and nothing in its place | In a trial two sieges then kept the bank out |
+| Four times the serving rate, with shares by stake | Marginal in that trial: S52 passed with 8 ranges and failed with 64 |
+| Four times the rate at all times | A crowd could then take 1 Gbit/s from every validator of an idle network. Now it must first fill the log, in its own name |
+| Relays that push blocks to newcomers | The besiegers bypass relays, and they do nothing for a node that is behind already |
+| The greater of an equal share and the share by stake | Not built. A third of the stake on one seat, beside a third of the seats, would halve a small newcomer's share |
+| Equal shares of blocks too | Not built. A quorum can wait for a heavy seat's blocks, and a newcomer that lacks blocks soon replays instead |
+
+**Cost.** Byzantine members with most of the seats and little stake now get most of each server of history, where they got under half. The scenarios of `kept_behind.rs` have such attackers, and pass unchanged.
+Wire version 7.
+
+**Tests.** The long sieges of `blinded_newcomers.rs` pass unchanged, and so do the tests of S51 and S52. S52's lost only the requests for the throttle with which its attackers began.
+`a_roll_call_waits_for_a_small_newcomer_that_has_been_outrun` now pauses its newcomer, since the attackers no longer outrun it. `laggards.rs` replaces the four tests of the throttle's own rules
+with two: a lying newcomer slows no request and fails no view, and a member that asks for nothing cannot hold a roll call.
