@@ -14,8 +14,10 @@ use crate::{Action, CosignerState};
 
 /// A link that is idle carries a ping this often, which keeps another copy of the node from taking the cosigner.
 const PING_PERIOD: Duration = Duration::from_millis(250);
-/// A node stops signing when its cosigner has owed an answer for this long, so that signatures do not pile up.
+/// A cosigner that has answered nothing for this long counts as gone. One whose disk is slow still answers pings.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// If a disk hangs while the others commit, the node stops signing when this many signatures wait for it.
+const MAX_WAITING: usize = 1024;
 
 /// What the node knows of the link.
 #[derive(Debug, Default)]
@@ -23,7 +25,9 @@ pub(crate) struct CosignerLink {
     is_up: bool,
     /// The cosigner's last answer was that another copy of this node holds it.
     is_displaced: bool,
-    unanswered_since: Option<Time>,
+    /// When the first request was sent after the last answer, and since when one that is no ping has been waited for.
+    silent_since: Option<Time>,
+    awaited_since: Option<Time>,
     next_ping: Time,
     has_opened: bool,
 }
@@ -42,12 +46,12 @@ impl CosignerLink {
         if std::mem::replace(&mut self.is_displaced, is_busy) && !is_busy {
             safety.resend_requests();
         }
-        // A cosigner whose disk hangs still answers pings.
-        if is_pong && safety.awaits_cosigner() {
-            return (progress, None);
+        self.silent_since = None;
+        let since = self.awaited_since.take_if(|_| !is_pong);
+        if safety.awaits_cosigner() {
+            self.awaited_since.get_or_insert(now);
         }
-        let since = std::mem::replace(&mut self.unanswered_since, safety.awaits_cosigner().then_some(now));
-        (progress, since.filter(|_| !is_pong && !is_busy))
+        (progress, since.filter(|_| !is_busy))
     }
 
     /// Starts the next save, and sends all that is due.
@@ -59,12 +63,14 @@ impl CosignerLink {
             return;
         }
         let mut requests = if self.is_displaced { Vec::new() } else { safety.take_requests() };
-        if requests.is_empty() && out.poll(self.next_ping) {
+        if !requests.is_empty() {
+            self.awaited_since.get_or_insert(now);
+        } else if out.poll(self.next_ping) {
             requests.push(Request::Ping);
         }
         for request in requests {
             self.next_ping = now + PING_PERIOD;
-            self.unanswered_since.get_or_insert(now);
+            self.silent_since.get_or_insert(now);
             out.push(Action::Cosign(request));
             out.wake_at(self.next_ping);
         }
@@ -82,11 +88,12 @@ impl CosignerLink {
 
     /// Whether a signature that was made now could soon be released.
     pub fn can_sign(&self, now: Time, safety: &Safety) -> bool {
-        safety.can_sign() && self.is_answering(now)
+        safety.can_sign() && self.is_answering(now, safety)
     }
 
-    fn is_answering(&self, now: Time) -> bool {
-        self.is_up && !self.is_displaced && self.unanswered_since.is_none_or(|since| now - since < PATIENCE)
+    fn is_answering(&self, now: Time, safety: &Safety) -> bool {
+        let is_heard = self.silent_since.is_none_or(|since| now - since < PATIENCE);
+        self.is_up && !self.is_displaced && is_heard && safety.waiting_signatures() < MAX_WAITING
     }
 
     /// How things stand, for operators.
@@ -94,7 +101,7 @@ impl CosignerLink {
         match safety.session() {
             Session::Unpaired => CosignerState::Unpaired,
             _ if self.is_displaced => CosignerState::Busy,
-            _ if !self.is_answering(now) => CosignerState::Unreachable,
+            _ if !self.is_answering(now, safety) => CosignerState::Unreachable,
             Session::Foreign => CosignerState::Foreign,
             Session::Opening => CosignerState::Opening,
             Session::Open => CosignerState::Ready,
@@ -124,9 +131,9 @@ mod tests {
             out.take_actions().into_iter().filter_map(request).collect()
         }
 
-        fn answer(&mut self, request: &Request) {
+        fn answer(&mut self, request: &Request) -> Option<Time> {
             let Ok(answer) = self.0.cosigner.exchange(request);
-            self.1.on_answer(self.0.cx.now, answer, &mut self.0.safety);
+            self.1.on_answer(self.0.cx.now, answer, &mut self.0.safety).1
         }
 
         fn state(&self) -> CosignerState {
@@ -147,15 +154,13 @@ mod tests {
     }
 
     #[test]
-    fn a_cosigner_that_answers_only_pings_counts_as_unreachable() {
+    fn a_cosigner_whose_disk_is_slow_is_waited_for_and_timed() {
         let mut scene = Scene::new();
         scene.0.safety.time_out().unwrap();
         let save = scene.sent().remove(0);
         scene.0.advance(PATIENCE);
-        scene.answer(&Request::Ping);
-        assert_eq!(scene.state(), CosignerState::Unreachable);
-        scene.answer(&save);
-        assert_eq!(scene.state(), CosignerState::Ready);
+        assert_eq!((scene.answer(&Request::Ping), scene.state()), (None, CosignerState::Ready));
+        assert_eq!(scene.answer(&save).map(|since| scene.0.cx.now - since), Some(PATIENCE));
     }
 
     #[test]

@@ -18,7 +18,6 @@ mod roll_call;
 mod seating;
 mod stamps;
 mod summons;
-mod throttle;
 mod trust;
 
 use std::{env, process::ExitCode, time::Instant};
@@ -29,7 +28,6 @@ fn main() -> ExitCode {
     let mut cases = Cases { filter: env::args().nth(1), run: 0, surprises: 0 };
     check_roll_call(&mut cases);
     check_summons(&mut cases);
-    check_throttle(&mut cases);
     check_seating(&mut cases);
     check_gains(&mut cases);
     check_node_keys(&mut cases);
@@ -42,6 +40,7 @@ fn main() -> ExitCode {
     check_history(&mut cases);
     check_disaster(&mut cases);
     check_trust(&mut cases);
+    check_fence(&mut cases);
     check_hearing(&mut cases);
     check_naming(&mut cases);
     println!("{} cases, {} surprises", cases.run, cases.surprises);
@@ -98,14 +97,6 @@ fn check_summons(cases: &mut Cases) {
     cases.check("summons", Summons(None), None);
     for (flaw, failure) in [(NoSummons, KEPT_OUT), (OneSummons, EARLY), (AnswerFromAfar, UNFIT)] {
         cases.check(&format!("summons/{flaw:?}"), Summons(Some(flaw)), Some(failure));
-    }
-}
-
-fn check_throttle(cases: &mut Cases) {
-    use throttle::{Flaw::*, OUTRUN, REFUSED, Throttle, UNASKED};
-    cases.check("throttle", Throttle(None), None);
-    for (flaw, failure) in [(OneThrottles, UNASKED), (EnforceEarly, REFUSED), (NeverEnforce, OUTRUN)] {
-        cases.check(&format!("throttle/{flaw:?}"), Throttle(Some(flaw)), Some(failure));
     }
 }
 
@@ -302,6 +293,21 @@ fn check_disaster(cases: &mut Cases) {
         OneWitness,
     ] {
         cases.check(&format!("disaster/{flaw:?}"), Disaster(Some(flaw)), Some(LOST));
+    }
+}
+
+fn check_fence(cases: &mut Cases) {
+    use trust::{Fence, FenceFlaw::*, STALE_ANSWER, UNDONE};
+    cases.check("fence", Fence(None), None);
+    for (flaw, failure) in [
+        (UncomparedPasses, STALE_ANSWER),
+        (CheckedOnlyAtStart, STALE_ANSWER),
+        (MatchCoversEarlierAnswers, STALE_ANSWER),
+        (TrustIsReadFirst, STALE_ANSWER),
+        (RecordedFirst, STALE_ANSWER),
+        (PositionIsUnlocked, UNDONE),
+    ] {
+        cases.check(&format!("fence/{flaw:?}"), Fence(Some(flaw)), Some(failure));
     }
 }
 

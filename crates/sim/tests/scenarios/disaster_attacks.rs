@@ -95,6 +95,7 @@ fn rest_runs_on(seed: u64) -> Verdict {
         world.run_for(ms(seed * 7 % 90))?;
         world.crash(id, Crash::PowerLoss);
         world.disks(id).iter().for_each(|disk| disk.mend());
+        world.cosigner_disk(id).mend();
         survivors.push(id);
         reports.extend(stand_down(&mut world, &[id]));
         plan = survivors.iter().find_map(|&id| Some((id, world.draft_plan(id, &reports).ok()?)));

@@ -545,7 +545,6 @@ fn one_restart_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O11")]
 fn one_restart_stalls_a_starved_bare_quorum_for_under_ten_seconds() -> Verdict {
     a_bare_quorum_stalls_for_under_ten_seconds(1600)
 }
