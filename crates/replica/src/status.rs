@@ -184,7 +184,7 @@ impl Status {
 pub enum CosignerState {
     /// The node names none, which suits only an observer.
     Unpaired,
-    /// There is no link, or the cosigner has owed an answer for two seconds.
+    /// There is no link, or the cosigner has been silent for two seconds, or signatures have piled up behind a disk.
     Unreachable,
     /// Another copy of this node holds the cosigner, so this one has closed its links to peers.
     Busy,

@@ -147,6 +147,10 @@ impl Client {
         (self.stamp, self.life)
     }
 
+    pub fn queued(&self) -> usize {
+        self.queued.len()
+    }
+
     pub fn halves(&self) -> &[Half] {
         &self.halves
     }

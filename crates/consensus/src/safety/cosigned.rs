@@ -231,6 +231,11 @@ impl Safety {
         self.client.session()
     }
 
+    /// How many signatures wait for the next batch.
+    pub fn waiting_signatures(&self) -> usize {
+        self.client.queued()
+    }
+
     /// Whether a request that was sent to the cosigner has yet to be answered.
     pub fn awaits_cosigner(&self) -> bool {
         self.client.awaits_answer()

@@ -19,6 +19,11 @@ impl World {
         [self.machines[id].data.clone(), self.machines[id].keys.clone()]
     }
 
+    /// The disk of a machine's cosigner, likewise.
+    pub fn cosigner_disk(&self, id: MachineId) -> FaultyDisk {
+        self.cosigner(id).disk.clone()
+    }
+
     /// Stops a machine if it is running, and has it stand down and report.
     pub fn stand_down(&mut self, id: MachineId) -> Result<SignedReport, Error> {
         if self.is_up(id) {
