@@ -145,3 +145,16 @@ tests:
           - {labels: '{alertname="EpochalCertificateNearlyExpired", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalTokenExpiring", instance="ill"}', value: 1}
           - {labels: '{alertname="EpochalKeyChangePending", instance="ill"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'epochal_start_timestamp_seconds{job="epochal", instance="upgraded"}', values: 0x4 300x2 480x2}
+      - {series: 'up{job="epochal", instance="upgraded"}', values: 1x4 0 1 1 0 1 1}
+      - {series: 'epochal_start_timestamp_seconds{job="epochal", instance="quick"}', values: 0+60x10}
+      - {series: 'up{job="epochal", instance="quick"}', values: 1x10}
+      - {series: 'up{job="epochal", instance="slow"}', values: 1 0 1 0 1 0 1 0 1 0 1}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="EpochalCrashLooping", instance="quick"}', value: 1}
+          - {labels: '{alertname="EpochalCrashLooping", instance="slow"}', value: 1}

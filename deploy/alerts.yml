@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The node is not running, or its replica is stuck."}
 
+      # Each restart resets the other alerts' waits. A scrape may miss the gap, or never find the node up for long enough to read its metrics.
+      - alert: EpochalCrashLooping
+        expr: changes(epochal_start_timestamp_seconds[15m]) > 3 or resets(up{job="epochal"}[15m]) > 3
+        labels: {severity: page}
+        annotations: {summary: "The node keeps stopping and starting again."}
+
       - alert: EpochalNotReady
         expr: epochal_ready == 0
         for: 1m

@@ -24,6 +24,8 @@ New lines also get `member`. What is left is a credential that was listed by han
 The API polls the replica's status once a second, as the health monitor does, so the replica is unchanged. Until the first status that has a ledger, members' credentials get a retryable refusal.
 Otherwise each restart would let a removed member in. Waiting for `ready` was rejected, since the other banks need a node's checkpoints and receipts most when the quorum is lost.
 
+The first version also refused a name that was listed while the node ran, until its next poll. A script that ran `invite` before the admission, and `join` at once, failed on that. Such a name is now taken at once.
+
 An evicted member is treated alike, because `Remove` is refused for it, and it would keep its access for ever.
 
 ## Its payments

@@ -144,6 +144,7 @@ a transfer's. The files and types that they name may have moved.
 | 101 | [A release that was run, and a port that can be scraped](101-a-release-that-was-run.md) | |
 | 1060 | [What an archive takes from the environment](1060-what-an-archive-takes-from-the-environment.md) | |
 | 1061 | [Access ends with a removal](1061-access-ends-with-a-removal.md) | |
+| 1062 | [Statements on a new node](1062-statements-on-a-new-node.md) | |
 
 ## Testing
 

@@ -4,11 +4,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use epochal_ledger::Genesis;
 use epochal_node::Home;
 use epochal_protocol::{Epoch, Hash, KeyUse, OfferedKey, is_address, is_name};
 use serde::{Deserialize, Serialize};
 
 use crate::contact::{self, Endpoint};
+use crate::founding::kept_files;
 use crate::home::{ConfigArgs, host_of};
 use crate::output::Output;
 use crate::profile::NetworkArgs;
@@ -33,6 +35,9 @@ pub struct Invitation {
     pub endpoint: Endpoint,
     pub epoch: Epoch,
     pub digest: Hash,
+    /// What the new node needs to keep statements, if this bank has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub genesis: Option<Genesis>,
 }
 
 #[derive(clap::Args)]
@@ -100,14 +105,15 @@ impl InviteArgs {
         };
         let (checkpoint, member) = self.network.or_home(&self.home).session(latest).await?;
 
-        let config = home.config()?;
+        let (config, genesis) = (home.config()?, kept_files::kept_genesis(&home)?);
         // Listing the first token would shut everyone else out of an open localnet.
         let is_open = config.localnet && config.credentials.is_empty();
         if let Some(digest) = token_digest.filter(|_| !is_open) {
             let name = credentials::list_bank(&home, &name, node_key.key, member, digest, output)?;
             output.remark(format_args!("Listed the credential {name:?}."));
         }
-        let invitation = Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest() };
+        let invitation =
+            Invitation { endpoint, epoch: checkpoint.epoch(), digest: checkpoint.digest(), genesis };
         files::Json::INVITATION.write(&self.out, &invitation)?;
         output.show(
             invitation,

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -27,12 +27,12 @@ const OWN_FILES: [&str; 5] = ["node.key", "config.toml", "api.key", "api.pem", O
 #[command(next_help_heading = "A new home's config.toml")]
 #[group(skip)]
 pub struct ConfigArgs {
-    /// Where to listen for other nodes
-    #[arg(long, default_value = "0.0.0.0:7100", value_name = "IP:PORT")]
-    peer_listen: SocketAddr,
-    /// Where to listen for clients
-    #[arg(long, default_value = "0.0.0.0:7200", value_name = "IP:PORT")]
-    api_listen: SocketAddr,
+    /// Where to listen for other nodes [default: 0.0.0.0:7100, or [::]:7100 for a node with an IPv6 address]
+    #[arg(long, value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// Where to listen for clients [default: likewise, on port 7200]
+    #[arg(long, value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
     /// Where clients will reach that [default: the host of the node's address, with the port of --api-listen]
     #[arg(long, value_name = "URL")]
     api_url: Option<String>,
@@ -54,9 +54,13 @@ impl ConfigArgs {
     /// Makes a home whose API is ready for use: it has a certificate, and lists a token of its own. `host` is the name
     /// by which others reach the machine, if that is known.
     pub fn create(&self, home: &Home, node_key: &SecretKey, host: Option<&str>) -> Result<()> {
-        let mut config = Config::new(self.peer_listen, self.api_listen);
+        let mut config = Config::new(
+            self.peer_listen.unwrap_or((any_address_for(host), 7100).into()),
+            self.api_listen
+                .unwrap_or((any_address_for(self.api_url.as_deref().map(host_of).or(host)), 7200).into()),
+        );
         (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
-        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host));
+        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.
         home.create(&config, node_key)?;
@@ -84,8 +88,8 @@ impl ConfigArgs {
         Ok(home.set_config(&config)?)
     }
 
-    fn usual_url(&self, host: Option<&str>) -> Option<String> {
-        let (scheme, listen) = (if self.localnet { "http" } else { "https" }, self.api_listen);
+    fn usual_url(&self, host: Option<&str>, listen: SocketAddr) -> Option<String> {
+        let scheme = if self.localnet { "http" } else { "https" };
         match host {
             Some(host) => Some(format!("{scheme}://{host}:{}", listen.port())),
             // There is no telling which name the certificate is for.
@@ -93,6 +97,15 @@ impl ConfigArgs {
             None if listen.ip().is_unspecified() => Some(format!("{scheme}://localhost:{}", listen.port())),
             None => Some(format!("{scheme}://{listen}")),
         }
+    }
+}
+
+/// What to listen on, so as to be reached at this host.
+fn any_address_for(host: Option<&str>) -> IpAddr {
+    if host.is_some_and(|host| host.starts_with('[')) {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
     }
 }
 

@@ -4,13 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use epochal_client::Options;
-use epochal_node::{Credential, Home, Renewal, Seed};
-use epochal_protocol::{AccessKey, Hash, LightClient, Seat};
+use epochal_node::{Credential, Home, Renewal, Seed, Statements};
+use epochal_protocol::{AccessKey, Hash, LightClient, NetworkId, Seat};
 
 use crate::applying::Invitation;
 use crate::contact::{self, Endpoint};
+use crate::founding::kept_files::{self, KeepArgs};
 use crate::home::{ConfigArgs, NodeArgs, OWN_TOKEN};
 use crate::output::Output;
 use crate::profile::{FILE_NAME, NetworkArgs};
@@ -35,6 +36,11 @@ pub struct Args {
     /// new one, and the node waits until that is done]
     #[arg(long, value_name = "FILE")]
     node_key: Option<PathBuf>,
+    /// The opening balances, if the network was founded with such a file. The node needs them to keep statements
+    #[arg(long, value_name = "FILE", requires = "invitations", conflicts_with = "no_statements")]
+    accounts_csv: Option<PathBuf>,
+    #[command(flatten)]
+    keep: KeepArgs,
     #[command(flatten)]
     config: ConfigArgs,
     #[command(flatten)]
@@ -71,6 +77,9 @@ impl Args {
                 self.node_key.as_deref().map_or_else(|| Ok(keygen::generate()), keygen::read_file)?;
             self.config.create(&home, &node_key, None)?;
         }
+        if !self.keep.no_statements {
+            self.keep_genesis(&home, &invitations, light_client.latest().network, output)?;
+        }
         add_seeds(&home, &light_client)?;
         if !home.path().join(FILE_NAME).exists() {
             sponsors.write_profile(&home, invitations.is_empty())?;
@@ -87,6 +96,33 @@ impl Args {
             home.path().join("node.key").display(),
         ));
         Ok(self.node)
+    }
+
+    /// Keeps the genesis of whichever invitation has the true one.
+    fn keep_genesis(
+        &self,
+        home: &Home,
+        invitations: &[Invitation],
+        network: NetworkId,
+        output: Output,
+    ) -> Result<()> {
+        let accounts_csv = self.accounts_csv.as_deref();
+        let mut flaw = anyhow!("no invitation has the genesis that goes with --accounts-csv");
+        for genesis in invitations.iter().filter_map(|invitation| invitation.genesis.as_ref()) {
+            match kept_files::founded(network, genesis, accounts_csv) {
+                Ok(true) => return kept_files::keep(home, genesis, accounts_csv),
+                Ok(false) => {}
+                Err(error) => flaw = error,
+            }
+        }
+        ensure!(accounts_csv.is_none(), flaw);
+        output.remark(format_args!(
+            "This node will keep no statements or feeds until its home has the network's genesis as {}, and any opening \
+             balances as {}.",
+            Statements::GENESIS,
+            Statements::ACCOUNTS_CSV
+        ));
+        Ok(())
     }
 
     /// Fails unless every invitation's checkpoint follows from the oldest one's.

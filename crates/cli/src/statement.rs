@@ -16,7 +16,7 @@ use crate::values::{parse_reference, parse_time};
 const COLUMNS: &str = "position,time,kind,other_account,reference,hold,amount,change,balance,currency";
 
 #[derive(clap::Args)]
-#[command(after_help = "Some endpoint must have `[statements]` in its config.")]
+#[command(after_help = "Some endpoint must keep statements, as a new node does by default.")]
 pub struct Args {
     #[arg(value_parser = AccountId::parse)]
     account: AccountId,
@@ -218,7 +218,9 @@ fn describe(movement: &Movement, account: AccountId) -> String {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Amounts are in minor units. Some endpoint must have `[statements]` in its config.")]
+#[command(
+    after_help = "Amounts are in minor units. Some endpoint must keep statements, as a new node does by default."
+)]
 pub struct FeedArgs {
     /// Whose accounts [default: the profile's]
     #[arg(long)]

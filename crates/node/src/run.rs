@@ -30,13 +30,15 @@ use crate::runtime::trust_saver::TrustSaver;
 use crate::telemetry::disks::DiskMetrics;
 use crate::telemetry::metrics::Metrics;
 use crate::telemetry::{admin, health, logging};
-use crate::{Error, Home, Result, api, limits};
+use crate::{Error, Home, Result, Statements, api, limits};
 
 /// Runs the node on this thread, until SIGTERM or SIGINT, or until it cannot go on. SIGHUP reloads the client API's
 /// credentials and certificate.
 ///
 /// [`Error::ClockSetBack`] means that it must start again, and can do so only in a new process.
 pub fn run(home: &Home) -> Result<()> {
+    // The files are loaded after each start, so a SIGHUP that comes before the reloader listens can be dropped.
+    flag::register(libc::SIGHUP, Arc::default()).map_err(Error::System)?;
     // Nothing else listens between two runs.
     let [is_told_to_stop, is_over] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     for signal in [libc::SIGTERM, libc::SIGINT] {
@@ -82,7 +84,7 @@ fn run_once<M: Machine>(
     let descriptors = Descriptors::claim(config.max_clients);
     let (node_key, saved, auth) =
         (home.node_key()?, home.saved_trust()?, Arc::new(Auth::new(home, &config, descriptors.clients)?));
-    let statements = config.statements.as_ref().map(|settings| Index::new(home, settings)).transpose()?;
+    let statements = Statements::of(home, &config).map(|settings| Index::new(home, &settings)).transpose()?;
     let peer_port = Port::claim("peer_listen", config.peer_listen)?;
     let api_port = Port::claim("api_listen", config.api_listen)?;
     let admin_port = config.admin_listen.map(|address| Port::claim("admin_listen", address)).transpose()?;

@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use super::founder::{FOUNDING_KEY, FounderFile, OWN_FILE};
 use super::genesis_files::GenesisFiles;
+use super::kept_files::{self, KeepArgs};
 use crate::contact::{self, Endpoint};
 use crate::home::{NodeArgs, OWN_TOKEN};
 use crate::output::Output;
@@ -24,6 +25,8 @@ pub struct InstallArgs {
     founders: Vec<PathBuf>,
     #[command(flatten)]
     node: NodeArgs,
+    #[command(flatten)]
+    keep: KeepArgs,
     /// Then run the validator, as `epochal node` does
     #[arg(long)]
     start: bool,
@@ -55,6 +58,9 @@ impl InstallArgs {
         }
         // A rerun must not undo what the operator has changed since, such as a revocation.
         if !home.path().join(profile::FILE_NAME).exists() {
+            if !self.keep.no_statements {
+                kept_files::keep(&home, genesis, self.files.accounts_csv.as_deref())?;
+            }
             connect(&home, genesis, founders, digest, output)?;
         }
         summary.show(output)?;

@@ -5,6 +5,7 @@ mod assemble;
 mod founder;
 mod genesis_files;
 mod install;
+pub mod kept_files;
 
 use anyhow::Result;
 

@@ -66,7 +66,10 @@ impl Cluster {
         this.genesis =
             serde_json::from_value(this.json("genesis digest genesis.json")["digest"].take()).unwrap();
         for n in 0..stakes.len() {
-            this.succeeds(&format!("genesis install genesis.json --home node-{n} --digest {}", this.genesis));
+            this.succeeds(&format!(
+                "genesis install genesis.json --no-statements --home node-{n} --digest {}",
+                this.genesis
+            ));
         }
         this.use_nodes(0..stakes.len());
         this

@@ -44,6 +44,11 @@ pub fn found_and_join(manual: &Manual) {
     });
     banks.run(NEWCOMER, "epochal transfer --from 10 --to 0 --amount 1minor");
 
+    for (bank, account) in [('a', "-0"), (NEWCOMER, "-10")] {
+        let ask = |what: &str| banks.run(bank, &format!("epochal {what} --endpoint {}", banks.url(bank)));
+        assert!(ask("account list").contains(account) && ask("feed").contains(account));
+    }
+
     banks.list_one_another_by_member();
     banks.cannot_pass_for_one_another();
 
@@ -124,7 +129,7 @@ impl Banks<'_> {
 
     /// Bank b is Byzantine. It leaves a's node with b's certificate, which names the same host.
     fn cannot_pass_for_one_another(&self) {
-        let url = |bank: char| format!("https://{}:{}", self.host, 17300 + bank as u32);
+        let url = |bank| self.url(bank);
         let heard = self.run('a', &format!("epochal token --endpoint {}", url('b')));
         let replay = |bank| {
             let call = format!("-H 'Authorization: Bearer {heard}' {}/v1/get_status", url(bank));
@@ -154,6 +159,10 @@ impl Banks<'_> {
     fn place(&self, bank: char) -> (String, String) {
         let at = |base: u32| format!("{}:{}", self.host, base + bank as u32);
         (at(17100), format!("{} --peer-listen {} --api-listen {}", at(17500), at(17100), at(17300)))
+    }
+
+    fn url(&self, bank: char) -> String {
+        format!("https://{}:{}", self.host, 17300 + bank as u32)
     }
 
     fn send(&self, from: char, file: &str, to: &[char]) {

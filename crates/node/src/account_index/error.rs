@@ -9,7 +9,9 @@ use crate::Error;
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     /// The configured genesis files are of another network.
-    #[error("the files named under `[statements]` are not those that this network was founded from")]
+    #[error(
+        "the files in founded-from/, or named under `[statements]`, are not those that this network was founded from"
+    )]
     OtherGenesis,
     /// Executing the log again gave another result.
     #[error("the index and the log differ at position {0} or later")]

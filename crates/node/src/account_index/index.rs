@@ -10,7 +10,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use super::held_proofs::HeldProofs;
 use super::store::IndexStore;
-use crate::{Error, Home, Statements, limits};
+use crate::{Config, Error, Home, Statements, limits};
 
 /// A handle on the account index.
 pub struct Index {
@@ -32,6 +32,20 @@ pub struct Index {
     pub(super) held_proofs: Mutex<HeldProofs<SlotProof>>,
     /// Bounds the threads that read the store.
     pub(super) readers: Arc<Semaphore>,
+}
+
+impl Statements {
+    /// Where a home keeps its network's genesis.
+    pub const GENESIS: &str = "founded-from/genesis.json";
+    /// Where it keeps the opening balances, if the network was founded with such a file.
+    pub const ACCOUNTS_CSV: &str = "founded-from/accounts.csv";
+
+    /// The files that the config names, or else those that the home keeps. Without either, its node has no index.
+    pub fn of(home: &Home, config: &Config) -> Option<Self> {
+        let kept = |name: &str| home.path().join(name).exists().then(|| PathBuf::from(name));
+        let usual = || Some(Self { genesis: kept(Self::GENESIS)?, accounts_csv: kept(Self::ACCOUNTS_CSV) });
+        config.statements.clone().or_else(usual)
+    }
 }
 
 impl Index {

@@ -1,4 +1,4 @@
-//! The index behind account statements, feeds and lists of accounts, for a node that has `[statements]` in its config. It owns `statements/` in the home.
+//! The index behind account statements, feeds and lists of accounts, for a node that has the files that its network was founded from. It owns `statements/` in the home.
 //!
 //! It reads the log through the dispatcher, as any client would. The replica knows nothing of it and never waits for
 //! it, and if it fails the node goes on.

@@ -5,6 +5,7 @@
 //! cannot outlive it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -50,8 +51,8 @@ pub struct Auth {
 struct Current {
     /// Absent only on a localnet.
     tls: Option<TlsAcceptor>,
-    /// When its certificate chain expires, in seconds since 1970.
-    certificate_expiry: Option<i64>,
+    /// When its certificate chain is valid, in seconds since 1970.
+    validity: Option<RangeInclusive<i64>>,
     /// By the digest of the credential.
     credentials: BTreeMap<Hash, Listing>,
     members: Members,
@@ -148,11 +149,25 @@ impl Auth {
     }
 
     /// Uses the config's certificate for new connections. After an error the old one stays. TLS is never switched off.
+    ///
+    /// One that is not valid now never replaces one that is. It is taken if there is none better, so that the node still votes.
     pub fn load_certificate(&self, home: &Home, config: &Config) -> Result<()> {
         if let Some(files) = &config.api_tls {
-            let (tls, expiry) = acceptor(home, files)?;
+            let (tls, validity) = acceptor(home, files)?;
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
             let mut current = self.current.write();
-            (current.tls, current.certificate_expiry) = (Some(tls), expiry);
+            if let Some(validity) = validity.as_ref().filter(|validity| !validity.contains(&now)) {
+                let flaw = if now > *validity.end() { "has expired" } else { "is not valid yet" };
+                let error = Error::bad_file(
+                    &home.path().join(&files.certificate),
+                    format!("a certificate in it {flaw}"),
+                );
+                if current.validity.as_ref().is_some_and(|served| served.contains(&now)) {
+                    return Err(error);
+                }
+                tracing::error!(%error, "clients will refuse the API's certificate");
+            }
+            (current.tls, current.validity) = (Some(tls), validity);
         }
         Ok(())
     }
@@ -272,7 +287,7 @@ impl Auth {
 
     /// When the certificate chain that is being served expires, in seconds since 1970.
     pub fn certificate_expiry(&self) -> Option<i64> {
-        self.current.read().certificate_expiry
+        self.current.read().validity.as_ref().map(|validity| *validity.end())
     }
 
     /// The earliest expiry among the tokens that are still valid.
@@ -325,18 +340,20 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
-/// When the chain stops being valid, which is when any of its certificates does.
-fn expiry_of(chain: &[CertificateDer]) -> Option<i64> {
+/// When all the certificates of the chain are valid.
+fn validity_of(chain: &[CertificateDer]) -> Option<RangeInclusive<i64>> {
     let parsed = chain.iter().filter_map(|certificate| x509_parser::parse_x509_certificate(certificate).ok());
-    parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min()
+    let each =
+        parsed.map(|(_, it)| (it.validity().not_before.timestamp(), it.validity().not_after.timestamp()));
+    each.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1))).map(|(first, last)| first..=last)
 }
 
-fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<i64>)> {
+fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<RangeInclusive<i64>>)> {
     let (chain_file, key_file) = (home.path().join(&files.certificate), home.path().join(&files.key));
     let chain = std::fs::read(&chain_file).map_err(Error::file("read", &chain_file))?;
     let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();
     let chain = chain.map_err(|flaw| Error::bad_file(&chain_file, flaw))?;
-    let expiry = expiry_of(&chain);
+    let validity = validity_of(&chain);
     let key = PrivateKeyDer::from_pem_slice(&read_secret(&key_file)?)
         .map_err(|_| Error::bad_file(&key_file, "expected a private key in PEM"))?;
     let mut config =
@@ -345,5 +362,5 @@ fn acceptor(home: &Home, files: &ApiTls) -> Result<(TlsAcceptor, Option<i64>)> {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|flaw| Error::bad_file(&chain_file, format!("it does not go with its key: {flaw}")))?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok((Arc::new(config).into(), expiry))
+    Ok((Arc::new(config).into(), validity))
 }

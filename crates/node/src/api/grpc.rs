@@ -6,6 +6,7 @@ use axum::Router;
 use epochal_api::ledger_server::{Ledger, LedgerServer, SERVICE_NAME};
 use epochal_api::problem::Code;
 use epochal_api::*;
+use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tonic::{Request, Status, Streaming};
 use tower::util::MapResponseLayer;
@@ -18,6 +19,7 @@ use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
 type Answer<T> = Result<tonic::Response<T>, Status>;
+type Pages = BoxStream<'static, Result<LogResponse, Status>>;
 
 struct Grpc;
 
@@ -48,7 +50,7 @@ impl Ledger for Grpc {
     type BalanceStreamStream = Answers<GetBalanceRequest>;
     type SubmitBatchesStream = Answers<SubmitBatch>;
     type BalanceBatchesStream = Answers<GetBalanceBatch>;
-    type FollowLogStream = BoxStream<'static, Result<LogResponse, Status>>;
+    type FollowLogStream = Pages;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Answer<ReceiptResponse> {
         call(request, methods::submit).await
@@ -95,7 +97,10 @@ impl Ledger for Grpc {
     }
 
     async fn follow_log(&self, request: Request<GetLogRequest>) -> Answer<Self::FollowLogStream> {
-        call(request, async |caller, first| follow(caller, first)).await
+        // tonic applies the deadline only until the response begins.
+        let timeout =
+            request.metadata().get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
+        call(request, async |caller, first| end_after(timeout, follow(caller, first))).await
     }
 
     async fn get_statement(&self, request: Request<GetStatementRequest>) -> Answer<StatementResponse> {
@@ -124,8 +129,33 @@ impl Ledger for Grpc {
     }
 }
 
+/// Reads the value of `grpc-timeout`: up to eight digits, and a unit.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(digits.parse().ok()?)
+}
+
+fn end_after(timeout: Option<Duration>, pages: Pages) -> Pages {
+    let Some(timeout) = timeout else { return pages };
+    let pages = pages.take_until(Box::pin(tokio::time::sleep(timeout)));
+    Box::pin(stream::unfold(pages, |mut pages| async {
+        let page = pages.next().await;
+        let late = || pages.take_result().map(|()| Err(Status::deadline_exceeded("the call's time is up")));
+        Some((page.or_else(late)?, pages))
+    }))
+}
+
 /// Streams pages of the log. It waits at the head, and ends after any other problem.
-fn follow(caller: Caller, first: GetLogRequest) -> BoxStream<'static, Result<LogResponse, Status>> {
+fn follow(caller: Caller, first: GetLogRequest) -> Pages {
     Box::pin(stream::unfold(Some((caller, first)), |state| async {
         let (caller, call) = state?;
         loop {

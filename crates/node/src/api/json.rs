@@ -11,7 +11,7 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tonic::Status;
 
-use super::{index_methods, methods, responses};
+use super::{index_methods, json_mapping, methods, responses};
 use crate::limits;
 use crate::runtime::dispatcher::Caller;
 
@@ -79,8 +79,7 @@ async fn read(mut body: Body) -> Result<Vec<u8>, Status> {
 
 async fn parse<Q: DeserializeOwned>(body: Body) -> Result<Q, Status> {
     let body = read(body).await?;
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { &body })
-        .map_err(|error| Status::invalid_argument(error.to_string()))
+    json_mapping::decode(if body.is_empty() { b"{}" } else { &body }).map_err(Status::invalid_argument)
 }
 
 /// The response to a call that failed before it reached a method.

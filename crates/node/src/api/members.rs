@@ -58,8 +58,9 @@ pub(super) struct Members {
     by_node_key: BTreeMap<String, MemberId>,
     /// The first checkpoint whose seats have not been read.
     unread: Epoch,
-    /// Whether they were once read to the end, so that a key which is not among them has never had a seat.
-    has_read_all: bool,
+    /// Whether the keys that the config named at the start have been looked for. One that is listed later is an applicant's,
+    /// which may call at once.
+    has_searched: bool,
 }
 
 impl Members {
@@ -68,7 +69,7 @@ impl Members {
             Tie::Member(member) => member,
             Tie::NodeKey(digits) => match self.by_node_key.get(digits) {
                 Some(member) => member,
-                None if self.has_read_all => return Standing::Untied,
+                None if self.has_searched => return Standing::Untied,
                 None => return Standing::Unknown,
             },
         };
@@ -105,7 +106,7 @@ impl Members {
                 self.note(seat.node_key, seat.member);
             }
         }
-        self.has_read_all |= self.unread >= status.epoch;
+        self.has_searched = true;
     }
 
     fn note(&mut self, node_key: PublicKey, member: MemberId) {

@@ -89,8 +89,7 @@ pub fn from_index<T, R: ApiResponse>(
         Some(Ok(found)) => respond(epoch, found),
         Some(Err(problem)) => responses::unanswered(caller.dispatcher.metrics.refusal(problem)),
         None => {
-            let message =
-                "this node keeps no account statements; ask one that has `[statements]` in its config";
+            let message = "this node keeps no account statements; ask one that has founded-from/ in its home, or `[statements]` in its config";
             let problem =
                 Problem { code: Code::NoStatements.into(), message: message.into(), ..Problem::default() };
             R::failed(epoch, position, problem)

@@ -11,6 +11,7 @@ pub mod codes;
 mod grpc;
 mod index_methods;
 mod json;
+mod json_mapping;
 mod members;
 mod metering;
 mod methods;

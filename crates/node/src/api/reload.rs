@@ -28,13 +28,15 @@ pub struct Reloader {
     loaded: Contents,
     /// The files at the last look.
     seen: Contents,
+    /// The config whose certificate was refused. It is tried again at each look, since it may only not be valid yet.
+    refused: Option<Config>,
 }
 
 impl Reloader {
     /// A reloader for a node that started with this config.
     pub fn new(home: &Home, config: &Config, auth: Arc<Auth>) -> Self {
         let (watched, first) = (files_of(home, config), config.clone());
-        Self { home: home.clone(), auth, first, watched, loaded: Vec::new(), seen: Vec::new() }
+        Self { home: home.clone(), auth, first, watched, loaded: Vec::new(), seen: Vec::new(), refused: None }
     }
 
     /// Runs for as long as the node does.
@@ -61,6 +63,12 @@ impl Reloader {
         if is_forced || (has_settled && self.seen != self.loaded) {
             self.loaded = self.seen.clone();
             self.load();
+        } else if let Some(config) = &self.refused
+            && self.seen == self.loaded
+            && self.auth.load_certificate(&self.home, config).is_ok()
+        {
+            tracing::info!("loaded the certificate");
+            self.refused = None;
         }
     }
 
@@ -78,7 +86,9 @@ impl Reloader {
         if let Some(Some(digest)) = self.loaded.first() {
             _ = std::fs::write(self.home.applied_file(), digest);
         }
-        match self.auth.load_certificate(&self.home, &config) {
+        let loaded = self.auth.load_certificate(&self.home, &config);
+        self.refused = loaded.is_err().then(|| config.clone());
+        match loaded {
             Ok(()) => tracing::info!(
                 credentials = config.credentials.len(),
                 "loaded the credentials and the certificate"

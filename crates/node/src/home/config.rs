@@ -61,7 +61,7 @@ pub struct Config {
     /// How the log is segmented, archived and pruned.
     #[serde(default, skip_serializing_if = "is_default")]
     pub history: History,
-    /// Switches on the index of account statements.
+    /// Where the index of account statements finds its first state, if not in `founded-from/`.
     pub statements: Option<Statements>,
     /// The replica's timers and limits.
     #[serde(default, skip_serializing_if = "is_default")]

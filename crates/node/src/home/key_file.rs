@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use epochal_protocol::SecretKey;
+use rustix::process::{getegid, geteuid};
 use zeroize::Zeroizing;
 
 use crate::{Error, Result};
@@ -35,12 +36,22 @@ pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> Result<()> {
 pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
     let failed = Error::file("read", path);
     let mut file = File::open(path).map_err(&failed)?;
-    if file.metadata().map_err(&failed)?.permissions().mode() & 0o077 != 0 {
+    let (metadata, user) = (file.metadata().map_err(&failed)?, (geteuid().as_raw(), getegid().as_raw()));
+    if !is_private(metadata.mode(), metadata.gid(), user) {
         return Err(Error::bad_file(path, "other users can read this key; run `chmod 600` on it"));
     }
     let mut secret = Zeroizing::new(Vec::new());
     file.read_to_end(&mut secret).map_err(&failed)?;
     Ok(secret)
+}
+
+/// Whether a file with this mode and group is open to no user but this one.
+///
+/// Kubernetes opens a volume to a group at each mount, and a mounted secret's mode cannot be changed. A group that has the user's
+/// own number is by convention that user's alone. Root's is not.
+fn is_private(mode: u32, group: u32, (user, own_group): (u32, u32)) -> bool {
+    let is_own_group = group == own_group && group == user && user != 0;
+    mode & if is_own_group { 0o007 } else { 0o077 } == 0
 }
 
 /// Syncs a file's directory, so that its name survives a power loss.
@@ -50,7 +61,19 @@ pub(crate) fn sync_folder_of(path: &Path) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
+
+    #[test]
+    fn a_key_may_be_open_to_the_users_own_group_and_to_no_other() {
+        assert!(is_private(0o660, 10001, (10001, 10001)));
+        for (mode, group, user) in
+            [(0o644, 7, (7, 7)), (0o640, 100, (7, 100)), (0o640, 7, (7, 100)), (0o640, 0, (0, 0))]
+        {
+            assert!(!is_private(mode, group, user), "{mode:o} {group} {user:?}");
+        }
+    }
 
     #[test]
     fn a_key_file_is_private_and_never_overwritten() {
@@ -60,7 +83,7 @@ mod tests {
         assert!(write_key(&path, &SecretKey::from_seed(&[2; 32])).is_err());
         assert_eq!(read_key(&path).unwrap().public(), key.public());
 
-        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o604)).unwrap();
         assert!(read_key(&path).unwrap_err().to_string().contains("chmod 600"));
     }
 }

@@ -95,6 +95,9 @@ struct Address {
     owner: Owner,
 }
 
+/// A connection before its handshake, and the address that took it.
+type Reached = (TcpStream, SocketAddr, RoundTrip);
+
 /// A node that may connect.
 struct Known {
     address: Option<Address>,
@@ -298,7 +301,7 @@ impl Peers {
                     if is_connected() {
                         return Err(OVERTAKEN.into());
                     }
-                    self.shake_hands(connected, key, Channel::Consensus).await
+                    self.shake_hands(connected, key, address.owner, Channel::Consensus).await
                 };
                 match dial.await {
                     Ok(connection) => self.install(connection, None),
@@ -345,22 +348,28 @@ impl Peers {
     /// Dials once, briefly.
     async fn dial(&self, key: PublicKey, address: &Address, channel: Channel) -> io::Result<Connection> {
         let connected = self.reach(address, limits::CONNECT).await?;
-        self.shake_hands(connected, key, channel).await
+        self.shake_hands(connected, key, address.owner, channel).await
     }
 
     async fn shake_hands(
         &self,
-        (socket, round_trip): (TcpStream, RoundTrip),
+        (socket, target, round_trip): Reached,
         key: PublicKey,
+        owner: Owner,
         channel: Channel,
     ) -> io::Result<Connection> {
         self.slowest.note(round_trip);
         listen::tune(&socket, round_trip.keepalive())?;
-        timeout(round_trip.handshake(), Box::pin(self.handshaker.call(socket, key, channel))).await?
+        let call = Box::pin(self.handshaker.call(socket, key, channel));
+        let outcome = timeout(round_trip.handshake(), call).await.unwrap_or_else(|late| Err(late.into()));
+        if outcome.as_ref().is_err_and(|error| error.kind() != OVERTAKEN) {
+            self.resolver.demote(owner, target);
+        }
+        outcome
     }
 
     /// Connects to the first of a name's addresses that answers within the limit.
-    async fn reach(&self, address: &Address, limit: Duration) -> io::Result<(TcpStream, RoundTrip)> {
+    async fn reach(&self, address: &Address, limit: Duration) -> io::Result<Reached> {
         let mut connected = Err(io::Error::other("its name has no address"));
         let route = self.routes.get(&address.text).unwrap_or(&address.text);
         for target in self.resolver.resolve(address.owner, route).await? {
@@ -372,12 +381,12 @@ impl Peers {
         connected
     }
 
-    async fn connect(&self, target: SocketAddr, limit: Duration) -> io::Result<(TcpStream, RoundTrip)> {
+    async fn connect(&self, target: SocketAddr, limit: Duration) -> io::Result<Reached> {
         let (socket, began) = (listen::socket_for(target)?, Instant::now());
         if let Some(local) = self.dial_from {
             socket.bind((local, 0).into())?;
         }
-        Ok((timeout(limit, socket.connect(target)).await??, RoundTrip(began.elapsed())))
+        Ok((timeout(limit, socket.connect(target)).await??, target, RoundTrip(began.elapsed())))
     }
 
     /// Makes the connection its pair's link, unless a later one is. `waiting` was queued during the dial.

@@ -14,6 +14,9 @@ use epochal_protocol::{MemberId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
+/// How many failed addresses are remembered for each owner, who chooses what its name resolves to.
+const MAX_FAILED: usize = 32;
+
 /// Who chose an address, and so waits if it is slow to resolve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owner {
@@ -31,6 +34,8 @@ pub struct Resolver {
     look_up: LookUp,
     /// One permit for each owner. The thread holds it, so it outlasts a dialler that is cancelled.
     turns: Mutex<BTreeMap<Owner, Arc<Semaphore>>>,
+    /// The addresses at which each owner's handshakes have failed, the latest last.
+    failed: Mutex<BTreeMap<Owner, Vec<SocketAddr>>>,
 }
 
 impl Resolver {
@@ -41,7 +46,16 @@ impl Resolver {
 
     /// A resolver that calls `look_up` for whatever is not an IP address.
     pub fn new(look_up: LookUp) -> Self {
-        Self { look_up, turns: Mutex::default() }
+        Self { look_up, turns: Mutex::default(), failed: Mutex::default() }
+    }
+
+    /// Puts an address last from now on. It took a connection but was not the peer, like a load balancer with no backend.
+    pub fn demote(&self, owner: Owner, address: SocketAddr) {
+        let mut failed = self.failed.lock();
+        let failed = failed.entry(owner).or_default();
+        failed.retain(|earlier| *earlier != address);
+        failed.push(address);
+        failed.drain(..failed.len().saturating_sub(MAX_FAILED));
     }
 
     /// Resolves `address` once the owner's earlier look-up, if any, has ended.
@@ -57,6 +71,10 @@ impl Resolver {
             _ = report.send(look_up(&address));
             drop(turn);
         })?;
-        found.await.map_err(io::Error::other)?
+        let mut found = found.await.map_err(io::Error::other)??;
+        if let Some(failed) = self.failed.lock().get(&owner) {
+            found.sort_by_key(|address| failed.iter().position(|failed| failed == address));
+        }
+        Ok(found)
     }
 }

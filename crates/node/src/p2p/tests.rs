@@ -35,12 +35,16 @@ fn frame(wire: u16, message: &[u8]) -> Frame {
 static DEAD_LOOK_UPS: AtomicUsize = AtomicUsize::new(0);
 
 /// Stands in for the name servers. Those of `.invalid` never answer, and every other name is this machine.
+/// `PORT.then` has two addresses, of which the first has that port.
 fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
     let (host, port) = address.rsplit_once(':').unwrap();
     if host.ends_with(".invalid") {
         DEAD_LOOK_UPS.fetch_add(1, Relaxed);
         std::thread::sleep(Duration::from_secs(40));
         return Err(io::ErrorKind::TimedOut.into());
+    }
+    if let Some(first) = host.strip_suffix(".then") {
+        return Ok([first, port].map(|port| ([127, 0, 0, 1], port.parse().unwrap()).into()).into());
     }
     Ok(vec![([127, 0, 0, 1], port.parse().unwrap()).into()])
 }
@@ -133,6 +137,19 @@ async fn pair(caller: u8, host: u8) -> (Node, Node) {
     assert_eq!(caller.next().await, Heard::Connected(host.number));
     assert_eq!(host.next().await, Heard::Connected(caller.number));
     (caller, host)
+}
+
+#[tokio::test]
+async fn a_names_second_address_is_tried_when_the_first_accepts_and_hangs_up() {
+    let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let name = format!("{}.then", balancer.local_addr().unwrap().port());
+    tokio::spawn(async move { while balancer.accept().await.is_ok() {} });
+    let (mut caller, host) = (Node::start(1).await, Node::start(2).await);
+    host.peers.admit(vec![caller.let_in()]);
+    caller
+        .peers
+        .admit(vec![Peer { address: Some(host.address.replace("127.0.0.1", &name)), ..host.dialled() }]);
+    assert_eq!(caller.next().await, Heard::Connected(2));
 }
 
 #[tokio::test]

@@ -24,6 +24,8 @@ type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 pub struct Metrics {
     epoch: AtomicU64,
     position: AtomicU64,
+    /// When the node started.
+    pub started: std::time::SystemTime,
     /// Whether the node has been told to stop.
     pub stopping: AtomicBool,
     /// Whether the replica holds requests while nothing commits.
@@ -51,6 +53,7 @@ impl Metrics {
         let metrics = Self {
             epoch: epoch.0.into(),
             position: position.0.into(),
+            started: std::time::SystemTime::now(),
             stopping: false.into(),
             is_stalled: false.into(),
             forward_window: Gauge::default(),

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
-use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Extension, Json, Router};
@@ -92,8 +92,14 @@ async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
 async fn metrics(
     State(caller): State<Caller>,
     Extension(auth): Extension<Arc<Auth>>,
+    headers: HeaderMap,
 ) -> Result<Response, Failure> {
     let text = prometheus::render(&caller.dispatcher, &auth, &*status(&caller).await?);
+    let mut accepted = headers.get_all(ACCEPT).into_iter().filter_map(|value| value.to_str().ok());
+    if !accepted.any(|kinds| kinds.contains("application/openmetrics-text")) {
+        let kind = "text/plain; version=0.0.4; charset=utf-8";
+        return Ok(([(CONTENT_TYPE, kind)], prometheus::to_plain_text(&text)).into_response());
+    }
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
 }
 

@@ -24,7 +24,9 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
     let copy_seconds = status.copy.as_ref().and_then(|copy| copy.seconds_left).unwrap_or(0);
     let least_held = status.history.least_held.map_or(status.total_stake(), |range| range.stake);
     let own = status.members.iter().find(|member| Some(member.id) == status.member);
+    let started = dispatcher.metrics.started.duration_since(UNIX_EPOCH).unwrap_or_default();
     for (name, help, value) in [
+        ("start_timestamp_seconds", "When the node started", started.as_secs_f64()),
         ("epoch", "The current epoch", status.epoch.0 as f64),
         ("view", "The current view of the epoch", status.view.0 as f64),
         ("position", "The position of the latest committed entry", status.position.0 as f64),
@@ -107,6 +109,28 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any writing");
+    text
+}
+
+/// Rewrites a page in Prometheus's older text format. The samples are the same, but that has no type `info`, and names a
+/// counter with its suffix.
+pub fn to_plain_text(page: &str) -> String {
+    let (mut text, mut help) = (String::new(), "");
+    for line in page.lines() {
+        match Vec::from_iter(line.splitn(4, ' '))[..] {
+            ["#", "HELP", _, words] => help = words,
+            ["#", "TYPE", name, kind] => {
+                let (suffix, kind) = match kind {
+                    "counter" => ("_total", kind),
+                    "info" => ("_info", "gauge"),
+                    _ => ("", kind),
+                };
+                text += &format!("# HELP {name}{suffix} {help}\n# TYPE {name}{suffix} {kind}\n");
+            }
+            ["#", ..] => {}
+            _ => text.extend([line, "\n"]),
+        }
+    }
     text
 }
 
