@@ -1,6 +1,6 @@
 //! `epochal cosigner`, which makes, runs and pairs a validator's second machine, and `epochal migrate`.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -50,7 +50,7 @@ struct InitArgs {
     /// Where its node will reach it, as host:port
     #[arg(long)]
     address: String,
-    /// Where to listen for that node [default: 0.0.0.0, with the port of --address]
+    /// Where to listen for that node [default: 0.0.0.0, or [::] for an IPv6 address, with the port of --address]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Where to serve metrics and health. Keep it off public networks
@@ -111,8 +111,10 @@ impl InitArgs {
             address.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).filter(|_| is_address(&address));
         let port: u16 = port.with_context(|| format!("`{address}` is not an address; write host:port"))?;
         ensure!(!owner::on_file(&out, || out.exists()), "{} exists already; name a new file", out.display());
-        let (listen, cosigner) =
-            (self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()), CosignerHome::at(&home));
+        let (listen, cosigner) = (
+            self.listen.unwrap_or((home::any_address_for(Some(&address)), port).into()),
+            CosignerHome::at(&home),
+        );
         let file = cosigner.create(&address, listen, self.admin_listen)?;
         let unusable = || format!("nothing can pair with {}; empty it, and run this again", home.display());
         owner::on_file(&out, || file.write(&out)).with_context(unusable)?;

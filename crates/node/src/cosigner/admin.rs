@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use prometheus_client::metrics::counter::Counter;
@@ -23,6 +22,7 @@ use crate::p2p::SOFTWARE;
 use crate::runtime::http::{self, Verdict};
 use crate::runtime::listen;
 use crate::runtime::pending::PendingConnections;
+use crate::telemetry::exposition;
 
 /// What a cosigner counts.
 pub struct Metrics {
@@ -44,7 +44,7 @@ impl Metrics {
         }
     }
 
-    fn render(&self) -> String {
+    fn gather(&self) -> Registry {
         let mut registry = Registry::with_prefix("epochal_cosigner");
         registry.register("build", "The software", Info::new([("version", SOFTWARE.to_owned())]));
         registry.register(
@@ -60,9 +60,7 @@ impl Metrics {
             self.strangers.clone(),
         );
         registry.register("sync_seconds", "One fsync", self.syncs.clone());
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any writing");
-        text
+        registry
     }
 }
 
@@ -90,6 +88,6 @@ async fn ready(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
     }
 }
 
-async fn page(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics.render())
+async fn page(headers: HeaderMap, State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
+    exposition::respond(&headers, &metrics.gather())
 }

@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod disks;
+pub mod exposition;
 pub mod health;
 pub mod logging;
 pub mod metrics;

@@ -16,15 +16,17 @@ use crate::p2p::{SOFTWARE, Traffic, WIRE_VERSION};
 use crate::runtime::credit::{Class, Pools};
 use crate::runtime::dispatcher::Dispatcher;
 
-/// The page in the OpenMetrics text format.
-pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
+/// All that the page shows.
+pub fn gather(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> Registry {
     let mut registry = Registry::with_prefix("epochal");
     let seated = status.committee.iter().any(|seat| Some(seat.member) == status.member);
     let uncopied = status.copy.as_ref().map_or(0, |copy| copy.total_bytes.saturating_sub(copy.done_bytes));
     let copy_seconds = status.copy.as_ref().and_then(|copy| copy.seconds_left).unwrap_or(0);
     let least_held = status.history.least_held.map_or(status.total_stake(), |range| range.stake);
     let own = status.members.iter().find(|member| Some(member.id) == status.member);
+    let started = dispatcher.metrics.started.duration_since(UNIX_EPOCH).unwrap_or_default();
     for (name, help, value) in [
+        ("start_timestamp_seconds", "When the node started", started.as_secs_f64()),
         ("epoch", "The current epoch", status.epoch.0 as f64),
         ("view", "The current view of the epoch", status.view.0 as f64),
         ("position", "The position of the latest committed entry", status.position.0 as f64),
@@ -110,9 +112,7 @@ pub fn render(dispatcher: &Dispatcher, auth: &Auth, status: &Status) -> String {
     register_versions(&mut registry, dispatcher, status);
     register_traffic(&mut registry, &dispatcher.peers.traffic);
 
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any writing");
-    text
+    registry
 }
 
 fn register_credit(registry: &mut Registry, pools: &Pools) {
