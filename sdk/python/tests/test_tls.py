@@ -34,7 +34,9 @@ def issue_certificate(folder: Path, name: str) -> None:
 
 
 @pytest.fixture(scope="module")
-def profile(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[epochal.Profile]:
+def profile(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[epochal.Profile]:
     folder, port, program = tmp_path_factory.mktemp("tls"), free_ports(), os.environ["EPOCHAL"]
     peer, api = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
 
@@ -43,8 +45,11 @@ def profile(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
 
     issue_certificate(folder, "api")
     operator, governor, client = (run(f"keygen {role}.key") for role in ["operator", "governor", "client"])
-    run(f"cosigner init --home cosigner --address 127.0.0.1:{port + 2} --listen 127.0.0.1:{port + 2} --out pairing")
-    cosigner = subprocess.Popen([program, "cosigner", "--home", "cosigner"], cwd=folder, stderr=subprocess.PIPE)
+    second = f"127.0.0.1:{port + 2}"
+    run(f"cosigner init --home cosigner --address {second} --listen {second} --out pairing")
+    cosigner = subprocess.Popen(
+        [program, "cosigner", "--home", "cosigner"], cwd=folder, stderr=subprocess.PIPE
+    )
     request.addfinalizer(cosigner.communicate)
     request.addfinalizer(cosigner.terminate)
     assert cosigner.stderr and b"started" in cosigner.stderr.readline()

@@ -181,7 +181,7 @@ fn a_seated_node_with_no_cosigner_observes_and_with_a_new_one_votes_after_a_clos
 
 /// Its own disk has only the key that has retired, and the half of that is erased.
 #[test]
-fn a_node_that_is_restored_to_before_a_close_asks_for_another_and_votes_after_that() {
+fn a_node_that_is_restored_to_before_a_close_observes_until_the_next() {
     let mut cluster = Cluster::running(&[1000; NODES], "");
     let traffic = Traffic::start(&cluster, NODES);
     back_up(&cluster, 3, "backup");
@@ -190,8 +190,10 @@ fn a_node_that_is_restored_to_before_a_close_asks_for_another_and_votes_after_th
     cluster.kill(3);
     cluster.copy_folder("backup", "node-3");
     cluster.start(3);
+    until("it has caught up", || cluster.status(3).ready && cluster.status(3).epoch.0 == 2);
+    cluster.await_role(3, Role::Observing);
+    cluster.close_epoch();
     cluster.await_role(3, Role::Voting);
-    assert_eq!(cluster.status(3).epoch.0, 3);
     // It erases nothing on the word of checkpoints that it has only heard.
     cluster.close_epoch();
     until("the cosigner holds only the half of the node's key", || {

@@ -89,6 +89,8 @@ fn a_network_of_the_first_release_is_migrated_and_loses_nothing() {
         assert_eq!(keys(&cluster, node), (1, 0));
     }
     start_all(&mut cluster);
+    // The nodes ask for this close by themselves.
+    (0..NODES).for_each(|node| until("no key is whole", || keys(&cluster, node) == (0, 1)));
 
     for epoch in 1..=3 {
         assert_eq!(cluster.json(&format!("receipt verify receipts/{epoch}.json"))["epoch"], epoch);
@@ -98,7 +100,6 @@ fn a_network_of_the_first_release_is_migrated_and_loses_nothing() {
     assert_balances(&cluster, paid, "");
 
     cluster.close_epoch();
-    (0..NODES).for_each(|node| until("no key is whole", || keys(&cluster, node) == (0, 1)));
     cluster.succeeds("transfer --from 0 --to 1 --amount 2");
     assert_balances(&cluster, paid + 2, "--trust-file epoch-1.trust");
     assert_eq!(cluster.json("audit genesis.json")["digest"], cluster.json("trust show")["digest"]);
@@ -120,9 +121,17 @@ fn the_first_releases_public_archive_is_sound_and_is_carried_on() {
     let mut cluster = unpack();
     let volumes = |cluster: &Cluster| fs::read_dir(cluster.path().join("public")).unwrap().count();
     let before = volumes(&cluster);
-    (0..NODES).for_each(|node| cluster.migrate(node));
+    // Nothing rests on one archive alone.
+    cluster.copy_folder("public", "second");
+    for node in 0..NODES {
+        let mut config = cluster.home(node).config().unwrap();
+        config.history.public_archives.push("../second".into());
+        config.history.publish_to.extend((node == 1).then(|| "../second".into()));
+        cluster.home(node).set_config(&config).unwrap();
+        cluster.migrate(node);
+    }
     start_all(&mut cluster);
-    cluster.resolve("add-archive ../public");
+    ["public", "second"].into_iter().for_each(|name| _ = cluster.resolve(&format!("add-archive ../{name}")));
     pay_again(&cluster);
     cluster.close_epoch();
     until("a quorum has compared every volume", || cluster.status(1).history.archived.0 > 100);
@@ -176,7 +185,7 @@ fn localnet_migrates_its_own_folder() {
     fs::write(cluster.cosigner(0).path().join("cosigner.key"), "").unwrap();
     for is_first in [true, false] {
         let (status, out, err) = crate::command::run(cluster.path(), "localnet --once --dir .");
-        assert!(status == 0 && out.contains("Verified receipt: epoch 3"), "{out}{err}");
+        assert!(status == 0 && out.contains("Verified receipt"), "{out}{err}");
         assert_eq!(err.contains("migrated"), is_first, "{err}");
     }
 }
