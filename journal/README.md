@@ -62,6 +62,7 @@ a transfer's. The files and types that they name may have moved.
 | 008 | [The signing record lives with the key](008-lost-disks.md) | |
 | 009 | [Checking handover and restart, for progress as well as safety](009-handover-model.md) | |
 | 1070 | [Modelling the cosigner before building it](1070-modelling-the-cosigner.md) | |
+| 1071 | [A cosigner for every validator, in place of the start's waits](1071-a-cosigner-for-every-validator.md) | It supersedes 139 and every entry on those waits |
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |

@@ -85,7 +85,9 @@ impl Rebuilt {
             let branch = if is_closed {
                 Vec::new()
             } else {
-                branch::highest(reports, &committee, self.committed.ok_or(Error::InReplay)?)?
+                // A QC that is true in a rival history looks false in this one, and its reporter must not be blamed for that.
+                branch::highest(reports, &committee, self.committed.ok_or(Error::InReplay)?)
+                    .or_else(|error| self.check_no_rival(reports).and(Err(error)))?
             };
             for block in branch {
                 let header = block.header();

@@ -48,12 +48,15 @@ impl Copy {
         let mut released = Vec::new();
         for _ in 0..8 {
             released.extend(self.write());
-            for request in self.safety.take_requests() {
-                let Ok(answer) = cosigner.exchange(&request);
-                released.extend(self.safety.on_cosigned(answer).unwrap().released);
-            }
+            released.extend(self.ask(cosigner));
         }
         released
+    }
+
+    /// Sends the requests that are due, and returns what their answers release.
+    fn ask(&mut self, cosigner: &mut InMemory) -> Vec<Signed> {
+        let answers = self.safety.take_requests().into_iter().flat_map(|request| cosigner.exchange(&request));
+        answers.flat_map(|answer| self.safety.on_cosigned(answer).unwrap().released).collect()
     }
 
     fn vote(&mut self, stage: &Stage, block: BlockRef) -> Result<(), SafetyError> {
@@ -124,6 +127,83 @@ fn a_copy_that_lost_a_stamp_does_not_restart_from_its_own_record() {
     let mut copy = Copy::from_disk(&copy.disk);
     copy.settle(&mut stage.cosigner);
     assert_eq!(copy.safety.last_vote().map(|vote| vote.block), Some(block));
+}
+
+/// The copy's own record is the newer when it reads, since its last batch never reached the cosigner.
+#[test]
+fn a_start_is_refused_if_another_copy_has_signed_since_it_read() {
+    let mut stage = Stage::new();
+    let (mut copy, [block, rival]) = (Copy::in_step_with(&mut stage), rivals(&mut stage));
+    copy.vote(&stage, rival).unwrap();
+    copy.write();
+    let mut copy = Copy::from_disk(&copy.disk);
+    copy.ask(&mut stage.cosigner);
+    stage.vote(block).unwrap();
+    copy.settle(&mut stage.cosigner);
+    assert_eq!(copy.safety.last_vote().map(|vote| vote.block), Some(block));
+}
+
+#[test]
+fn a_start_asks_for_nothing_until_its_life_is_on_its_own_disk() {
+    let mut stage = Stage::new();
+    persist(&mut stage.disk, stage.safety.save()).unwrap();
+    let mut copy = Copy::from_disk(&stage.disk);
+    let [Signed::Recorded(recorded)] = persist(&mut copy.disk, copy.safety.save()).unwrap()[..] else {
+        panic!("no proof")
+    };
+    copy.safety.on_recorded(recorded);
+    copy.ask(&mut stage.cosigner);
+    let _unwritten = copy.safety.take_pledge().unwrap();
+    assert_eq!(copy.safety.take_requests(), []);
+}
+
+#[test]
+fn a_restored_node_that_crashes_in_its_start_still_takes_up_the_cosigners_record() {
+    let mut stage = Stage::new();
+    let (mut copy, block) = (Copy::from_disk(&stage.disk), stage.first_block(1));
+    stage.vote(block).unwrap();
+    copy.ask(&mut stage.cosigner);
+    copy.write();
+    let mut copy = Copy::from_disk(&copy.disk);
+    copy.settle(&mut stage.cosigner);
+    assert_eq!(copy.safety.last_vote().map(|vote| vote.block), Some(block));
+}
+
+/// The validator has voted in epoch 2, and is then restored to epoch 1, where it never signed. That close is not beyond doubt.
+fn restored_to_an_epoch_where_it_never_signed(stage: &mut Stage) -> (epochal_protocol::VotingKey, BlockRef) {
+    let key = stage.answer(1, |_| ());
+    let (backup, certified) = (stage.disk.clone(), checkpoint(1, key));
+    stage.committee = certified.checkpoint.next_committee().unwrap().into();
+    stage.block_tree =
+        epochal_consensus::BlockTree::new(certified.checkpoint.root(), certified.checkpoint.ledger_head);
+    stage.safety.begin_epoch(certified, stage.committee.clone());
+    let block = stage.first_block(1);
+    stage.vote(block).unwrap();
+    stage.disk = backup;
+    stage.restart();
+    (key, block)
+}
+
+#[test]
+fn a_node_that_is_behind_does_not_replace_the_record_of_its_next_key() {
+    let mut stage = Stage::new();
+    restored_to_an_epoch_where_it_never_signed(&mut stage);
+    assert_eq!(stage.safety.time_out(), Err(SafetyError::NoKey));
+}
+
+#[test]
+fn an_erasure_by_a_node_that_is_behind_leaves_the_cosigners_record() {
+    let mut stage = Stage::new();
+    let forgotten =
+        Request::MakeHalf { key: secret(7).public(), offered_for: Epoch(1), offer: Offer::FOUNDING };
+    stage.cosigner.exchange(&forgotten).unwrap();
+    let (key, block) = restored_to_an_epoch_where_it_never_signed(&mut stage);
+    stage.safety.erase_retired_keys(.., &stage.genesis.checkpoint);
+    stage.settle();
+    assert_eq!(stage.cosigner.disk.0.public_keys().count(), 2);
+    stage.restart();
+    stage.close(1, key);
+    assert_eq!(stage.safety.last_vote().map(|vote| vote.block), Some(block));
 }
 
 #[test]
@@ -203,6 +283,8 @@ fn a_copy_without_the_key_neither_blanks_the_record_nor_erases_the_half() {
 
     let newest = std::mem::replace(&mut stage.disk, backup);
     stage.restart();
+    stage.safety.erase_retired_keys(.., &stage.genesis.checkpoint);
+    stage.settle();
     let tree = std::mem::replace(&mut stage.block_tree, Stage::new().block_tree);
     stage.close(1, key);
     assert!(stage.safety.needs_new_key());

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_protocol::{Committee, MemberId, Time};
 
-/// A seat is in doubt after so many rounds. One that has just started may sit out views in three of them.
+/// A seat is in doubt after so many rounds. One that has just started may be catching up in three of them.
 const IN_DOUBT: u32 = 4;
 /// The doubt outlasts a few handovers, so that the longer timeouts also place requests.
 const MOST_ROUNDS: u32 = 2 * IN_DOUBT;

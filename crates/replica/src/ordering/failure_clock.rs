@@ -65,7 +65,7 @@ impl FailureClock {
         counts
     }
 
-    /// This validator has just connected. The views that it sits out must fail if it is needed, so they should be short.
+    /// This validator has just connected. The views in which it catches up must fail if it is needed, so they should be short.
     pub fn on_started(&mut self, member: MemberId) {
         // While all is well there is nothing to reset, and a turn would be wasted.
         if self.allowance() >= WORTH_A_TURN

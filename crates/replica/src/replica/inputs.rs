@@ -167,6 +167,9 @@ impl Replica {
                 self.on_peer_status(from, status);
             }
             Message::Pong(number, status) => self.on_pong(from, number, status),
+            Message::Challenge { nonce, .. } if self.safety.may_be_a_copy() => {
+                self.startup.owe_report(from, nonce)
+            }
             Message::Challenge { nonce, .. } => self.serving.on_challenge(flow(), from, nonce),
             Message::Report { nonce, certificates, .. } => {
                 certificates.into_iter().try_for_each(|certificate| {

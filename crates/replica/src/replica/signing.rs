@@ -46,6 +46,9 @@ impl Replica {
             if self.cosigner.note_opened() {
                 self.startup.ask_again(self.cx.now, &mut self.out.rng);
             }
+            for (peer, nonce) in self.startup.take_owed() {
+                self.serving.on_challenge(self.peers.flow(&peer), peer, nonce);
+            }
             self.out.reached(Milestone::CosignerOpened);
         }
         released.into_iter().for_each(|signed| self.release(signed));

@@ -13,7 +13,7 @@
 //!          that its memory may be from a snapshot
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochal_consensus::Safety;
@@ -46,6 +46,8 @@ pub(crate) struct Startup {
     /// The height of the high QC that a quorum reported, until as much is committed. A leader may have given receipts
     /// that far and died with the only commit certificate, so an earlier read could lack them.
     in_doubt: Option<Height>,
+    /// Each peer's latest challenge, while this node's own record may be old.
+    owed: BTreeMap<PublicKey, u64>,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,7 @@ impl Stage {
 
 impl Startup {
     pub fn new(now: Time, rng: &mut SeededRng) -> Self {
-        Self { stage: Stage::asking(now, rng), in_doubt: None }
+        Self { stage: Stage::asking(now, rng), in_doubt: None, owed: BTreeMap::new() }
     }
 
     /// A node whose ledger is not live is at best catching up.
@@ -106,6 +108,16 @@ impl Startup {
             peers.retain(|peer| cx.committee.seat_of(peer).is_some_and(|seat| !reported.contains(&seat)));
             out.send_all(peers, Message::Challenge { epoch: cx.epoch(), nonce: *nonce });
         }
+    }
+
+    /// Keeps a peer's challenge until the cosigner has confirmed what this node would report.
+    pub fn owe_report(&mut self, peer: PublicKey, nonce: u64) {
+        self.owed.insert(peer, nonce);
+    }
+
+    /// The challenges that were kept.
+    pub fn take_owed(&mut self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.owed)
     }
 
     /// Counts a report whose certificates have been observed. The nonce shows that it was made after we started.

@@ -40,7 +40,8 @@ fn restore(world: &mut World, id: MachineId, back: Back) {
 fn stands_unless_both_go_back(script: impl Fn(Back) -> Verdict) -> Verdict {
     script(Back::Node)?;
     script(Back::Cosigner)?;
-    let fork = script(Back::Both).expect_err("the script is harmless even to a validator that forgets everything");
+    let fork =
+        script(Back::Both).expect_err("the script is harmless even to a validator that forgets everything");
     assert!(!fork.to_string().contains("in vain"), "{fork}");
     Ok(())
 }
@@ -175,7 +176,10 @@ fn a_snapshot_of_the_memory_does_not_undo_a_receipt() -> Verdict {
             Ok(())
         };
         script(false)?;
-        assert!(cut == 2 || script(true).is_err(), "the script is harmless even if the cosigner goes back too");
+        assert!(
+            cut == 2 || script(true).is_err(),
+            "the script is harmless even if the cosigner goes back too"
+        );
     }
     Ok(())
 }
@@ -219,7 +223,9 @@ fn a_bare_quorum_commits_within_two_seconds_of_a_kill_or_a_restore() -> Verdict 
             let later = world.pay(Some(1));
             world.run_for(ms(300))?;
             world.start(0)?;
-            world.run_until(&format!("it is saved after {back:?}"), ms(1700), |world| world.saved(later).is_some())?;
+            world.run_until(&format!("it is saved after {back:?}"), ms(1700), |world| {
+                world.saved(later).is_some()
+            })?;
         }
     }
     Ok(())
@@ -344,7 +350,11 @@ fn a_snapshot_that_was_taken_soon_after_a_start_does_not_undo_a_receipt() -> Ver
 fn a_founder_that_is_rolled_back_to_genesis_does_not_propose_twice_in_a_view() -> Verdict {
     for view in [View(1), View(2)] {
         let mut world = World::new(Plan { load: None, ..Plan::calm(&[25; 4]) })?;
-        let id = if view == View(1) { leader(&world, 0) } else { world.next_leaders(0).next().expect("somebody leads") };
+        let id = if view == View(1) {
+            leader(&world, 0)
+        } else {
+            world.next_leaders(0).next().expect("somebody leads")
+        };
         world.back_up(id);
         let proposals = Rc::new(Cell::new(0));
         let seen = proposals.clone();
@@ -588,7 +598,9 @@ fn second_voter_was_behind(has_quorum: bool) -> Verdict {
         // A Byzantine validator can say what m3 has said.
         world.slip(0, 2, old_report.take().expect("m3 has reported"));
     }
-    wait(&mut world, "m2 has its quorum", |world| world.status(2).is_some_and(|it| it.role != Role::Recovering))?;
+    wait(&mut world, "m2 has its quorum", |world| {
+        world.status(2).is_some_and(|it| it.role != Role::Recovering)
+    })?;
     is_m2_behind.set(false);
     world.run_for(ms(700))?;
     world.slip(0, 1, report.take().expect("m3 has reported"));
@@ -698,7 +710,9 @@ fn commits_after_half_is_rolled_back(lies: bool) -> Verdict<bool> {
         world.start(2)?;
         settle(&mut world, Some(2))?;
     }
-    [(0, Back::Node), (1, Back::Node), (2, Back::Both)].into_iter().for_each(|(id, back)| restore(&mut world, id, back));
+    [(0, Back::Node), (1, Back::Node), (2, Back::Both)]
+        .into_iter()
+        .for_each(|(id, back)| restore(&mut world, id, back));
     world.heal_network();
     (0..3).try_for_each(|id| world.start(id))?;
     let later = world.pay(Some(3));
@@ -723,10 +737,17 @@ fn a_third_of_the_stake_that_is_rolled_back_at_once_commits_again() -> Verdict {
 fn a_validator_whose_cosigner_is_down_serves_and_signs_nothing_until_it_is_back() -> Verdict {
     for is_paused in [false, true] {
         let mut world = running(Plan::calm(&[25; 4]))?;
-        if is_paused { world.pause_cosigner(0, seconds(10)) } else { world.stop_cosigner(0, Crash::PowerLoss) }
+        if is_paused {
+            world.pause_cosigner(0, seconds(10))
+        } else {
+            world.stop_cosigner(0, Crash::PowerLoss)
+        }
         world.run_for(ms(100))?;
         world.lose_messages(Box::new(|from, _, message| {
-            assert!(from != 0 || !matches!(message, Message::Vote(_) | Message::Timeout { .. }), "m0 has signed");
+            assert!(
+                from != 0 || !matches!(message, Message::Vote(_) | Message::Timeout { .. }),
+                "m0 has signed"
+            );
             false
         }));
         wait_for_role(&mut world, 0, Role::Observing)?;
@@ -750,7 +771,9 @@ fn a_validator_signs_the_checkpoint_when_its_cosigner_returns() -> Verdict {
     let mut world = running(Plan::calm(&[25; 4]))?;
     let epoch = world.history.epoch();
     world.stop_cosigner(0, Crash::Kill);
-    world.lose_messages(Box::new(|from, _, message| from == 3 && matches!(message, Message::CheckpointShare { .. })));
+    world.lose_messages(Box::new(|from, _, message| {
+        from == 3 && matches!(message, Message::CheckpointShare { .. })
+    }));
     world.call_close();
     wait(&mut world, "m3 commits the close", |world| world.coverage.count("CloseCommitted") == 4)?;
     world.crash(3, Crash::Kill);
