@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -13,26 +13,30 @@ use epochal_protocol::SecretKey;
 use rustix::process::{Signal, getpid, kill_process};
 use zeroize::Zeroizing;
 
+use crate::cosigner::PairingArgs;
 use crate::{credentials, files};
 
 /// The file in a home with the token of its own profile.
 pub const OWN_TOKEN: &str = "own.token";
+/// In a founder's home until `install` moves it to `keys/`, beside its signing record.
+pub const FOUNDING_KEY: &str = "founding.key";
 /// Is in a home until its keys and its config are all there.
 const UNFINISHED: &str = "home.unfinished";
 /// What making a home may write.
-const OWN_FILES: [&str; 5] = ["node.key", "config.toml", "api.key", "api.pem", OWN_TOKEN];
+const OWN_FILES: [&str; 7] =
+    ["node.key", "cosigner.pairing", FOUNDING_KEY, "config.toml", "api.key", "api.pem", OWN_TOKEN];
 
 /// What goes into a new home's `config.toml`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "A new home's config.toml")]
 #[group(skip)]
 pub struct ConfigArgs {
-    /// Where to listen for other nodes
-    #[arg(long, default_value = "0.0.0.0:7100", value_name = "IP:PORT")]
-    peer_listen: SocketAddr,
-    /// Where to listen for clients
-    #[arg(long, default_value = "0.0.0.0:7200", value_name = "IP:PORT")]
-    api_listen: SocketAddr,
+    /// Where to listen for other nodes [default: 0.0.0.0:7100, or [::]:7100 for a node with an IPv6 address]
+    #[arg(long, value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// Where to listen for clients [default: likewise, on port 7200]
+    #[arg(long, value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
     /// Where clients will reach that [default: the host of the node's address, with the port of --api-listen]
     #[arg(long, value_name = "URL")]
     api_url: Option<String>,
@@ -45,29 +49,50 @@ pub struct ConfigArgs {
     /// Its PEM key
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
-    /// Serve clients with no TLS and no credentials. Only for trying things out
+    /// Serve clients with no TLS and no credentials, and allow a cosigner on this machine. Only for trying things out
     #[arg(long, conflicts_with = "tls_certificate")]
     localnet: bool,
+    #[command(flatten)]
+    pub pairing: PairingArgs,
 }
 
 impl ConfigArgs {
     /// Makes a home whose API is ready for use: it has a certificate, and lists a token of its own. `host` is the name
     /// by which others reach the machine, if that is known.
     pub fn create(&self, home: &Home, node_key: &SecretKey, host: Option<&str>) -> Result<()> {
-        let mut config = Config::new(self.peer_listen, self.api_listen);
+        self.create_with(home, node_key, host, || Ok(()))
+    }
+
+    /// Like [`Self::create`]. If `complete` fails, the home stays unfinished, and the command can be run again.
+    pub fn create_with<T>(
+        &self,
+        home: &Home,
+        node_key: &SecretKey,
+        host: Option<&str>,
+        complete: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let cosigner = self.pairing.read()?;
+        let mut config = Config::new(
+            self.peer_listen.unwrap_or((any_address_for(host), 7100).into()),
+            self.api_listen
+                .unwrap_or((any_address_for(self.api_url.as_deref().map(host_of).or(host)), 7200).into()),
+        );
         (config.admin_listen, config.localnet) = (self.admin_listen, self.localnet);
-        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host));
+        config.api_url = self.api_url.clone().or_else(|| self.usual_url(host, config.api_listen));
+        config.cosigner_shares_machine = self.localnet;
         begin(home).with_context(|| format!("cannot create {}", home.path().display()))?;
         // This fails if there is a home already, before anything of it is overwritten.
         home.create(&config, node_key)?;
         if !self.localnet {
             self.secure(home, config)?;
         }
+        cosigner.pair(home)?;
+        let completed = complete()?;
         let finish = || {
             fs::remove_file(home.path().join(UNFINISHED))
                 .and_then(|()| fs::File::open(home.path())?.sync_all())
         };
-        finish().with_context(|| format!("cannot write to {}", home.path().display()))
+        finish().map(|()| completed).with_context(|| format!("cannot write to {}", home.path().display()))
     }
 
     /// Gives the API a certificate and a credential.
@@ -84,8 +109,8 @@ impl ConfigArgs {
         Ok(home.set_config(&config)?)
     }
 
-    fn usual_url(&self, host: Option<&str>) -> Option<String> {
-        let (scheme, listen) = (if self.localnet { "http" } else { "https" }, self.api_listen);
+    fn usual_url(&self, host: Option<&str>, listen: SocketAddr) -> Option<String> {
+        let scheme = if self.localnet { "http" } else { "https" };
         match host {
             Some(host) => Some(format!("{scheme}://{host}:{}", listen.port())),
             // There is no telling which name the certificate is for.
@@ -93,6 +118,15 @@ impl ConfigArgs {
             None if listen.ip().is_unspecified() => Some(format!("{scheme}://localhost:{}", listen.port())),
             None => Some(format!("{scheme}://{listen}")),
         }
+    }
+}
+
+/// What to listen on, so as to be reached at this host.
+pub fn any_address_for(host: Option<&str>) -> IpAddr {
+    if host.is_some_and(|host| host.starts_with('[')) {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
     }
 }
 
@@ -150,13 +184,18 @@ pub struct NodeArgs {
     pub stop_with_stdin: bool,
 }
 
+/// Sends this process SIGTERM when its standard input ends.
+pub fn stop_with_stdin() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        kill_process(getpid(), Signal::TERM)
+    });
+}
+
 impl NodeArgs {
     pub fn run(self) -> Result<()> {
         if self.stop_with_stdin {
-            std::thread::spawn(|| {
-                let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                kill_process(getpid(), Signal::TERM)
-            });
+            stop_with_stdin();
         }
         match epochal_node::run(&Home::at(&self.home)) {
             Err(error @ epochal_node::Error::ClockSetBack) => {

@@ -35,6 +35,7 @@ fn unpack(lost_home: &str) -> Cluster {
             ..home.config().unwrap()
         };
         home.set_config(&config).unwrap();
+        cluster.migrate(node);
     }
     cluster.genesis = RECOVERY.parse().unwrap();
     cluster.use_nodes([1]);

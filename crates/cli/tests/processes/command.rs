@@ -1,7 +1,8 @@
 //! Running the command, and waiting for things.
 
+use std::fs::File;
 use std::io::Read;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -77,6 +78,22 @@ impl Drop for Child {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// Runs the cosigner whose folder is `home`, and returns once it listens.
+pub fn start_cosigner(folder: &Path, home: &str) -> Child {
+    let child = logged(folder, "cosigner", home);
+    let listen = epochal_node::CosignerHome::at(folder.join(home)).config().unwrap().listen;
+    until("the cosigner listens", || TcpStream::connect(listen).is_ok());
+    child
+}
+
+/// Runs a command that serves `home` until it is stopped, and logs beside that.
+pub fn logged(folder: &Path, line: &str, home: &str) -> Child {
+    let log = File::options().create(true).append(true).open(folder.join(format!("{home}.log"))).unwrap();
+    let mut command = epochal(folder, &format!("{line} --home {home} --stop-with-stdin"));
+    command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
+    Child(command.spawn().unwrap())
 }
 
 /// A loopback address that no other test uses, so its ports stay free even while a node is down.

@@ -85,8 +85,15 @@ fn every_documented_shape_is_what_the_command_prints() {
             "localnet",
             &format!("localnet --once --validators 1 --dir stopped --listen {}:17200", own_address()),
         ),
+        ("cosigner init and cosigner pair", "cosigner init --home new --address a:1 --out new.pairing"),
+        ("migrate", "migrate --home stopped/validator-0"),
         ("verify", "verify --home stopped/validator-0"),
         ("backup and restore", "backup --home stopped/validator-0 --to backup"),
+    ] {
+        examples.check(heading, &stdout(line));
+    }
+    let _cosigner = command::start_cosigner(folder.path(), "stopped/cosigner-0");
+    for (heading, line) in [
         ("disaster report", "disaster report --home stopped/validator-0 --erase-voting-keys --out report"),
         ("disaster plan and disaster check", "disaster plan report --home stopped/validator-0 --out plan"),
     ] {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Extension, Json, Router};
@@ -29,6 +29,7 @@ use crate::runtime::dispatcher::{Caller, Detail, Dispatcher};
 use crate::runtime::http::Verdict;
 use crate::runtime::pending::PendingConnections;
 use crate::runtime::{http, listen};
+use crate::telemetry::exposition;
 use crate::telemetry::series::Sample;
 
 /// Serves the admin port for as long as the node runs, on at most `connections` at once.
@@ -78,10 +79,14 @@ async fn live(State(caller): State<Caller>) -> Result<&'static str, Failure> {
     status(&caller).await.map(|_| "live\n")
 }
 
-async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
+/// A node that cannot vote still serves its clients, so it is ready, and says what is wrong.
+async fn ready(State(caller): State<Caller>) -> Result<String, Failure> {
     let status = status(&caller).await?;
     let why = match &status.trouble {
-        _ if caller.dispatcher.is_ready(&status) => return Ok("ready\n"),
+        _ if caller.dispatcher.is_ready(&status) => {
+            let advice = caller.dispatcher.cosigner.advice(&status);
+            return Ok(advice.map_or("ready\n".into(), |advice| format!("ready, but {advice}\n")));
+        }
         _ if status.ready => "it is stopping",
         Some(trouble) => trouble,
         None => "it has no recent certificate",
@@ -92,9 +97,12 @@ async fn ready(State(caller): State<Caller>) -> Result<&'static str, Failure> {
 async fn metrics(
     State(caller): State<Caller>,
     Extension(auth): Extension<Arc<Auth>>,
+    headers: HeaderMap,
 ) -> Result<Response, Failure> {
-    let text = prometheus::render(&caller.dispatcher, &auth, &*status(&caller).await?);
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
+    Ok(exposition::respond(
+        &headers,
+        &prometheus::gather(&caller.dispatcher, &auth, &*status(&caller).await?),
+    ))
 }
 
 /// All that the console shows, bar past epochs.
