@@ -1,6 +1,6 @@
 # 647. U24: a leaver is released on the strength of rot that nobody has met
 
-Open. It is what [the scrub](130-scrubbing.md) leaves of B25.
+Closed by [parity](1031-rot-mends-itself.md). It was what [the scrub](130-scrubbing.md) leaves of B25.
 
 **How it shows.** A leaver has been released. The same entry then rots at all that stay, and nobody reads it. Their claims stand, and the leaver is still told that it is safe to switch off, though it has the last good copy.
 A margin is shown on the same terms.

@@ -103,6 +103,8 @@ a transfer's. The files and types that they name may have moved.
 | 069 | [History by range](069-history-by-range.md) | |
 | 094 | [Four faults around the archives, and two tests that had gone slack](094-archives-and-slack-tests.md) | |
 | 1030 | [After a failed sync, a start writes again what it cannot show to be durable](1030-a-sync-that-failed.md) | |
+| 1031 | [Rot mends itself, from parity beside each file](1031-rot-mends-itself.md) | |
+| 1032 | [A number for each stored format](1032-a-number-for-each-format.md) | |
 
 ## Clients, overload and fair shares
 
@@ -466,7 +468,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 644 | [U21: an index that failed for a moment stayed down, and the status hid it](644-an-index-that-stayed-down.md) | |
 | 645 | [U22: what was damaged in a node's archive stayed so, though the node had a good copy](645-rot-in-a-second-copy.md) | |
 | 646 | [U23: `verify` passed a folder without a segment, and an archive without a checkpoint](646-what-verify-passed.md) | |
-| 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | A known issue |
+| 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | Closed by [1031](1031-rot-mends-itself.md) |
 | 648 | [Damage to a node's folder, and other doubts: no further bug](648-damage-that-did-no-harm.md) | |
 | 655 | [S1: the log is throttled for a newcomer that lags](655-a-throttle-for-a-newcomer.md) | Superseded by [1010](1010-serve-a-newcomer-faster.md) |
 | 665 | [R10: the lab could not change a committee while most of its validators were not running](665-the-labs-governors-named-everyone.md) | |

@@ -79,7 +79,11 @@ fn main() -> Result<()> {
     let (tasks, began) = ((0..4096).map(ask).collect(), Instant::now());
     store.run::<u64>(Lane::Read, tasks, drop)?;
     println!("4,096 receipts of the last 20 s, asked for together: {} ms", began.elapsed().as_millis());
-    for kind in ["log-", ".index"] {
+    let mut steps = Vec::new();
+    while timed(&mut steps, || store.protect())? {}
+    println!("{} ns for each entry to make its parity", per_entry(&steps));
+    report("make the parity of 4 MiB", steps);
+    for kind in ["log-", ".index", "parity-"] {
         let files = home.path().join("data").read_dir()?.flatten();
         let files = files.filter(|file| file.file_name().to_string_lossy().contains(kind));
         let bytes: u64 = files.flat_map(|file| file.metadata()).map(|file| file.len()).sum();

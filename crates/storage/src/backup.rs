@@ -2,7 +2,7 @@
 //!
 //! The copy is what a power loss might have left: pages of mixed ages, and a log with every effect that
 //! they could lack. Every page of it is hashed and held against the logged state root, and it is then recovered in the
-//! usual way. Its segments, checkpoints and manifests are read back too.
+//! usual way. Its segments, checkpoints and manifests are read back too, and mended from their parity if need be.
 //!
 //! A copy ends with a list of its files, since nothing else would show that a segment or a checkpoint has gone since. A
 //! node deletes the list when it opens the folder.
@@ -14,7 +14,7 @@ use epochal_ledger::Ledger;
 use epochal_protocol::{Epoch, LedgerHead, NetworkId, Position};
 
 use crate::data_dir::{DataDir, SegmentFile};
-use crate::disk::frame;
+use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, MANIFEST, SegmentName, UNFINISHED};
 use crate::log::reread;
@@ -28,10 +28,12 @@ use crate::{Advice, Disk, DiskFile, Options, StoreError, checkpoints, disk, reco
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
-/// A line with the name and the size of each file of a copy, and then [`END_OF_LIST`]. It is text, so that an operator who
+/// A line with [`LIST_FORMAT`], one with the name and the size of each file of a copy, and then [`END_OF_LIST`]. It is text, so that an operator who
 /// accepts the loss of a file can delete its line.
 pub const LIST: &str = "backup.list";
 const END_OF_LIST: &str = "end";
+/// Format 1 lacks the line that gives the number, and is otherwise the same.
+const LIST_FORMAT: u32 = 2;
 
 /// Restores a backup into an empty folder, as [`copy_data`] does. It refuses one that has no list of its files.
 pub fn restore_data(
@@ -52,7 +54,13 @@ pub fn check_list(folder: &dyn Disk) -> Result<()> {
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
     let (text, damaged) = (String::from_utf8_lossy(&bytes), || StoreError::Damaged(LIST.into()));
-    let mut lines = text.lines();
+    let mut lines = text.lines().peekable();
+    if let Some(format) = lines.next_if(|line| line.starts_with("format ")) {
+        match format["format ".len()..].parse().or(Err(damaged()))? {
+            LIST_FORMAT => {}
+            other => return Err(StoreError::Format(other)),
+        }
+    }
     if lines.next_back() != Some(END_OF_LIST) {
         return Err(damaged());
     }
@@ -67,7 +75,7 @@ pub fn check_list(folder: &dyn Disk) -> Result<()> {
 }
 
 fn write_list(folder: &dyn Disk) -> Result<()> {
-    let mut text = String::new();
+    let mut text = format!("format {LIST_FORMAT}\n");
     for name in folder.list()? {
         text += &format!("{name} {}\n", disk::existing(folder, &name)?.size()?);
     }
@@ -130,6 +138,9 @@ fn copy_if(
     let names = to.list()?;
     let mut state = StateFile::open(&*to, &names)?;
     let dir = DataDir::new(to.clone(), Options::default(), &names);
+    for name in names.iter().filter_map(|name| parity::protected_by(name)) {
+        parity::mend(&*to, name)?;
+    }
     check_sealed_segments(&dir, &names)?;
     check_checkpoints_and_manifests(&dir, &names)?;
     let log = recovery::read_log(&dir, &names)?;

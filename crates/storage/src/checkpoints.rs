@@ -3,6 +3,8 @@
 //! A new checkpoint is first written to the log, where it shares a sync with the votes. It is *unfiled* until the
 //! background lane has given it a file and synced that. Every new segment repeats the unfiled ones, so a checkpoint
 //! that was once synced is always in the newest segment or in its own file.
+//!
+//! A filed checkpoint is then given [parity], from which it is mended when a read finds it rotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,10 +13,14 @@ use epochal_protocol::{CertifiedCheckpoint, Checkpoint, Epoch};
 use parking_lot::Mutex;
 
 use crate::disk::frame::{self, Frame, Frames};
+use crate::disk::parity::{self, Parity, Sectors};
 use crate::error::Result;
-use crate::{Disk, DiskFile, StoreError, disk};
+use crate::file_names::UNFINISHED;
+use crate::{Advice, Disk, DiskFile, StoreError, disk};
 
 const PREFIX: &str = "checkpoint-";
+/// How many are given parity in one step. Each takes a sync.
+const PROTECTED_AT_ONCE: usize = 8;
 
 type Kept = Arc<CertifiedCheckpoint>;
 
@@ -24,11 +30,15 @@ pub struct Checkpoints {
     held: Mutex<Held>,
     /// Held by whoever is writing the files.
     filing: Mutex<()>,
+    /// Held by whoever is writing a parity. The log lane never takes it.
+    protecting: Mutex<()>,
 }
 
 struct Held {
     filed: BTreeSet<Epoch>,
     unfiled: BTreeMap<Epoch, Kept>,
+    /// The filed ones whose parity is due to be made or checked.
+    parity_due: BTreeSet<Epoch>,
     /// A damaged one has been deleted, and nobody has been told.
     has_lost_one: bool,
 }
@@ -61,11 +71,14 @@ pub fn newest_where(
 impl Checkpoints {
     /// Finds the filed checkpoints in `names`, a listing of the disk.
     pub fn new(disk: Arc<dyn Disk>, names: &[String]) -> Self {
-        let filed = names.iter().filter_map(|name| epoch_of(name)).collect();
+        let filed: BTreeSet<_> = names.iter().filter_map(|name| epoch_of(name)).collect();
+        let protected = names.iter().filter_map(|name| epoch_of(parity::protected_by(name)?)).collect();
+        let parity_due = &filed - &protected;
         Self {
             disk,
-            held: Mutex::new(Held { filed, unfiled: BTreeMap::new(), has_lost_one: false }),
+            held: Mutex::new(Held { filed, unfiled: BTreeMap::new(), parity_due, has_lost_one: false }),
             filing: Mutex::new(()),
+            protecting: Mutex::new(()),
         }
     }
 
@@ -104,11 +117,61 @@ impl Checkpoints {
         for epoch in unfiled.iter().map(|checkpoint| checkpoint.checkpoint.epoch()) {
             held.unfiled.remove(&epoch);
             held.filed.insert(epoch);
+            held.parity_due.insert(epoch);
         }
         Ok(())
     }
 
-    /// Reads one checkpoint. A damaged one is deleted, so that it can be fetched and kept again.
+    /// Its parity goes too, or it could bring this checkpoint back in the place of the next that is filed for the epoch.
+    fn remove(&self, epoch: Epoch) -> Result<()> {
+        let (_protecting, name) = (self.protecting.lock(), file_name(epoch));
+        self.disk.remove(&parity::name_for(&name))?;
+        Ok(self.disk.remove(&name)?)
+    }
+
+    /// Has a checkpoint's parity made or checked.
+    pub fn mark_parity_due(&self, epoch: Epoch) {
+        self.held.lock().parity_due.insert(epoch);
+    }
+
+    /// Protects a few of the checkpoints that need it, the newest first. Says whether there are more.
+    pub fn protect_some(&self) -> Result<bool> {
+        for _ in 0..PROTECTED_AT_ONCE {
+            let Some(epoch) = self.held.lock().parity_due.pop_last() else { break };
+            self.protect(epoch)?;
+        }
+        Ok(!self.held.lock().parity_due.is_empty())
+    }
+
+    /// Reads a filed checkpoint and its parity past the page cache, and leaves it with a durable parity that matches it.
+    pub fn protect(&self, epoch: Epoch) -> Result<()> {
+        let (name, parity_name) = (file_name(epoch), parity::name_for(&file_name(epoch)));
+        for name in [&name, &parity_name] {
+            self.disk.open(name)?.inspect(|file| file.advise(Advice::Done));
+        }
+        self.read(epoch)?;
+        let _protecting = self.protecting.lock();
+        let Some(Frame { bytes, .. }) = self.frame(&name)? else { return Ok(()) };
+        let (sectors, parity) =
+            (Sectors::first_of(&bytes), |file| Parity::new(file, &name, bytes.len() as u64));
+        if let Some(file) = self.disk.open(&parity_name)?
+            && parity(file).matches(&sectors)?
+        {
+            return Ok(());
+        }
+        let draft = format!("{parity_name}{UNFINISHED}");
+        let parity = parity(self.disk.create(&draft)?);
+        parity.write(&sectors)?;
+        parity.sync()?;
+        self.disk.rename(&draft, &parity_name)?;
+        Ok(self.disk.sync_dir()?)
+    }
+
+    fn frame(&self, name: &str) -> Result<Option<Frame>> {
+        self.disk.open(name)?.map_or(Ok(None), |file| Frame::read(&*file, 0))
+    }
+
+    /// Reads one checkpoint. One that is damaged beyond its parity is deleted, so that it can be fetched and kept again.
     pub fn read(&self, epoch: Epoch) -> Result<Option<Kept>> {
         let held = self.held.lock();
         if !held.filed.contains(&epoch) {
@@ -116,12 +179,12 @@ impl Checkpoints {
         }
         drop(held);
         let name = file_name(epoch);
-        let frame = self.disk.open(&name)?.map(|file| Frame::read(&*file, 0)).transpose()?.flatten();
+        let frame = parity::read_or_mend(&*self.disk, &name, || self.frame(&name))?;
         let read = frame.map(|frame| frame.decode::<Kept>().ok_or_else(|| StoreError::Foreign(name.clone())));
         let checkpoint = read.transpose()?.filter(|kept| kept.checkpoint.epoch() == epoch);
         if checkpoint.is_none() {
             tracing::warn!("{name} is damaged, and will not be served");
-            self.disk.remove(&name)?;
+            self.remove(epoch)?;
             let mut held = self.held.lock();
             held.has_lost_one |= held.filed.remove(&epoch);
         }

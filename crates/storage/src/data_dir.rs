@@ -171,6 +171,11 @@ impl DataDir {
         Ok(())
     }
 
+    /// Whether the file for the next log segment is ready.
+    pub fn has_spare(&self) -> bool {
+        self.spare.lock().is_some()
+    }
+
     /// An empty log segment that sorts after `current`. It is the spare, if that will do.
     pub fn next_log_segment(&self, current: SegmentName) -> Result<SegmentFile> {
         let spare = self.spare.lock().take();

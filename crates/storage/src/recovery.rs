@@ -9,7 +9,7 @@ use epochal_ledger::Ledger;
 use epochal_protocol::{Block, Position};
 
 use crate::data_dir::{DataDir, SegmentFile};
-use crate::disk::{self, frame};
+use crate::disk::{self, frame, parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, LOST, MANIFEST, SegmentName, SenderRanges, UNFINISHED};
 use crate::log::catalog::{Segment, Stage};
@@ -36,6 +36,7 @@ pub struct LogEnd {
 /// Fills the catalog from `names`, a listing of the folder, and finds the end of the log.
 pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
     let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
+    let has = |file: &str| names.binary_search_by(|name| name.as_str().cmp(file)).is_ok();
     let mut sealed = BTreeMap::new();
     for name in names {
         match SegmentName::parse_beside(name, INDEX) {
@@ -44,6 +45,7 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
             }
             Some(_) => dir.disk().remove(name)?,
             None if name.ends_with(UNFINISHED) => dir.disk().remove(name)?,
+            None if parity::protected_by(name).is_some_and(|file| !has(file)) => dir.disk().remove(name)?,
             None => {}
         }
     }
@@ -66,7 +68,11 @@ pub fn read_log(dir: &DataDir, names: &[String]) -> Result<LogEnd> {
         match sealed.remove(&name) {
             Some(leaves) if !may_hold_head => {
                 (until, index) = (Position(leaves.end), Some(name.beside(&leaves, INDEX)));
-                dir.catalog().insert(Segment { name, leaves, stage: Stage::Sealed });
+                let segment = Segment { name, leaves, stage: Stage::Sealed };
+                if !has(&segment.parity_name()) {
+                    dir.catalog().mark_parity_due(segment.leaves.start);
+                }
+                dir.catalog().insert(segment);
             }
             stale_index => {
                 stale_index.map_or(Ok(()), |leaves| dir.disk().remove(&name.beside(&leaves, INDEX)))?;
@@ -114,10 +120,22 @@ pub fn read_state(
     marks: Watermarks,
 ) -> Result<Option<Ledger>> {
     let redo = log.head.as_ref().map(|head| Redo { dir, segments: &log.segments, marks, tip: &head.tip });
-    let Some((ledger, marks)) = redo.map(|redo| redo.run(state)).transpose()?.flatten() else {
+    let run = || redo.as_ref().map_or(Ok(None), |redo| redo.run(state));
+    let mut redone = run()?;
+    if redone.is_none() && mend_segments_after(dir, log, marks.oldest())? {
+        state.pages.dirty.clear();
+        redone = run()?;
+    }
+    let Some((ledger, marks)) = redone else {
         tracing::warn!("the state does not match the log, and must be copied from peers");
         return state.set_redo_from(None).map(|()| None);
     };
     state.resume(dir, marks)?;
     Ok(Some(ledger))
+}
+
+/// Mends the segments that hold effects after a position, and says whether any had rotted.
+fn mend_segments_after(dir: &DataDir, log: &LogEnd, position: Position) -> Result<bool> {
+    let mut needed = log.segments.iter().filter(|segment| segment.until > position);
+    needed.try_fold(false, |any, segment| Ok(parity::mend(dir.disk(), &segment.name.to_string())? || any))
 }

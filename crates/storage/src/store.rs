@@ -27,6 +27,7 @@ use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::backfill::Backfill;
 use crate::log::catalog::Stage;
+use crate::log::protect::Protector;
 use crate::log::reader::Reader;
 use crate::log::record::Head;
 use crate::log::reread::{self, Reread};
@@ -62,6 +63,7 @@ pub struct Store {
     archiver: Mutex<Option<Archiver>>,
     keepers: Vec<Mutex<Keeper>>,
     scrub: Mutex<Scrub>,
+    protector: Mutex<Protector>,
     reread: Mutex<Reread>,
     public: Mutex<PublicState>,
 }
@@ -199,6 +201,7 @@ impl Store {
             archiver: Mutex::new(None),
             keepers,
             scrub: Mutex::default(),
+            protector: Mutex::default(),
             reread,
             public: Mutex::new(PublicState { standings, ..PublicState::default() }),
         };
@@ -263,8 +266,8 @@ impl Store {
         // A summary may need the indexes of pruned segments, so it is made here and not in a lane.
         sender_ranges::summarise(&self.dir)?;
         let pruned = self.prune(archiver, &**archive)?;
-        let searched = archiver.search(&self.dir, &**archive)?;
-        let uploaded = archiver.upload(&self.dir, &**archive)?;
+        let searched = archiver.search(&self.dir, archive)?;
+        let uploaded = archiver.upload(&self.dir, archive)?;
         let is_busy = pruned || searched || uploaded;
         // Only the scrub shows that old objects can be read. It stays at one that cannot.
         if is_busy && self.public.lock().is_own_within_reach {
@@ -281,15 +284,21 @@ impl Store {
         self.scrub.lock().step(&self.dir, is_within_reach)
     }
 
+    /// Makes the parity of a few more megabytes of closed segments, and of new checkpoints. Says whether to call again at once;
+    /// otherwise call in a second. It belongs on the scrub's thread, since no lane may wait for it.
+    pub fn protect(&self) -> Result<bool, StoreError> {
+        self.protector.lock().step(&self.dir)
+    }
+
     /// Reads a few more megabytes for a [`Task::Reread`], and says whether to call again at once; otherwise call in a second.
     /// It may wait on the archive, so it wants a thread of its own.
     pub fn reread(&self) -> Result<bool, StoreError> {
         let is_within_reach = self.public.lock().is_own_within_reach;
-        let archive = self.dir.options().archive.as_deref().filter(|_| is_within_reach);
+        let archive = self.dir.options().archive.as_ref().filter(|_| is_within_reach);
         self.step_reread(&mut self.reread.lock(), archive)
     }
 
-    fn step_reread(&self, reread: &mut Reread, archive: Option<&dyn Archive>) -> Result<bool> {
+    fn step_reread(&self, reread: &mut Reread, archive: Option<&Arc<dyn Archive>>) -> Result<bool> {
         reread.wanted = self.public.lock().reread_wanted.take().or(reread.wanted);
         let left = reread.step(&self.dir, archive)?;
         let mut public = self.public.lock();

@@ -100,7 +100,7 @@ pub enum Task<T: Tags> {
     /// Says which public archives and waived ranges the committed ledger names.
     Policy(HistoryPolicy),
     /// Has the checkpoints read again, and the entries up to this position, from the disk or else from its own archive.
-    /// [`TaskResult::Reread`] follows.
+    /// Their parity is checked too, or made. [`TaskResult::Reread`] follows.
     Reread(Position),
     /// Does one step of a state sync, for this node or for a peer.
     StateSync(StateSyncTask<T>),

@@ -2,6 +2,8 @@
 //!
 //! Trust spreads from that checkpoint backward by digests and forward by signatures. Each checkpoint, and
 //! each later commit certificate, then vouches for the unbroken run of entries that hashes to its log root.
+//!
+//! A damaged file is read again as its parity would mend it. It is still a problem, but what it holds can be proved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,9 +11,10 @@ use std::sync::Arc;
 
 use epochal_protocol::{CertifiedCheckpoint, Checkpoint, CommitProof, Epoch, Hash, LedgerHead, Position};
 
-use crate::archive::Remote;
+use crate::archive::{Mending, Remote};
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
+use crate::disk::parity::{self, Parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, Kind, MANIFEST, SegmentName};
 use crate::log::record::Head;
@@ -37,13 +40,13 @@ impl From<&Checkpoint> for Trusted {
 }
 
 impl Trusted {
-    fn find(self, open: Opener, names: &[String]) -> Result<Checkpoint> {
+    fn find(self, open: Opener, mend: Opener, names: &[String]) -> Result<Checkpoint> {
         let digest = match self {
             Self::Checkpoint(checkpoint) => return Ok(*checkpoint),
             Self::Digest(digest) => digest,
         };
-        let found = checkpoints::newest_where(open, names, |checkpoint| checkpoint.digest() == digest)?;
-        found.ok_or(StoreError::NoCheckpoint)
+        let find = |open| checkpoints::newest_where(open, names, |checkpoint| checkpoint.digest() == digest);
+        find(open)?.map_or_else(|| find(mend)?.ok_or(StoreError::NoCheckpoint), Ok)
     }
 }
 
@@ -67,9 +70,13 @@ pub struct Verdict {
 /// Checks the history and the state of a node that is not running.
 pub fn verify_data(data: &dyn Disk, trusted: impl Into<Trusted>) -> Result<Verdict, StoreError> {
     let open = |name: &str| disk::existing(data, name);
+    let mend = |name: &str| -> Result<Arc<dyn DiskFile>> {
+        Parity::open(data, name)?
+            .map_or_else(|| open(name), |(file, parity)| Ok(Arc::new(parity.mended(file))))
+    };
     let names = data.list()?;
-    let trusted = trusted.into().find(&open, &names)?;
-    let mut audit = Audit::new(&open, &trusted);
+    let trusted = trusted.into().find(&open, &mend, &names)?;
+    let mut audit = Audit::new(&open, &mend, &trusted);
     audit.history(&names)?;
     match crate::backup::check_list(data) {
         Err(error @ (StoreError::Incomplete(_) | StoreError::Damaged(_))) => {
@@ -106,9 +113,12 @@ pub fn verify_archive(archive: Arc<dyn Archive>, trusted: impl Into<Trusted>) ->
     let open = |name: &str| -> Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Remote::unchecked(archive.clone(), name.to_owned(), sizes[name])))
     };
+    let mend = |name: &str| -> Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(Remote::unchecked(Arc::new(Mending(archive.clone())), name.to_owned(), sizes[name])))
+    };
     let names: Vec<_> = sizes.keys().cloned().collect();
-    let trusted = trusted.into().find(&open, &names)?;
-    let mut audit = Audit::new(&open, &trusted);
+    let trusted = trusted.into().find(&open, &mend, &names)?;
+    let mut audit = Audit::new(&open, &mend, &trusted);
     audit.history(&names)?;
     let Verdict { proved, unproved, problems, .. } = &mut audit.verdict;
     let mut held = Vec::from_iter(proved.iter().chain(unproved.iter()));
@@ -134,6 +144,8 @@ type Opener<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn DiskFile>>;
 
 struct Audit<'a> {
     open: Opener<'a>,
+    /// Opens a file as its parity would mend it.
+    mend: Opener<'a>,
     trusted: &'a Checkpoint,
     /// The ledger heads of all the verified checkpoints.
     ledger_heads: BTreeMap<Position, LedgerHead>,
@@ -153,9 +165,10 @@ struct Run {
 }
 
 impl<'a> Audit<'a> {
-    fn new(open: Opener<'a>, trusted: &'a Checkpoint) -> Self {
+    fn new(open: Opener<'a>, mend: Opener<'a>, trusted: &'a Checkpoint) -> Self {
         Self {
             open,
+            mend,
             trusted,
             ledger_heads: [(trusted.ledger_head.position, trusted.ledger_head)].into(),
             later: [(trusted.epoch(), trusted.clone())].into(),
@@ -173,12 +186,20 @@ impl<'a> Audit<'a> {
             let Some((segment, leaves)) = SegmentName::parse_beside(name, INDEX) else { continue };
             expected.insert(segment, leaves);
             if !frame::is_whole(&*(self.open)(name)?)? {
-                self.verdict.problems.push(format!("{name} is damaged"));
+                self.verdict.problems.push(damaged(name, frame::is_whole(&*(self.mend)(name)?)?));
+            }
+        }
+        for name in names {
+            let of_it = parity::name_for(name);
+            if names.binary_search(&of_it).is_ok()
+                && !Parity::new((self.open)(&of_it)?, name, (self.open)(name)?.size()?).is_intact()?
+            {
+                self.verdict.problems.push(format!("{of_it} is damaged"));
             }
         }
         let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentName::parse(name)).collect();
         for name in segments {
-            match self.segment(name, expected.get(&name)) {
+            match self.segment_or_mended(name, expected.get(&name)) {
                 Err(error @ StoreError::Foreign(_)) => self.verdict.problems.push(error.to_string()),
                 other => other?,
             }
@@ -191,8 +212,10 @@ impl<'a> Audit<'a> {
         let read = |epoch, problems: &mut Vec<String>| -> Result<Option<CertifiedCheckpoint>> {
             let name = checkpoints::file_name(epoch);
             let read = held.contains(&epoch).then(|| frame::load(&*(self.open)(&name)?, 0)).transpose()?;
-            problems.extend(matches!(read, Some(None)).then(|| format!("{name} is damaged")));
-            Ok(read.flatten())
+            let Some(None) = read else { return Ok(read.flatten()) };
+            let mended = frame::load(&*(self.mend)(&name)?, 0)?;
+            problems.push(damaged(&name, mended.is_some()));
+            Ok(mended)
         };
         let problems = &mut self.verdict.problems;
         let foreign = |epoch| format!("the checkpoint of epoch {epoch} is not of the trusted chain");
@@ -226,11 +249,23 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    fn segment(&mut self, name: SegmentName, expected: Option<&Range<u64>>) -> Result<()> {
+    fn segment_or_mended(&mut self, name: SegmentName, expected: Option<&Range<u64>>) -> Result<()> {
+        let (runs, logs, problems) = (self.runs.len(), self.logs.len(), self.verdict.problems.len());
+        if !self.segment(self.open, name, expected)? {
+            self.runs.truncate(runs);
+            self.logs.truncate(logs);
+            self.verdict.problems.truncate(problems);
+            let is_mended = self.segment(self.mend, name, expected)?;
+            self.verdict.problems.push(damaged(&name.to_string(), is_mended));
+        }
+        Ok(())
+    }
+
+    /// Reads a segment, and says whether it is intact.
+    fn segment(&mut self, open: Opener, name: SegmentName, expected: Option<&Range<u64>>) -> Result<bool> {
         let mut runs = Vec::<Run>::new();
-        let found = scan_segment(
-            &SegmentFile { name, file: (self.open)(&name.to_string())? },
-            |_, entries, new_nodes| {
+        let found =
+            scan_segment(&SegmentFile { name, file: open(&name.to_string())? }, |_, entries, new_nodes| {
                 let (start, root) = (new_nodes.before().leaves(), new_nodes.before().root());
                 let fresh = Run { leaves: start..start, roots: (root, root), proved_until: start };
                 let mut run = runs.pop_if(|run| run.roots.1 == root).unwrap_or(fresh);
@@ -255,13 +290,9 @@ impl<'a> Audit<'a> {
                 (run.leaves.end, run.roots.1) = (end, new_nodes.after().root());
                 runs.push(run);
                 Ok(())
-            },
-        )?;
-        if found.damaged
-            || expected.is_some_and(|leaves| !matches!(&runs[..], [run] if run.leaves == *leaves))
-        {
-            self.verdict.problems.push(format!("{name} is damaged"));
-        }
+            })?;
+        let is_intact = !found.damaged
+            && expected.is_none_or(|leaves| matches!(&runs[..], [run] if run.leaves == *leaves));
         if let Some(head) = found.head.filter(|_| name.kind == Kind::Log) {
             if let Some(run) = runs.last_mut()
                 && run.roots.1 == head.tip.ledger_head.log_root
@@ -274,7 +305,7 @@ impl<'a> Audit<'a> {
             self.head = Some(head);
         }
         self.runs.extend(runs);
-        Ok(())
+        Ok(is_intact)
     }
 
     /// The signatures of a committee from before the trusted checkpoint prove nothing.
@@ -328,6 +359,10 @@ impl<'a> Audit<'a> {
         }
         Ok(())
     }
+}
+
+fn damaged(name: &str, is_mended: bool) -> String {
+    format!("{name} is damaged{}", if is_mended { ", but its parity mends it" } else { "" })
 }
 
 /// Ranges of leaves, as the fewest ranges of positions.

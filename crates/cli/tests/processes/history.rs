@@ -90,6 +90,31 @@ fn pruned_receipts_are_served_across_epochs_and_the_archive_is_verified() {
 }
 
 #[test]
+fn a_sector_that_rots_in_every_closed_segment_of_every_node_at_once_loses_no_receipt() {
+    let mut cluster = running();
+    let traffic = Traffic::start(&cluster, 4);
+    until("segments are archived", || sealed(&cluster, "node-0/archive").len() >= 3);
+    let saved = traffic.finish(&cluster);
+    cluster.close_epoch();
+    let folders = ["node-0/archive", "node-1/data", "node-2/data", "node-3/data"];
+    let closed = Vec::from_iter(folders.iter().flat_map(|folder| sealed(&cluster, folder)));
+    let parity =
+        |path: &PathBuf| path.with_file_name(format!("parity-{}", path.file_name().unwrap().display()));
+    until("they have parity", || closed.iter().all(|segment| parity(segment).exists()));
+    (0..4).for_each(|node| cluster.kill(node));
+    for segment in &closed {
+        let mut bytes = fs::read(segment).unwrap();
+        bytes.iter_mut().skip(2000).take(4096).for_each(|byte| *byte = !*byte);
+        fs::write(segment, bytes).unwrap();
+    }
+    let (status, printed, _) = command::run(cluster.path(), "verify --home node-1");
+    assert!(status == 1 && printed.contains("is damaged, but its parity mends it"), "{printed}");
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.await_role(node, Role::Voting));
+    (0..4).for_each(|node| cluster.assert_serves(node, &saved));
+}
+
+#[test]
 fn a_running_node_whose_archive_expires_fetches_the_history_from_peers_and_archives_it_again() {
     let mut cluster = running();
     let traffic = Traffic::start(&cluster, 4);

@@ -260,13 +260,12 @@ fn run_lane(store: &Store, lane: Lane, tasks: &Queue<Task>, stalls: &Stalls, inb
 
 fn run_scrub(store: &Store, stop: &Queue<()>) -> Result<()> {
     while !stop.is_closed() {
-        let is_rereading = store.reread().map_err(Error::DiskFailed)?;
-        if !is_rereading {
+        let is_protecting = store.protect().map_err(Error::DiskFailed)?;
+        let is_busy = store.reread().map_err(Error::DiskFailed)? || is_protecting;
+        if !is_busy {
             store.scrub().map_err(Error::DiskFailed)?;
         }
-        stop.take_all(Some(
-            Instant::now() + if is_rereading { limits::REREAD_PAUSE } else { limits::UPKEEP },
-        ));
+        stop.take_all(Some(Instant::now() + if is_busy { limits::REREAD_PAUSE } else { limits::UPKEEP }));
     }
     Ok(())
 }

@@ -372,6 +372,14 @@ impl World {
         assert!(was_found, "m{id} has not logged {request:?}");
     }
 
+    /// Deletes all the parity in a machine's data folder, so that any damage there is beyond it.
+    pub fn lose_parity(&mut self, id: MachineId) {
+        let disk = &self.machines[id].data;
+        for name in disk.list().expect("it is up").iter().filter(|name| name.starts_with("parity-")) {
+            disk.remove(name).expect("it is up");
+        }
+    }
+
     /// Flips one bit of its keys or its signing record, which must survive that. Only the first call does anything.
     pub fn corrupt_keys(&mut self, id: MachineId) {
         if !std::mem::replace(&mut self.machines[id].keys_corrupted, true) {

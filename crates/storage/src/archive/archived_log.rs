@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use epochal_protocol::{CertifiedCheckpoint, CommitProof, Entry, Epoch, Position};
 
-use crate::archive::Remote;
+use crate::archive::{Mending, Remote};
 use crate::data_dir::SegmentFile;
 use crate::disk::frame;
 use crate::error::Result;
@@ -36,7 +36,10 @@ impl ArchivedLog {
     /// The latest commit proof of entries that are here: the last segment's own, or else a checkpoint's.
     pub fn commit_proof(&self) -> Result<Option<CommitProof>, StoreError> {
         let Some((name, leaves)) = self.segments.last() else { return Ok(None) };
-        let head = self.segment(*name).map(|file| scan_segment(&file, |_, _, _| Ok(()))).transpose()?;
+        let head = self
+            .segment(self.archive.clone(), *name)
+            .map(|file| scan_segment(&file, |_, _, _| Ok(())))
+            .transpose()?;
         let own = head.and_then(|scan| scan.head?.commit_proof);
         if let Some(certified) = own.as_ref().and_then(CommitProof::ledger_head) {
             // A segment can reach the archive a moment before the checkpoint that its commit proof builds on.
@@ -56,35 +59,44 @@ impl ArchivedLog {
         Ok(None)
     }
 
-    /// The intact entries from that position to the end of a segment. Empty if no segment has it intact.
+    /// The intact entries from that position to the end of a segment. Empty if no segment has it intact, even with
+    /// the help of its parity.
     pub fn entries_from(&self, from: Position) -> Result<Vec<Entry>, StoreError> {
         let holders =
             self.segments.iter().filter(|(_, leaves)| leaves.start < from.0 && from.0 <= leaves.end);
         let mut entries = Vec::new();
-        for file in holders.filter_map(|(name, _)| self.segment(*name)) {
-            scan_segment(&file, |_, found, new_nodes| {
-                if let Some(known) =
-                    (from.0 - 1 + entries.len() as u64).checked_sub(new_nodes.before().leaves())
-                {
-                    entries.extend(found.into_iter().skip(known as usize));
-                }
-                Ok(())
-            })?;
+        for (name, leaves) in holders {
+            for archive in [self.archive.clone(), Arc::new(Mending(self.archive.clone()))] {
+                let Some(file) =
+                    self.segment(archive, *name).filter(|_| from.0 + entries.len() as u64 <= leaves.end)
+                else {
+                    break;
+                };
+                scan_segment(&file, |_, found, new_nodes| {
+                    if let Some(known) =
+                        (from.0 - 1 + entries.len() as u64).checked_sub(new_nodes.before().leaves())
+                    {
+                        entries.extend(found.into_iter().skip(known as usize));
+                    }
+                    Ok(())
+                })?;
+            }
         }
         Ok(entries)
     }
 
     /// An epoch's checkpoint, or `None` if it is missing or damaged.
     pub fn checkpoint(&self, epoch: Epoch) -> Result<Option<CertifiedCheckpoint>, StoreError> {
-        self.object(checkpoints::file_name(epoch)).map_or(Ok(None), |file| frame::load(&*file, 0))
+        self.object(self.archive.clone(), checkpoints::file_name(epoch))
+            .map_or(Ok(None), |file| frame::load(&*file, 0))
     }
 
-    fn segment(&self, name: SegmentName) -> Option<SegmentFile> {
-        Some(SegmentFile { name, file: self.object(name.to_string())? })
+    fn segment(&self, archive: Arc<dyn Archive>, name: SegmentName) -> Option<SegmentFile> {
+        Some(SegmentFile { name, file: self.object(archive, name.to_string())? })
     }
 
-    fn object(&self, name: String) -> Option<Arc<dyn DiskFile>> {
+    fn object(&self, archive: Arc<dyn Archive>, name: String) -> Option<Arc<dyn DiskFile>> {
         let size = *self.sizes.get(&name)?;
-        Some(Arc::new(Remote::unchecked(self.archive.clone(), name, size)))
+        Some(Arc::new(Remote::unchecked(archive, name, size)))
     }
 }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use epochal_protocol::{CertifiedCheckpoint, Epoch, Position};
 
-use super::Remote;
+use super::cache::Renewal;
 use super::manifest::{CHUNK_BYTES, Check, Digest, Manifest, READ_ATTEMPTS};
+use super::{Mending, Remote, is_protected, renew, upload_parity};
 use crate::data_dir::DataDir;
-use crate::disk::frame;
+use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName};
 use crate::log::catalog::{Segment, Stage};
@@ -24,6 +25,8 @@ const MIN_SCRUBS_PER_READ: u64 = 16;
 const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
 /// A checkpoint that a disaster recovery gave up is kept under this prefix and its digest.
 const GIVEN_UP: &str = "given-up-";
+/// The name of the files in which this thread prepares an upload.
+const SCRATCH: &str = "archive";
 
 /// What the archive is known to hold, and how far the scrub has got. Each method does one unit of work.
 pub struct Archiver {
@@ -50,8 +53,13 @@ impl Archiver {
         let mut uploaded = BTreeSet::new();
         for (name, leaves) in local.iter().filter_map(|name| SegmentName::parse_beside(name, MANIFEST)) {
             let files = [name.to_string(), name.beside(&leaves, INDEX)];
-            let is_listed = Manifest::load(dir.disk(), &name.beside(&leaves, MANIFEST))?
-                .is_some_and(|Manifest(both)| both.iter().all(|it| listed.get(&it.name) == Some(&it.size)));
+            let manifest = Manifest::load(dir.disk(), &name.beside(&leaves, MANIFEST))?;
+            let both_are =
+                |test: &dyn Fn(&Digest) -> bool| manifest.as_ref().is_some_and(|it| it.0.iter().all(test));
+            let is_listed = both_are(&|it| listed.get(&it.name) == Some(&it.size));
+            if is_listed && !both_are(&|it| listed.contains_key(&parity::name_for(&it.name))) {
+                dir.archive_cache().want_renewal(Renewal::Parity, leaves.start);
+            }
             let [has_segment, has_index] = files.map(|file| local.binary_search(&file).is_ok());
             if is_listed && has_segment && has_index {
                 uploaded.insert(name);
@@ -71,7 +79,7 @@ impl Archiver {
     }
 
     /// Uploads the checkpoints, and then the oldest segment that is waiting. False if none was.
-    pub fn upload(&mut self, dir: &DataDir, archive: &dyn Archive) -> Result<bool> {
+    pub fn upload(&mut self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
         for epoch in dir.checkpoints().filed_except(&self.checkpoints) {
             let name = checkpoints::file_name(epoch);
             if dir.checkpoints().read(epoch)?.is_some() {
@@ -79,13 +87,13 @@ impl Archiver {
                     Err(StoreError::Damaged(_)) => continue,
                     file => file?,
                 };
-                Digest::of(name, &*file)?.upload(archive, &*file)?;
+                Digest::of(name, &*file)?.upload(&**archive, &*file)?;
                 self.checkpoints.insert(epoch);
             }
         }
         let Some(segment) = dir.catalog().oldest_unarchived() else { return Ok(false) };
         let is_uploaded = self.uploaded.remove(&segment.name)
-            && matches!(Manifest::load(dir.disk(), &segment.manifest_name()), Ok(Some(_)));
+            && Manifest::load(dir.disk(), &segment.manifest_name())?.is_some();
         let uploaded = if is_uploaded { Ok(()) } else { upload_segment(dir, archive, &segment) };
         let mut catalog = dir.catalog();
         match uploaded {
@@ -110,9 +118,9 @@ impl Archiver {
 
     /// Looks for one lost segment, which a restore or a mended configuration may have brought back. False if none
     /// is due.
-    pub fn search(&self, dir: &DataDir, archive: &dyn Archive) -> Result<bool> {
+    pub fn search(&self, dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<bool> {
         let Some(segment) = dir.catalog().lost().next_to_search() else { return Ok(false) };
-        let is_back = holds(dir, archive, &segment.lost_name(), Check::Contents)?;
+        let is_back = holds(dir, &Mending(archive.clone()), &segment.lost_name(), Check::Contents)?;
         dir.catalog().lost().searched(&segment, is_back);
         Ok(true)
     }
@@ -138,8 +146,12 @@ impl Archiver {
             if let Some(segment) = segment {
                 self.next_read = segment.leaves.start + 1;
                 found_loss |= !self.confirm(dir, &**archive, &segment)?;
+                if matches!(is_protected(dir, archive, &segment), Ok(false)) {
+                    dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
+                }
             }
         }
+        renew_next(dir, archive)?;
         if let Some(&epoch) = self.checkpoints.range(self.next_epoch..).next().or(self.checkpoints.first()) {
             if !holds_checkpoint(archive, epoch)? || self.set_aside(dir, archive, epoch)? {
                 self.checkpoints.remove(&epoch);
@@ -179,6 +191,22 @@ impl Archiver {
         self.given_up.insert(name);
         Ok(true)
     }
+}
+
+/// Renews the segment that needs it most. If the archive refuses, the segment can still be read, and a scrub asks again later.
+fn renew_next(dir: &DataDir, archive: &Arc<dyn Archive>) -> Result<()> {
+    let segment = dir.archive_cache().pop_renewal().and_then(|leaf| dir.catalog().holding(leaf).cloned());
+    let Some(segment) = segment.filter(|it| matches!(it.stage, Stage::Archived | Stage::Pruned)) else {
+        return Ok(());
+    };
+    match renew(dir, archive, &segment, SCRATCH) {
+        Err(StoreError::Damaged(_)) => _ = check_segment(dir, &**archive, &segment, Check::Contents)?,
+        Err(error @ StoreError::Archive(_)) => {
+            tracing::warn!(%error, "cannot renew {} in the archive", segment.name)
+        }
+        other => other?,
+    }
+    Ok(())
 }
 
 /// Refuses an archive whose oldest checkpoint is another network's. Its segments would be taken for this log's.
@@ -236,7 +264,7 @@ fn check_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment, check:
     Ok(false)
 }
 
-fn upload_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Result<()> {
+fn upload_segment(dir: &DataDir, archive: &Arc<dyn Archive>, segment: &Segment) -> Result<()> {
     // What is uploaded may become the only copy, so it must be good.
     let (file, index) = (dir.open_segment(segment.name)?, dir.open(&segment.index_name())?);
     let mut entries = 0;
@@ -251,8 +279,10 @@ fn upload_segment(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Re
     let (file, index) =
         (dir.open_strictly(&segment.name.to_string())?, dir.open_strictly(&segment.index_name())?);
     let manifest = Manifest::of(segment, &*file, &*index)?;
-    manifest.0[0].upload(archive, &*file)?;
-    manifest.0[1].upload(archive, &*index)?;
+    for (digest, file) in manifest.0.iter().zip([file, index]) {
+        digest.upload(&**archive, &*file)?;
+        upload_parity(archive, &digest.name, &*file, (dir.disk(), SCRATCH))?;
+    }
     manifest.save(dir.disk(), &segment.manifest_name())
 }
 
@@ -270,6 +300,7 @@ pub fn prune(dir: &DataDir, segment: &Segment, redo_from: Position) -> Result<()
         dir.catalog().insert(Segment { stage: Stage::Pruned, ..segment.clone() });
         dir.disk().remove(&segment.name.to_string())?;
         dir.disk().remove(&segment.index_name())?;
+        dir.disk().remove(&segment.parity_name())?;
     }
     Ok(())
 }

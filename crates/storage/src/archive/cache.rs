@@ -1,7 +1,7 @@
 //! Caches what was recently read from the archive, since a reader takes one page of entries and comes back for the
 //! next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use epochal_protocol::Hash;
 use epochal_protocol::log_tree::Subtree;
@@ -21,6 +21,17 @@ pub struct ArchiveCache {
     /// A proof takes one node of the log tree from each of several later segments, and the next page's takes the
     /// same. Each would otherwise keep its index's chunks here, and a longer log has more of them (journal 040).
     nodes: Mutex<VecDeque<(Subtree, Hash)>>,
+    /// The first leaves of the segments that reads have shown to need [renewing](super::renew).
+    renewals: Mutex<BTreeSet<(Renewal, u64)>>,
+}
+
+/// Why a segment's objects need renewing. The later reason is the more urgent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Renewal {
+    /// A parity is missing, or has rotted.
+    Parity,
+    /// An object has rotted, and can be read only with its parity.
+    Rot,
 }
 
 struct Chunk {
@@ -31,6 +42,16 @@ struct Chunk {
 }
 
 impl ArchiveCache {
+    /// Notes that the segment which begins at this leaf needs renewing.
+    pub fn want_renewal(&self, why: Renewal, leaf: u64) {
+        self.renewals.lock().insert((why, leaf));
+    }
+
+    /// Removes the first leaf of the segment that needs renewing most.
+    pub fn pop_renewal(&self) -> Option<u64> {
+        self.renewals.lock().pop_last().map(|(_, leaf)| leaf)
+    }
+
     /// Removes a chunk from the cache. The caller puts it back with [`Self::keep`].
     pub fn take(&self, object: &str, start: u64) -> Option<Vec<u8>> {
         let is_wanted = |chunk: &mut Chunk| chunk.start == start && chunk.object == object;

@@ -1,9 +1,11 @@
 //! The local record of what was uploaded, against which the archive's answers are checked.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::mending::Mending;
 use crate::data_dir::DataDir;
 use crate::disk::frame::{self, Frames};
 use crate::error::Result;
@@ -24,7 +26,7 @@ pub const READ_ATTEMPTS: usize = 2;
 pub struct Manifest(pub [Digest; 2]);
 
 /// The name and size of one object, and the hash of each of its chunks.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
     /// The name of the object.
     pub name: String,
@@ -63,6 +65,12 @@ impl Manifest {
         }
     }
 
+    /// Reads the manifest of a segment that ought to have one.
+    pub fn expected(dir: &DataDir, segment: &Segment) -> Result<Self> {
+        let name = segment.manifest_name();
+        Self::load(dir.disk(), &name)?.ok_or(StoreError::Damaged(name))
+    }
+
     /// Writes the manifest durably.
     pub fn save(&self, disk: &dyn Disk, name: &str) -> Result<()> {
         let mut frames = Frames::at(0);
@@ -96,16 +104,22 @@ pub fn uncache(dir: &DataDir, archive: &dyn Archive, segment: &Segment) -> Resul
 }
 
 /// Checks the next few chunks of a pruned segment, moves `offset` past them, and says whether they were the last. Offsets run
-/// through the segment, and on through its index.
-pub fn read_back(dir: &DataDir, archive: &dyn Archive, segment: &Segment, offset: &mut u64) -> Result<bool> {
+/// through the segment, and on through its index. It calls `on_rot` if the parity had to mend them.
+pub fn read_back(
+    dir: &DataDir,
+    archive: &Arc<dyn Archive>,
+    segment: &Segment,
+    offset: &mut u64,
+    on_rot: impl FnOnce(),
+) -> Result<bool> {
     if *offset == 0 {
-        uncache(dir, archive, segment)?;
+        uncache(dir, &**archive, segment)?;
     }
     let damaged = || StoreError::Damaged(segment.name.to_string());
-    let Manifest([file, index]) =
-        Manifest::load(dir.disk(), &segment.manifest_name())?.ok_or_else(damaged)?;
+    let Manifest([file, index]) = Manifest::expected(dir, segment)?;
     let (digest, start) = if *offset < file.size { (&file, *offset) } else { (&index, *offset - file.size) };
-    *offset += digest.fetch(archive, start, CHUNKS_AT_ONCE)?.ok_or_else(damaged)?.len() as u64;
+    *offset +=
+        digest.fetch_or_mend(archive, start, CHUNKS_AT_ONCE, on_rot)?.ok_or_else(damaged)?.len() as u64;
     Ok(*offset >= file.size + index.size)
 }
 
@@ -130,9 +144,23 @@ impl Digest {
         Ok(())
     }
 
+    /// Like [`Self::fetch`], but it mends rotten chunks from the object's parity, and then calls `on_rot`.
+    pub fn fetch_or_mend(
+        &self,
+        archive: &Arc<dyn Archive>,
+        start: u64,
+        chunks: u64,
+        on_rot: impl FnOnce(),
+    ) -> Result<Option<Vec<u8>>> {
+        match self.fetch(&**archive, start, chunks)? {
+            None => Ok(self.fetch(&Mending(archive.clone()), start, chunks)?.inspect(|_| on_rot())),
+            sound => Ok(sound),
+        }
+    }
+
     /// Fetches up to `chunks` chunks, from the one that begins at `start`. Gives `None` if the object is gone or
     /// has changed.
-    pub fn fetch(&self, archive: &dyn Archive, start: u64, chunks: u64) -> Result<Option<Vec<u8>>> {
+    fn fetch(&self, archive: &dyn Archive, start: u64, chunks: u64) -> Result<Option<Vec<u8>>> {
         let end = self.size.min(start + chunks * CHUNK_BYTES);
         for _ in 0..READ_ATTEMPTS {
             let bytes = match archive.get(&self.name, start..end) {

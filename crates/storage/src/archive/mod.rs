@@ -12,8 +12,12 @@ pub mod archived_log;
 mod archiver;
 pub mod cache;
 mod manifest;
+mod mending;
 mod remote;
+mod renewal;
 
 pub use archiver::{Archiver, has_archived, next_to_prune, prune};
 pub use manifest::{read_back, uncache};
+pub use mending::{Mending, has_parity, upload_parity};
 pub use remote::{Remote, open};
+pub use renewal::{is_protected, renew};

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use super::manifest::{CHUNK_BYTES, Digest, Manifest};
-use crate::archive::cache::ArchiveCache;
+use crate::archive::cache::{ArchiveCache, Renewal};
 use crate::data_dir::DataDir;
 use crate::disk::meter::Meter;
 use crate::error::Result;
@@ -19,15 +19,14 @@ pub fn open(dir: &DataDir, segment: &Segment, name: &str, meter: &Meter) -> Resu
     {
         return Ok(meter.watch(file));
     }
-    let digest = Manifest::load(dir.disk(), &segment.manifest_name())?
-        .map(|Manifest([file, index])| if name == segment.index_name() { index } else { file })
-        .ok_or_else(|| StoreError::Damaged(segment.manifest_name()))?;
+    let Manifest([file, index]) = Manifest::expected(dir, segment)?;
+    let digest = if name == segment.index_name() { index } else { file };
     let unset = || StoreError::Archive(io::Error::other(format!("{name} was pruned, but no archive is set")));
     Ok(meter.watch(Arc::new(Remote {
         archive: dir.options().archive.clone().ok_or_else(unset)?,
         name: digest.name.clone(),
         size: digest.size,
-        digest: Some(digest),
+        digest: Some((digest, segment.leaves.start)),
         held: dir.archive_cache().clone(),
         meter: meter.clone(),
         max_bytes: u64::MAX,
@@ -42,7 +41,8 @@ pub struct Remote {
     archive: Arc<dyn Archive>,
     name: String,
     size: u64,
-    digest: Option<Digest>,
+    /// What the manifest says of it, and its segment's first leaf.
+    digest: Option<(Digest, u64)>,
     held: Arc<ArchiveCache>,
     /// Counts whole chunks as they are fetched, however little of them is used.
     meter: Meter,
@@ -77,7 +77,8 @@ impl Remote {
         }
         self.meter.add(end - start);
         let chunk = match &self.digest {
-            Some(digest) => digest.fetch(&*self.archive, start, 1)?,
+            Some((digest, leaf)) => digest
+                .fetch_or_mend(&self.archive, start, 1, || self.held.want_renewal(Renewal::Rot, *leaf))?,
             None => Some(self.archive.get(&self.name, start..end).map_err(StoreError::Archive)?),
         };
         chunk.filter(|chunk| chunk.len() as u64 == end - start).ok_or_else(damaged)

@@ -11,6 +11,7 @@ pub mod faulty;
 pub mod frame;
 pub mod fs;
 pub mod meter;
+pub mod parity;
 pub mod sorted_table;
 
 use std::fmt::Debug;
@@ -119,7 +120,7 @@ pub(crate) fn write_again(file: &dyn DiskFile, from: u64) -> Result<()> {
 }
 
 /// Whether an error says that a sector cannot be read.
-fn is_eio(error: &io::Error) -> bool {
+pub(crate) fn is_eio(error: &io::Error) -> bool {
     let cause = error.get_ref().and_then(|named| named.source()?.downcast_ref::<io::Error>());
     cause.unwrap_or(error).raw_os_error() == Some(EIO)
 }

@@ -11,6 +11,7 @@ use epochal_protocol::log_tree::Subtree;
 use epochal_protocol::{Hash, Position};
 use parking_lot::RwLock;
 
+use crate::disk::parity;
 use crate::file_names::{INDEX, LOST, MANIFEST, SegmentName, SenderRanges};
 use crate::log::index::OpenIndex;
 
@@ -55,6 +56,11 @@ impl Segment {
     /// The name of its index file.
     pub fn index_name(&self) -> String {
         self.name.beside(&self.leaves, INDEX)
+    }
+
+    /// The name of its parity.
+    pub fn parity_name(&self) -> String {
+        parity::name_for(&self.name.to_string())
     }
 
     /// The name of its manifest.
@@ -153,6 +159,10 @@ pub struct Catalog {
     synced: Position,
     /// Finished, and waiting for their indexes to be written.
     unsealed: Vec<Segment>,
+    /// The first leaves of the closed segments whose parity is due to be made or checked.
+    parity_due: BTreeSet<u64>,
+    /// The position of the latest close of an epoch that this run has logged.
+    last_close: Position,
     /// The first leaves of the segments at these stages.
     sealed: BTreeSet<u64>,
     archived: BTreeSet<u64>,
@@ -205,7 +215,10 @@ impl Catalog {
             }
         }
         match segment.stage {
-            Stage::Finished(_) => self.unsealed.push(segment.clone()),
+            Stage::Finished(_) => {
+                self.unsealed.push(segment.clone());
+                self.parity_due.insert(start);
+            }
             Stage::Sealed => _ = self.sealed.insert(start),
             Stage::Archived => _ = self.archived.insert(start),
             Stage::Pruned => _ = self.pruned.insert(start),
@@ -254,6 +267,33 @@ impl Catalog {
         if self.current(segment).is_some() {
             self.suspects.insert(segment.leaves.start);
         }
+    }
+
+    /// Puts a segment up for repair, unless its files seemed damaged only because it has been pruned meanwhile.
+    pub fn suspect_on_disk(&mut self, segment: &Segment) {
+        if !self.current(segment).is_some_and(|held| matches!(held.stage, Stage::Pruned)) {
+            self.suspect(segment);
+        }
+    }
+
+    /// Has the parity of the segment that begins at this leaf made or checked.
+    pub fn mark_parity_due(&mut self, start: u64) {
+        self.parity_due.insert(start);
+    }
+
+    /// Hands over the newest segment whose parity is due to be made or checked.
+    pub fn pop_parity_due(&mut self) -> Option<Segment> {
+        std::iter::from_fn(|| self.parity_due.pop_last()).find_map(|start| self.segments.get(&start).cloned())
+    }
+
+    /// Records that an epoch closes at this position.
+    pub fn set_last_close(&mut self, position: Position) {
+        self.last_close = position;
+    }
+
+    /// Whether a segment that begins at this leaf and is still being logged to holds the close of an epoch, and so is about to end.
+    pub fn has_close_after(&self, start: u64) -> bool {
+        start < self.last_close.0
     }
 
     /// Whether the segment that begins at this leaf is waiting for repair.

@@ -8,6 +8,7 @@ use epochal_protocol::Position;
 use parking_lot::RwLock;
 
 use crate::data_dir::{DataDir, SegmentFile};
+use crate::disk::parity;
 use crate::error::Result;
 use crate::log::backfill::Backfill;
 use crate::log::catalog::{Segment, Stage};
@@ -34,10 +35,11 @@ pub fn seal(dir: &DataDir) -> Result<()> {
     Ok(())
 }
 
-/// Scans a segment that has no writer, and lists it in the catalog. If it is damaged, its intact entries are copied
+/// Scans a segment that has no writer, and lists it in the catalog. If it is damaged beyond its parity, its intact entries are copied
 /// to fill segments and it is discarded. So it is if it ends before the leaf `until`, which it once reached.
 pub fn adopt(dir: &DataDir, segment: &SegmentFile, until: u64) -> Result<Scan> {
     segment.file.sync()?;
+    parity::mend(dir.disk(), &segment.name.to_string())?;
     let mut index = None::<OpenIndex>;
     let mut unbroken = true;
     let mut found = scan_segment(segment, |offset, entries, new_nodes| {
@@ -166,6 +168,7 @@ pub fn sweep(dir: &DataDir, redo_from: Position) -> Result<()> {
         }
         dir.disk().remove(&segment.index_name())?;
         dir.disk().remove(&segment.name.to_string())?;
+        dir.disk().remove(&segment.parity_name())?;
     }
     while let Some(segment) = { dir.catalog().pop_replaced() } {
         dir.disk().remove(&segment.lost_name())?;

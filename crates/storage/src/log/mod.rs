@@ -12,7 +12,8 @@
 //!
 //! 1. A segment has one writer in its life. Nothing is appended after a restart, so nothing follows a torn tail.
 //! 2. Each log segment stands alone: it begins with the head and with all the blocks that may yet commit.
-//! 3. Damage is never served. A read that meets it marks the segment as suspect, and repair keeps what is good.
+//! 3. Damage is never served. A read that meets it tries the segment's parity, and failing that marks the segment as suspect.
+//!    Repair then keeps what is good.
 //! 4. Whatever is missing is reported as a gap, which the caller fills from peers.
 //!
 //! Inside this module entries are numbered as leaves of the log tree: position `p` is leaf `p - 1`.
@@ -22,6 +23,7 @@ pub mod catalog;
 pub mod effects_reader;
 pub mod index;
 pub mod maintenance;
+pub mod protect;
 pub mod reader;
 pub mod record;
 pub mod reread;

@@ -15,8 +15,8 @@ use epochal_protocol::log_tree::{Frontier, RangeProof, Subtree, cover};
 use epochal_protocol::{CommitProof, Domain, Entry, Hash, Position, ProvedEntries, Receipt, RequestId};
 
 use crate::data_dir::DataDir;
-use crate::disk::frame;
 use crate::disk::meter::Meter;
+use crate::disk::{frame, parity};
 use crate::error::Result;
 use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::{Segment, Stage};
@@ -180,7 +180,7 @@ impl<'a> Reader<'a> {
         };
         let record = self.open(segment).and_then(|opened| {
             let (_, offset) = self.check(&opened.segment, opened.index.record(leaf))?;
-            self.check(&opened.segment, frame::load(&**self.file(&opened)?, offset))
+            self.read_from(&opened, |file| frame::load(file, offset))
         });
         Ok(match or_none(record)? {
             Some(LogRecord::Commit(head, steps)) => Some((head, steps)),
@@ -296,12 +296,11 @@ impl<'a> Reader<'a> {
         let opened = self.open(self.holding(leaf).ok_or(Unreadable::Missing)?)?;
         let segment = &opened.segment;
         let (_, offset) = self.check(segment, opened.index.record(leaf))?;
-        let file = self.file(&opened)?;
         let decoded = match &self.decoded {
             Some((name, at, decoded)) if (*name, *at) == (segment.name, offset) => decoded.clone(),
-            _ => Rc::new(self.check(segment, EntryRecord::read(&**file, offset))?),
+            _ => Rc::new(self.read_from(&opened, |file| EntryRecord::read(file, offset))?),
         };
-        let record = self.check(segment, decoded.stretch(&**file, leaf))?;
+        let record = self.read_from(&opened, |file| decoded.stretch(file, leaf))?;
         self.decoded = Some((segment.name, offset, decoded));
         let entry =
             self.check(segment, Ok(record.entry(leaf).filter(|entry| entry.position.0 == leaf + 1)))?;
@@ -310,6 +309,23 @@ impl<'a> Reader<'a> {
         }
         self.records.push(record);
         Ok(entry)
+    }
+
+    /// Reads something that a segment's own file must hold, and mends the file if need be. A pruned one is mended as it is fetched.
+    fn read_from<T>(
+        &self,
+        opened: &Opened,
+        read: impl Fn(&dyn DiskFile) -> Result<Option<T>>,
+    ) -> Result<T, Unreadable> {
+        let (segment, file) = (&opened.segment, self.file(opened)?);
+        let found = match read(&**file) {
+            // The parity of a suspect has been tried.
+            Ok(None) if !self.dir.catalog().is_suspect(segment.leaves.start) => {
+                parity::read_or_mend(self.dir.disk(), &segment.name.to_string(), || read(&**file))
+            }
+            found => found,
+        };
+        self.check(segment, found)
     }
 
     fn file<'b>(&self, opened: &'b Opened) -> Result<&'b Arc<dyn DiskFile>, Unreadable> {

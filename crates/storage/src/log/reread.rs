@@ -1,20 +1,22 @@
 //! One quick pass over the whole history, before this node claims to hold it for a member that has left.
 //!
-//! A segment is read from the disk if it is there, and otherwise from the node's own archive. Damage puts it up for repair.
+//! A segment is read from the disk if it is there, and otherwise from the node's own archive. Its parity is read too, and is made
+//! if it is missing or has rotted, so that later rot mends itself. Damage beyond the parity puts the segment up for repair.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochal_protocol::{Epoch, Position};
 
 use crate::data_dir::DataDir;
-use crate::disk::frame::{self, Frame, Frames};
+use crate::disk::frame::{self, Frames};
 use crate::error::Result;
-use crate::file_names::SegmentName;
+use crate::file_names::{Kind, SegmentName};
 use crate::log::catalog::{Segment, Stage};
-use crate::log::index::Index;
+use crate::log::protect::Walk;
 use crate::log::scrub::uncache;
-use crate::{Archive, StoreError, archive, checkpoints, disk};
+use crate::{Archive, StoreError, archive, disk};
 
 /// The file that holds the leaves which an unfinished pass has yet to read. A pass can take days, and so must outlive restarts.
 pub const FILE: &str = "reread";
@@ -25,6 +27,16 @@ const STEP_BYTES: u64 = 4 << 20;
 const STEP_CHECKPOINTS: usize = 64;
 /// After so many failures in a row, the archive is taken to refuse the bytes.
 const MAX_FAILURES: u32 = 10;
+/// After so many failures in a row to upload a parity, the pass goes on without it.
+const MAX_RENEWALS: u32 = 3;
+/// The name of the files in which a pass makes parity.
+const SCRATCH: &str = "rereading";
+
+enum Cursor {
+    Local(Walk),
+    /// How many of a pruned segment's bytes have been read, and whether its parity had to mend any.
+    Pruned(SegmentName, u64, bool),
+}
 
 /// How far the present pass has got.
 #[derive(Default)]
@@ -33,11 +45,11 @@ pub struct Reread {
     pass: Option<Range<u64>>,
     /// The checkpoints that it has yet to read.
     epochs: Vec<Epoch>,
-    /// The segment that it is in, whether that is pruned, and how many of its bytes have been read.
-    cursor: Option<(SegmentName, bool, u64)>,
+    /// Where it is in the present segment.
+    cursor: Option<Cursor>,
     /// How often in a row the archive has failed to give the next bytes.
     failures: u32,
-    /// Whether its latest step stopped for want of the archive.
+    /// Whether its latest step stopped for want of the archive, or until a segment has ended.
     is_waiting: bool,
     /// What was left of a pass when the node last stopped. It is taken up if a leaver still waits.
     saved: Option<Range<u64>>,
@@ -65,7 +77,7 @@ impl Reread {
 
     /// Reads a little more, and stops at a pruned segment if it has no `archive`. If that takes the pass further, it gives the
     /// leaves that are left, which end where the pass does.
-    pub fn step(&mut self, dir: &DataDir, archive: Option<&dyn Archive>) -> Result<Option<Range<u64>>> {
+    pub fn step(&mut self, dir: &DataDir, archive: Option<&Arc<dyn Archive>>) -> Result<Option<Range<u64>>> {
         if self.pass.is_none()
             && let Some(through) = self.wanted.take()
         {
@@ -76,8 +88,7 @@ impl Reread {
             self.epochs = dir.checkpoints().filed_except(&BTreeSet::new());
         }
         for epoch in self.epochs.drain(self.epochs.len().saturating_sub(STEP_CHECKPOINTS)..) {
-            uncache(dir, &checkpoints::file_name(epoch))?;
-            dir.checkpoints().read(epoch)?;
+            dir.checkpoints().protect(epoch)?;
         }
         let Some(before) = self.pass.clone().filter(|_| self.epochs.is_empty()) else { return Ok(None) };
         let (mut left, mut budget) = (before.clone(), STEP_BYTES);
@@ -106,21 +117,20 @@ impl Reread {
     fn read_on(
         &mut self,
         dir: &DataDir,
-        archive: Option<&dyn Archive>,
+        archive: Option<&Arc<dyn Archive>>,
         segment: &Segment,
         until: u64,
         budget: &mut u64,
     ) -> Result<bool> {
         let is_pruned = matches!(segment.stage, Stage::Pruned);
-        let from = match self.cursor {
-            Some((name, was_pruned, offset)) if (name, was_pruned) == (segment.name, is_pruned) => offset,
-            _ => 0,
-        };
-        let mut offset = from;
+        // The log lane is about to reach the departure, or to end the segment at it. Only then can it have parity.
+        let is_ending = segment.is_growing()
+            && segment.name.kind == Kind::Log
+            && (segment.leaves.end < until || dir.catalog().has_close_after(segment.leaves.start));
         let reading = match (is_pruned, archive) {
-            (false, _) => read_local(dir, segment, until, &mut offset, *budget),
-            (true, Some(archive)) => archive::read_back(dir, archive, segment, &mut offset),
-            (true, None) => {
+            (false, _) if !is_ending => self.read_local(dir, segment, until, budget),
+            (true, Some(archive)) => self.read_pruned(dir, archive, segment, budget),
+            _ => {
                 self.is_waiting = true;
                 return Ok(false);
             }
@@ -151,38 +161,56 @@ impl Reread {
             }
             Err(error) => return Err(error),
         };
-        (self.cursor, self.failures) = (Some((segment.name, is_pruned, offset)), 0);
+        self.failures = 0;
+        if is_done {
+            self.cursor = None;
+        }
+        Ok(is_done)
+    }
+
+    fn read_local(&mut self, dir: &DataDir, segment: &Segment, until: u64, budget: &mut u64) -> Result<bool> {
+        let mut walk = match self.cursor.take() {
+            Some(Cursor::Local(walk)) if walk.name == segment.name => walk,
+            _ => {
+                for name in [segment.name.to_string(), segment.index_name(), segment.parity_name()] {
+                    uncache(dir, &name)?;
+                }
+                Walk::begin(dir, segment, SCRATCH)?
+            }
+        };
+        let before = walk.bytes_read();
+        let is_done = walk.step(dir, segment, until);
+        *budget = budget.saturating_sub(walk.bytes_read() - before);
+        self.cursor = Some(Cursor::Local(walk));
+        is_done
+    }
+
+    fn read_pruned(
+        &mut self,
+        dir: &DataDir,
+        archive: &Arc<dyn Archive>,
+        segment: &Segment,
+        budget: &mut u64,
+    ) -> Result<bool> {
+        let (from, mut has_rotted) = match self.cursor {
+            Some(Cursor::Pruned(name, offset, has_rotted)) if name == segment.name => (offset, has_rotted),
+            _ => (0, false),
+        };
+        let mut offset = from;
+        let is_done = archive::read_back(dir, archive, segment, &mut offset, || has_rotted = true)?;
+        if is_done && (has_rotted || !archive::is_protected(dir, archive, segment)?) {
+            match archive::renew(dir, archive, segment, SCRATCH) {
+                // It has been read, so an archive that takes no uploads must not hold up a release for ever.
+                Err(error @ StoreError::Archive(_)) if self.failures >= MAX_RENEWALS => {
+                    tracing::warn!(%error, "{} is left in the archive without a sound parity", segment.name);
+                }
+                renewed => renewed?,
+            }
+        }
+        self.cursor = Some(Cursor::Pruned(segment.name, offset, has_rotted));
         *budget = budget.saturating_sub(offset - from);
         Ok(is_done)
     }
-}
-
-/// Checks about so many bytes of a segment's frames, and moves `offset` past them. Says whether it has passed the record of the
-/// last leaf before `until`.
-///
-/// Frames that hold no entry count too. Without its first ones a segment serves all its entries, but loses some when it is next scanned.
-fn read_local(dir: &DataDir, segment: &Segment, until: u64, offset: &mut u64, bytes: u64) -> Result<bool> {
-    let (name, from) = (segment.name.to_string(), *offset);
-    let (file, damaged) = (dir.open(&name)?, || StoreError::Damaged(name.clone()));
-    if from == 0 {
-        uncache(dir, &name)?;
-        uncache(dir, &segment.index_name())?;
-    }
-    let index = match segment.open_index() {
-        Some(index) => Index::Open(index.clone()),
-        None => {
-            let index = dir.open(&segment.index_name())?;
-            if from == 0 && !frame::is_whole(&*index)? {
-                return Err(damaged());
-            }
-            Index::sealed(index)?
-        }
-    };
-    let (_, last) = index.record(segment.leaves.end.min(until) - 1)?.ok_or_else(damaged)?;
-    while *offset <= last && *offset - from < bytes {
-        *offset = Frame::read(&*file, *offset)?.ok_or_else(damaged)?.end();
-    }
-    Ok(*offset > last)
 }
 
 /// Records what a pass has left to read. All the damage that it has met must have been durably repaired, or a restart would forget it.

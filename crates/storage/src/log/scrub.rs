@@ -1,11 +1,13 @@
 //! Reads the whole history, slowly and for ever, so that rot is found and repaired before the other copies rot too.
 //!
-//! It reads as a client would. So damage puts a segment up for repair in the usual way, on the disk or in the archive.
+//! It reads as a client would. So damage is mended, or puts a segment up for repair, in the usual way, on the disk or in the archive.
+//! It then has each file held against its parity, which covers the bytes that no client reads.
 
 use std::ops::Range;
 
 use epochal_protocol::Epoch;
 
+use crate::archive::cache::Renewal;
 use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::file_names::SegmentName;
@@ -51,6 +53,7 @@ impl Scrub {
         self.epoch = dir.checkpoints().next_filed(self.epoch).unwrap_or_default();
         uncache(dir, &checkpoints::file_name(self.epoch))?;
         dir.checkpoints().read(self.epoch)?;
+        dir.checkpoints().mark_parity_due(self.epoch);
         let catalog = dir.catalog();
         let Range { start: next, end: until } = self.pass.take().unwrap_or_else(|| {
             self.uncached = None;
@@ -68,8 +71,13 @@ impl Scrub {
             None
         } else {
             if self.uncached.replace(segment.name) != Some(segment.name) {
-                match dir.options().archive.as_deref().filter(|_| is_pruned) {
-                    Some(archive) => archive::uncache(dir, archive, &segment)?,
+                match dir.options().archive.as_ref().filter(|_| is_pruned) {
+                    Some(archive) => {
+                        archive::uncache(dir, &**archive, &segment)?;
+                        if matches!(archive::is_protected(dir, archive, &segment), Ok(false)) {
+                            dir.archive_cache().want_renewal(Renewal::Parity, segment.leaves.start);
+                        }
+                    }
                     None => {
                         uncache(dir, &segment.name.to_string())?;
                         uncache(dir, &segment.index_name())?;
@@ -78,6 +86,9 @@ impl Scrub {
             }
             Reader::new(dir).scrub(first..end, STEP_BYTES)?
         };
+        if reached == Some(segment.leaves.end) && !is_pruned && !segment.is_growing() {
+            dir.catalog().mark_parity_due(segment.leaves.start);
+        }
         self.pass = Some(reached.unwrap_or(segment.leaves.end)..until).filter(|left| !left.is_empty());
         if self.pass.is_none() {
             self.rest = REST_STEPS;

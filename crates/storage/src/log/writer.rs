@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochal_ledger::Tip;
-use epochal_protocol::{Block, BlockId, CertifiedCheckpoint, CommitProof, Entry, LedgerHead, Position};
+use epochal_protocol::{
+    Block, BlockId, CertifiedCheckpoint, CommitProof, Content, Entry, LedgerHead, Position,
+};
 use parking_lot::RwLock;
 
 use crate::StoreError;
@@ -113,6 +115,9 @@ impl Log {
             }
             tip = Tip { ledger_head: execution.ledger_head, frontier: execution.new_nodes.after().clone() };
             self.index.write().add(self.frames.end(), &execution.entries, &execution.new_nodes);
+            if execution.entries.last().is_some_and(|entry| matches!(entry.content, Content::Close { .. })) {
+                self.dir.catalog().set_last_close(execution.ledger_head.position);
+            }
             let block = self.blocks.iter().find(|(held, ..)| Some(*held) == id);
             let block = block.filter(|(.., block)| !is_padded(block, &execution.entries));
             steps.extend(Step::new(execution, block.map(|(_, offset, block)| (*offset, block))));
@@ -136,6 +141,7 @@ impl Log {
         self.write(true)?;
         let head = Head::new(tip, Some(commit_proof), self.head.as_ref());
         self.blocks.retain(|(_, _, block)| head.awaits(block.header()));
+        self.dir.catalog().set_last_close(Position(0));
         self.head = Some(head);
         self.roll()?;
         self.write(true)
@@ -166,7 +172,7 @@ impl Log {
     }
 
     /// Does what can wait until the batch has been reported. After a sync it writes a witness, and starts a new
-    /// segment if this one is full or damaged.
+    /// segment if this one is full or damaged, or holds the close of an epoch.
     pub fn tidy(&mut self) -> Result<()> {
         if self.frames.unsynced() > 0 {
             return Ok(());
@@ -174,7 +180,12 @@ impl Log {
         self.frames.push(&LogRecord::Witness);
         self.frames.write(&*self.segment.file)?;
         let leaves = self.index.read().leaves();
-        if self.is_suspect(leaves) || self.frames.end() - self.begun >= self.dir.options().segment_bytes {
+        // Only a closed segment has parity. A close adds no sync of its own, since votes would wait for that at a handover.
+        let has_close = self.dir.catalog().has_close_after(leaves.start) && self.dir.has_spare();
+        if has_close
+            || self.is_suspect(leaves)
+            || self.frames.end() - self.begun >= self.dir.options().segment_bytes
+        {
             self.roll()?;
         }
         Ok(())

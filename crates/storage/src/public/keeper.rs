@@ -13,10 +13,12 @@ use epochal_protocol::Position;
 
 use super::reading::{self, Fault, PART_BYTES, Wanted};
 use super::requests::Indexer;
-use super::volume::Layout;
+use super::volume::{FORMAT, Layout, STAMP_BYTES};
 use crate::DiskFile;
+use crate::archive::{has_parity, upload_parity};
 use crate::data_dir::DataDir;
 use crate::data_dir::PublicArchive;
+use crate::disk::parity;
 use crate::error::Result;
 use crate::file_names::UNFINISHED;
 use crate::log::reader::Reader;
@@ -206,7 +208,7 @@ impl Keeper {
         seen.unchecked += u64::from(has_advanced);
         self.restore_missing(dir, &mut reader, layout, public, &mut seen.unsearched)?;
         if public.is_published_to {
-            self.scrub_indexes(dir, layout, public, seen.unchecked)?;
+            self.scrub(dir, &mut reader, layout, public, seen.unchecked)?;
         }
 
         // While recent history is missing here, a proof could need volumes that have yet to be published.
@@ -259,11 +261,12 @@ impl Keeper {
         }
     }
 
-    /// Now and then reads back the indexes of one more of the first so many volumes. The first pass begins at random, so that
+    /// Now and then reads back the indexes and the parity of one more of the first so many volumes. The first pass begins at random, so that
     /// frequent restarts neglect none.
-    fn scrub_indexes(
+    fn scrub(
         &mut self,
         dir: &DataDir,
+        reader: &mut Reader,
         layout: Layout,
         public: &PublicArchive,
         volumes: u64,
@@ -275,6 +278,12 @@ impl Keeper {
         let pass = self.unscrubbed.take().unwrap_or(dir.options().salt % volumes..volumes);
         let pass = if pass.is_empty() { 0..volumes } else { pass };
         self.unscrubbed = Some(pass.start + 1..pass.end);
+        let name = layout.name(pass.start);
+        if let Some(size) = public.archive.size_of(&name).map_err(Fault::Unreachable)?
+            && !has_parity(&public.archive, &name, size)?
+        {
+            self.ensure(dir, reader, layout, public, pass.start)?;
+        }
         self.indexer(dir, layout, public).scrub(pass.start)
     }
 
@@ -286,7 +295,7 @@ impl Keeper {
         self.policy.waives(&(Position(leaves.start + 1)..Position(leaves.end + 1)))
     }
 
-    /// Looks for the last few of the `unsearched` volumes, and uploads those that the archive lacks.
+    /// Looks for the last few of the `unsearched` volumes, and uploads those that the archive lacks, or their parity.
     fn restore_missing(
         &mut self,
         dir: &DataDir,
@@ -304,6 +313,10 @@ impl Keeper {
             if !is_there && !self.ensure(dir, reader, layout, public, volume)? {
                 return Err(Fault::Lost(volume));
             }
+            let parity = parity::name_for(&layout.name(volume));
+            if is_there && public.archive.size_of(&parity).map_err(Fault::Unreachable)?.is_none() {
+                self.ensure(dir, reader, layout, public, volume)?;
+            }
             let complete = self.policy.archived().0.min(dir.catalog().synced().0) / layout.entries();
             self.indexer(dir, layout, public)
                 .ensure(volume, |run| run.start == volume && run.end <= complete.max(volume + 1))?;
@@ -312,7 +325,7 @@ impl Keeper {
         Ok(())
     }
 
-    /// Whether the archive has exactly this volume, after uploading it if need be and if this node publishes there.
+    /// Whether the archive has exactly this volume, after uploading it and its parity if need be and if this node publishes there.
     /// A volume that is wholly waived counts as there.
     fn ensure(
         &mut self,
@@ -330,12 +343,18 @@ impl Keeper {
             return Ok(true);
         }
         let size = || public.archive.size_of(&name).map_err(Fault::Unreachable);
-        if !public.is_published_to && size()?.is_none() {
-            return Ok(false);
-        }
+        let format = match size()? {
+            None if !public.is_published_to => return Ok(false),
+            Some(size) if size >= STAMP_BYTES as u64 => {
+                let start = reading::fetch(reader, &*public.archive, layout, volume, 0..STAMP_BYTES as u64)?;
+                reading::known_format(layout, volume, &start)?
+            }
+            _ => FORMAT,
+        };
         let Some(file) = self.build(dir, reader, layout, volume).map_err(Fault::Disk)? else {
             return Ok(false);
         };
+        layout.convert(&*file, format)?;
         let true_size = file.size().map_err(|error| Fault::Disk(error.into()))?;
         let matches = || -> Result<bool, Fault> {
             if size()? != Some(true_size) {
@@ -352,10 +371,19 @@ impl Keeper {
             }
             Ok(true)
         };
-        if matches()? {
+        let is_there = matches()?;
+        if !public.is_published_to {
+            return Ok(is_there);
+        }
+        if !is_there {
+            layout.convert(&*file, FORMAT)?;
+        }
+        // The parity goes first, so that no crash leaves a volume beside the parity of another format's.
+        if !is_there || !has_parity(&public.archive, &name, true_size)? {
+            upload_parity(&public.archive, &name, &*file, (dir.disk(), &format!("volume-{}", self.nth)))?;
+        }
+        if is_there {
             return Ok(true);
-        } else if !public.is_published_to {
-            return Ok(false);
         }
         public.archive.put(&name, &*file).map_err(Fault::Unreachable)?;
         matches()

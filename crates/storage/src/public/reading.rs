@@ -3,14 +3,17 @@
 //! A proof needs nodes of the log tree from later in the log. Those that this node lacks come from the headers of the
 //! same archive's later volumes, one for each level. So a false proof has one author, and another archive is tried.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use epochal_protocol::log_tree::{Frontier, NewNodes, RangeProof, Subtree, cover};
 use epochal_protocol::{Entry, Hash, Position, ProvedEntries};
 
-use super::volume::{Contents, Layout};
+use super::volume::{self, Contents, Layout};
+use crate::archive::Mending;
 use crate::data_dir::DataDir;
 use crate::error::Result;
 use crate::log::index::leaves_of;
@@ -24,7 +27,7 @@ pub const PART_BYTES: u64 = 4 << 20;
 
 /// Why an archive gave no entries.
 pub enum Fault {
-    /// It could not be reached, which says nothing about what it holds.
+    /// It could not be reached, or is in a later format, which says nothing about what it holds.
     Unreachable(io::Error),
     /// This volume is missing from it, or is false.
     Lost(u64),
@@ -32,6 +35,17 @@ pub enum Fault {
     NoRoot,
     /// The local disk has failed.
     Disk(StoreError),
+}
+
+/// For work on an archive's objects and on scratch files, and not on this node's own history.
+impl From<StoreError> for Fault {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Archive(error) => Self::Unreachable(error),
+            StoreError::Format(_) => Self::Unreachable(io::Error::other(error)),
+            error => Self::Disk(error),
+        }
+    }
 }
 
 /// The entries that are wanted from `first` on, and the length of the log in which to prove them.
@@ -58,11 +72,15 @@ pub fn proved_entries(
     }
     let (layout, archives) = (Layout { level: dir.options().volume_level }, &dir.options().public_archives);
     let wanted = Wanted { first: from.0 - 1, under: under.0, limit, max_bytes };
-    for nth in dir.archive_order().ranked(archives.len()) {
-        match read(reader, &*archives[nth].archive, layout, wanted, &mut Vec::new()) {
+    let ranked = dir.archive_order().ranked(archives.len()).into_iter();
+    let mut untried = VecDeque::from_iter(ranked.map(|nth| (archives[nth].archive.clone(), true)));
+    while let Some((archive, may_mend)) = untried.pop_front() {
+        match read(reader, &*archive, layout, wanted, &mut Vec::new()) {
             Ok(proved) => return Ok(Some(proved)),
             Err(Fault::Disk(error)) => return Err(error),
             Err(Fault::NoRoot) => break,
+            // Another archive's sound copy costs less than this one's parity.
+            Err(Fault::Lost(_)) if may_mend => untried.push_back((Arc::new(Mending(archive)), false)),
             Err(Fault::Unreachable(_) | Fault::Lost(_)) => {}
         }
     }
@@ -158,7 +176,19 @@ fn contents_of(
     volume: u64,
 ) -> Result<Contents, Fault> {
     let header = fetch(reader, archive, layout, volume, 0..layout.header_bytes())?;
+    known_format(layout, volume, &header)?;
     layout.contents(volume, &header).ok_or(Fault::Lost(volume))
+}
+
+/// The format of a volume that begins with these bytes. A later one is refused, and is never taken for a loss.
+pub fn known_format(layout: Layout, volume: u64, start: &[u8]) -> Result<u32, Fault> {
+    match volume::format_of(start) {
+        format @ ..=volume::FORMAT => Ok(format),
+        later => Err(Fault::Unreachable(io::Error::other(format!(
+            "{} is in format {later}, which this version cannot read; upgrade `epochal`",
+            layout.name(volume)
+        )))),
+    }
 }
 
 /// Reads part of a volume, and counts it among the reader's bytes.

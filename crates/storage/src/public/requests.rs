@@ -71,7 +71,7 @@ impl Run {
     }
 
     /// Reads from this run's index, and counts the bytes. Gives `None` if that is missing or damaged, or would take more than
-    /// `max_bytes`. It fails only if the archive is out of reach.
+    /// `max_bytes`. It fails only if the archive is out of reach, or the index is in another format.
     fn read<T>(
         self,
         archive: &Arc<dyn Archive>,
@@ -83,7 +83,7 @@ impl Run {
         let Some(size) = size.filter(|&size| size <= MAX_INDEX_BYTES) else { return Ok(None) };
         let file = Remote::unchecked(archive.clone(), self.name(layout), size).limited(meter, max_bytes);
         match sorted_table::read_head(&file).and_then(|head| read(head, &file)) {
-            Err(StoreError::Archive(error)) => Err(Fault::Unreachable(error)),
+            Err(error @ (StoreError::Archive(_) | StoreError::Format(_))) => Err(error.into()),
             found => Ok(found.ok()),
         }
     }

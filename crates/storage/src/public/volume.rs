@@ -3,6 +3,8 @@
 //! A volume is a header of fixed size, followed by its entries in Borsh. They are divided into *groups*, each again a
 //! complete subtree, so a reader fetches only the header and the groups that it wants. The header gives every node of
 //! the log tree that the volume completes from the groups' level up, which is what proofs of earlier entries need.
+//!
+//! The header begins with a *stamp*, which gives the format's number. Format 1 has none, and is otherwise the same.
 
 use std::ops::Range;
 
@@ -12,6 +14,29 @@ use epochal_protocol::{Entry, Hash, Position, codec};
 
 use crate::DiskFile;
 use crate::error::Result;
+
+/// The number of the format that is written.
+pub const FORMAT: u32 = 2;
+/// The size of a stamp. Fewer than 64 peaks always leave room for it in the header.
+pub const STAMP_BYTES: usize = 16;
+const MAGIC: [u8; 8] = *b"volume\0\0";
+
+/// The number is followed by its complement, so that rot cannot pass for a later format. No format may change this.
+fn stamp(format: u32) -> Vec<u8> {
+    codec::encode(&(MAGIC, format, !format))
+}
+
+/// The format of a volume that begins with these bytes. One whose stamp has rotted is taken for format 1, and fails as that.
+pub fn format_of(mut start: &[u8]) -> u32 {
+    match <([u8; 8], u32, u32)>::deserialize(&mut start) {
+        Ok((MAGIC, format, complement)) if complement == !format => format,
+        _ => 1,
+    }
+}
+
+fn unstamped(header: &[u8]) -> &[u8] {
+    if format_of(header) == 1 { header } else { &header[STAMP_BYTES..] }
+}
 
 /// The most entries that are held in memory at once while a volume is built, in bytes.
 const PAGE_BYTES: usize = 4 << 20;
@@ -71,9 +96,19 @@ impl Layout {
         self.level / 2
     }
 
-    /// Parses a volume's header. Gives `None` if it does not have the shape of one.
-    pub fn contents(self, volume: u64, mut header: &[u8]) -> Option<Contents> {
-        let Header { peaks, groups } = Header::deserialize(&mut header).ok()?;
+    /// Rewrites the header of a volume that was [built](Self::build) here, so that the volume is in this format.
+    pub fn convert(self, file: &dyn DiskFile, format: u32) -> Result<()> {
+        let mut header = vec![0; self.header_bytes() as usize];
+        file.read_at(0, &mut header)?;
+        let mut converted = if format == 1 { Vec::new() } else { stamp(format) };
+        converted.extend(unstamped(&header));
+        converted.resize(header.len(), 0);
+        Ok(file.write_at(0, &converted)?)
+    }
+
+    /// Parses a volume's header, in any known format. Gives `None` if it does not have the shape of one.
+    pub fn contents(self, volume: u64, header: &[u8]) -> Option<Contents> {
+        let Header { peaks, groups } = Header::deserialize(&mut unstamped(header)).ok()?;
         let count = self.entries() / self.group_entries();
         let mut tree = NewNodes::new(Frontier::new(volume * count, peaks)?);
         groups.iter().for_each(|&(root, _)| tree.push(root));
@@ -113,7 +148,8 @@ impl Layout {
             file.write_at(offset, &bytes)?;
             (next, offset) = (next + entries.len() as u64, offset + bytes.len() as u64);
         }
-        file.write_at(0, &codec::encode(&Header { peaks: first_peaks.unwrap_or_default(), groups }))?;
+        let header = codec::encode(&Header { peaks: first_peaks.unwrap_or_default(), groups });
+        file.write_at(0, &[stamp(FORMAT), header].concat())?;
         Ok(true)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use epochal_protocol::{Certifiable, Checkpoint, Position, QuorumSignature};
 use epochal_storage::{Archive, ArchivedLog, Disk, DiskFile, FaultyDisk, Lane, Options, Task, TaskResult};
 
-use crate::archive::{archived, indexes, local_name, pruning};
+use crate::archive::{archived, indexes, local_name, lose_parity, pruning};
 use crate::chain::{BLOCKS, CHAIN};
 use crate::node::{Node, founded, options};
 
@@ -380,6 +380,7 @@ fn the_scrub_finds_an_object_that_has_rotted_in_the_archive() {
     let (disk, archive) = pruned();
     let mut node = Node::open_with(&disk, pruning(&archive)).unwrap();
     (0..8000).step_by(1000).for_each(|offset| _ = archive.corrupt(&segment(&archive, 1), offset));
+    lose_parity(&archive);
     for _ in 0..300 {
         node.store.scrub().unwrap();
         maintain(&mut node);
@@ -413,6 +414,7 @@ fn the_background_lane_reads_a_history_again_without_its_archive_and_reports_its
     assert_eq!(node.gap, None);
     let rotten = local_name(&segment(&archive, 1));
     (0..8000).step_by(1000).for_each(|offset| _ = disk.corrupt(&rotten, offset));
+    lose_parity(&disk);
     reread(&mut node);
     assert!(node.gap.is_some());
 }

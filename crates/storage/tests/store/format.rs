@@ -66,8 +66,9 @@ fn the_pinned_format_is_what_is_written_and_can_be_read() {
     }
     let pinned: [Image; 3] = codec::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
     for (written, pinned) in written.iter().zip(&pinned) {
-        let changed =
-            written.keys().chain(pinned.keys()).find(|name| written.get(*name) != pinned.get(*name));
+        // Parity is optional, and the fixture is from before it. `disk/parity.rs` pins its own.
+        let mut names = written.keys().chain(pinned.keys()).filter(|name| !name.starts_with("parity-"));
+        let changed = names.find(|name| written.get(*name) != pinned.get(*name));
         assert_eq!(changed, None, "the bytes on disk have changed; see the top of this file");
     }
 

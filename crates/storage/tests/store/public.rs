@@ -42,7 +42,7 @@ fn tend_each(store: &Store) -> bool {
 }
 
 /// Lets the node look at the archives for so many seconds' worth of rounds, and returns its last report.
-fn tend(node: &mut Node, archived: Position, rounds: usize) -> Option<ArchiveReport> {
+pub fn tend(node: &mut Node, archived: Position, rounds: usize) -> Option<ArchiveReport> {
     let mut last = None;
     for _ in 0..rounds {
         for result in node.run(Lane::Background, vec![checked_through(archived)]).unwrap() {
@@ -55,12 +55,16 @@ fn tend(node: &mut Node, archived: Position, rounds: usize) -> Option<ArchiveRep
     last
 }
 
+pub fn volumes(archive: &FaultyDisk) -> Vec<String> {
+    archive.list().unwrap().into_iter().filter(|name| name.starts_with("volume-")).collect()
+}
+
 fn count(disk: &FaultyDisk, part: &str) -> usize {
     disk.list().unwrap().iter().filter(|name| name.contains(part)).count()
 }
 
 /// A node that has published the whole chain to two archives and forgotten its pruned segments, with its options.
-fn forgetful(archives: &[FaultyDisk; 2]) -> (FaultyDisk, Options, Position) {
+pub fn forgetful(archives: &[FaultyDisk; 2]) -> (FaultyDisk, Options, Position) {
     let (disk, own, end) = (finished(), FaultyDisk::new(0), CHAIN.ledger_head(BLOCKS - 3).position);
     archived(&disk, pruning(&own)).unwrap();
     let manifests = count(&disk, ".manifest");
@@ -73,7 +77,7 @@ fn forgetful(archives: &[FaultyDisk; 2]) -> (FaultyDisk, Options, Position) {
 }
 
 /// How many entries are served. All that are must be true.
-fn served(node: &mut Node) -> u64 {
+pub fn served(node: &mut Node) -> u64 {
     let head = CHAIN.ledger_head(BLOCKS);
     let pages = (1..=head.position.0).filter_map(|from| Some((from, node.read(from, head.position, 21)?)));
     let verify = |(from, page): &(u64, epochal_protocol::ProvedEntries)| {
@@ -101,7 +105,7 @@ fn a_node_that_has_forgotten_old_segments_proves_every_entry_from_either_archive
 fn no_corrupt_byte_of_a_volume_is_ever_served() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, _) = forgetful(&archives);
-    let name = &archives[0].list().unwrap()[1];
+    let name = &volumes(&archives[0])[1];
     let (head, size) = (CHAIN.ledger_head(BLOCKS), archives[0].open(name).unwrap().unwrap().size().unwrap());
     for offset in (0..220).chain((2200..size).step_by(37)) {
         let spoilt = archives[0].copy(0);
@@ -126,7 +130,7 @@ fn a_lost_volume_or_an_outage_opens_the_gap_until_two_archives_are_sound_again()
     let mut node = Node::open_with(&disk, options).unwrap();
     assert_eq!((tend(&mut node, end, 3).unwrap().sound, node.gap.clone()), (2, None));
 
-    let name = &archives[0].list().unwrap()[0];
+    let name = &volumes(&archives[0])[0];
     archives[0].rename(name, "aside").unwrap();
     let report = tend(&mut node, end, 400).unwrap();
     assert_eq!((report.sound, report.damaged, report.checked), (1, 1, None));
@@ -154,7 +158,7 @@ fn a_node_that_lacks_old_entries_never_seems_to_hold_them_all() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, end) = forgetful(&archives);
     let node = Node::open_with(&disk, options).unwrap();
-    let (name, mut has_gap, mut exempt) = (&archives[0].list().unwrap()[0], node.gap.is_some(), Position(0));
+    let (name, mut has_gap, mut exempt) = (&volumes(&archives[0])[0], node.gap.is_some(), Position(0));
     let mut has_found_loss = false;
     for round in 0..400 {
         if round == 3 {
@@ -241,7 +245,7 @@ fn a_publisher_uploads_the_volumes_that_the_archived_position_passed_without_it(
         let mut node = Node::open_with(&disk.copy(0), Options { salt, ..options.clone() }).unwrap();
         node.run(Lane::Background, vec![checked_through(end)]).unwrap();
         (0..2).for_each(|_| _ = tend_each(&node.store));
-        assert_eq!(count(&third, &missed), 1, "with salt {salt}");
+        assert!(volumes(&third).contains(&missed), "with salt {salt}");
         third.remove(&missed).unwrap();
     }
 }
@@ -250,7 +254,7 @@ fn a_publisher_uploads_the_volumes_that_the_archived_position_passed_without_it(
 fn a_lost_volume_is_remembered_through_a_power_loss_until_it_is_back() {
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, end) = forgetful(&archives);
-    let name = &archives[0].list().unwrap()[0];
+    let name = &volumes(&archives[0])[0];
     archives[0].rename(name, "aside").unwrap();
     assert_eq!(tend(&mut Node::open_with(&disk, options.clone()).unwrap(), end, 400).unwrap().damaged, 1);
 
@@ -277,7 +281,7 @@ fn a_false_header_is_blamed_on_its_own_volume_and_not_on_the_samples_that_it_spo
     let archives = [0, 1].map(FaultyDisk::new);
     let (disk, options, end) = forgetful(&archives);
     // This is in the root of the last group, from which the proof of every earlier entry takes a node.
-    assert!(archives[0].corrupt("volume-4-000000000007", 4 + 3 * 32 + 4 + 3 * 40));
+    assert!(archives[0].corrupt("volume-4-000000000007", 16 + 4 + 3 * 32 + 4 + 3 * 40));
     for salt in 0..8 {
         let disk = disk.copy(0);
         let mut node = Node::open_with(&disk, Options { salt, ..options.clone() }).unwrap();

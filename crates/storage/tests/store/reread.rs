@@ -14,7 +14,7 @@ use epochal_storage::{
     TaskResult,
 };
 
-use crate::archive::{archived, indexes, pruning};
+use crate::archive::{archived, indexes, lose_parity, pruning};
 use crate::chain::{BLOCKS, CHAIN, key};
 use crate::node::{Node, finished, founded, options};
 
@@ -22,8 +22,13 @@ const CHECKPOINTS: u64 = 200;
 
 /// A node with some 14 MB of log in six segments, and where that ends.
 fn long_log() -> (FaultyDisk, Node, Position) {
+    long_log_in(2 << 20)
+}
+
+/// The same log, in segments of this size.
+pub fn long_log_in(segment_bytes: u64) -> (FaultyDisk, Node, Position) {
     let disk = founded(0);
-    let mut node = Node::open_with(&disk, Options { segment_bytes: 2 << 20, ..options() }).unwrap();
+    let mut node = Node::open_with(&disk, Options { segment_bytes, ..options() }).unwrap();
     let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: Reference::ZERO };
     let operation = Operation::Transfers { all_or_nothing: true, transfers: vec![transfer; 1000] };
     for block in 0..35 {
@@ -280,7 +285,7 @@ fn archiving(keep_segments: Option<usize>) -> (FaultyDisk, Arc<Folder>, Node) {
 }
 
 /// Has a member leave at the end of the chain, and gives the node some time. Says whether it would then vouch for the history.
-fn would_vouch(node: &mut Node) -> bool {
+pub fn would_vouch(node: &mut Node) -> bool {
     let end = CHAIN.ledger_head(BLOCKS).position;
     let mut reports = node.run(Lane::Background, vec![Task::Reread(end)]).unwrap();
     for _ in 0..20 {
@@ -304,6 +309,7 @@ fn a_pass_finds_rot_in_any_object_of_a_pruned_segment_even_beneath_the_page_cach
         let (name, size) =
             folder.objects().unwrap().into_iter().filter(|it| it.0.starts_with("log-")).nth(nth).unwrap();
         assert!(folder.on_disk.corrupt(&name, size - 1));
+        lose_parity(&folder.on_disk);
         assert!(!would_vouch(&mut node) && node.gap.is_some(), "{name}");
     }
 }
@@ -312,6 +318,7 @@ fn a_pass_finds_rot_in_any_object_of_a_pruned_segment_even_beneath_the_page_cach
 fn the_scrub_finds_rot_beneath_the_cached_pages_of_an_archive() {
     let (_, folder, mut node) = archiving(Some(1));
     assert!(folder.on_disk.corrupt(&segments(&folder.on_disk)[1], 100));
+    lose_parity(&folder.on_disk);
     (0..300).for_each(|_| node.store.scrub().unwrap());
     node.run(Lane::Background, Vec::new()).unwrap();
     assert!(node.gap.is_some());
@@ -399,6 +406,7 @@ fn restarts_do_not_keep_a_pass_from_ending_nor_make_it_cover_a_later_departure()
     assert_eq!(start_and_step(&disk, first).unwrap().1, None);
     // The first segment has been read, and will be read again only for the second departure.
     assert!(disk.corrupt(&segments(&disk)[0], 1_500_000));
+    lose_parity(&disk);
     for (through, gaps) in [(first, 0), (end, 1)] {
         let mut lives = (0..10).map(|_| start_and_step(&disk, end).unwrap());
         let ended = lives.find_map(|(store, reported)| Some((reported?, store.gaps().len())));
@@ -439,6 +447,7 @@ fn a_pass_is_not_taken_up_for_an_earlier_departure_nor_from_a_backup() {
     epochal_storage::copy_data(&disk, Arc::new(backup.clone()), |_| ()).unwrap();
     assert!(disk.open("reread").unwrap().is_some() && backup.open("reread").unwrap().is_none());
     assert!(disk.corrupt(&segments(&disk)[0], 1_500_000));
+    lose_parity(&disk);
     assert_eq!(start_and_step(&disk, Position(end.0 - 1)).unwrap().0.gaps().len(), 1);
 }
 
@@ -482,6 +491,7 @@ fn a_pass_is_taken_up_only_in_the_archive_that_it_read() {
     drop(store);
 
     assert!(archive.corrupt(&segments(&archive)[0], 1_500_000));
+    lose_parity(&archive);
     for (place, gaps) in [("first", 0), ("second", 1)] {
         let store = start(&disk.copy(0), Placed(place, archive.copy(0)));
         while store.reread().unwrap() {}

@@ -1,0 +1,121 @@
+//! The [parity] of objects, in a node's own archive or in a public one.
+//!
+//! Parity is trusted no more than the archive that holds it. It is tried only once an object has failed its reader's own check,
+//! and what it gives must pass that check.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::disk::parity::{self, Parity};
+use crate::error::Result;
+use crate::file_names::UNFINISHED;
+use crate::{Archive, Disk, DiskFile, StoreError};
+
+/// How far beyond its expected end a parity is read, so that the first frame of a later format is recognised.
+const SLACK_BYTES: u64 = 1 << 20;
+
+/// An archive whose objects are read as their parity would mend them. It changes nothing.
+#[derive(Debug)]
+pub struct Mending(pub Arc<dyn Archive>);
+
+impl Archive for Mending {
+    fn get(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let Some(size) = self.0.size_of(name)?.filter(|&size| bytes.end <= size) else {
+            return self.0.get(name, bytes);
+        };
+        let Some(parity) = parity_of(&self.0, name, size)? else { return self.0.get(name, bytes) };
+        let object = Arc::new(Object { archive: self.0.clone(), name: name.into(), size });
+        let mut read = vec![0; (bytes.end - bytes.start) as usize];
+        parity.mended(object).read_at(bytes.start, &mut read)?;
+        Ok(read)
+    }
+
+    fn put(&self, _: &str, _: &dyn DiskFile) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        self.0.size_of(name)
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.objects()
+    }
+}
+
+/// The parity of an object of this size, if it has one.
+fn parity_of(archive: &Arc<dyn Archive>, object: &str, size: u64) -> io::Result<Option<Parity>> {
+    let name = parity::name_for(object);
+    let Some(held) = archive.size_of(&name)? else { return Ok(None) };
+    let file =
+        Object { archive: archive.clone(), name, size: held.min(Parity::size_for(size) + SLACK_BYTES) };
+    Ok(Some(Parity::new(Arc::new(file), object, size)))
+}
+
+/// Whether an object of this size has a parity, of which every byte can be read back.
+pub fn has_parity(archive: &Arc<dyn Archive>, object: &str, size: u64) -> Result<bool> {
+    archive.uncache(&parity::name_for(object));
+    parity_of(archive, object, size)
+        .map_err(StoreError::Archive)?
+        .map_or(Ok(false), |parity| parity.is_intact())
+}
+
+/// Uploads the parity of an object whose true bytes are in `file`. It is made in a file of `disk`, which no other thread may
+/// call by the same `scratch` name.
+pub fn upload_parity(
+    archive: &Arc<dyn Archive>,
+    object: &str,
+    file: &dyn DiskFile,
+    (disk, scratch): (&dyn Disk, &str),
+) -> Result<()> {
+    let scratch = format!("{scratch}-parity{UNFINISHED}");
+    let made = disk.create(&scratch)?;
+    Parity::new(made.clone(), object, file.size()?).write_all(file)?;
+    archive.put(&parity::name_for(object), &*made).map_err(StoreError::Archive)?;
+    if !has_parity(archive, object, file.size()?)? {
+        return Err(StoreError::Archive(io::Error::other(format!(
+            "the parity of {object} came back changed"
+        ))));
+    }
+    Ok(disk.remove(&scratch)?)
+}
+
+/// An object of which each read is one request, for just those bytes.
+struct Object {
+    archive: Arc<dyn Archive>,
+    name: String,
+    size: u64,
+}
+
+impl DiskFile for Object {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let end = self.size.min(offset + into.len() as u64);
+        into.fill(0);
+        if offset < end {
+            let bytes = self.archive.get(&self.name, offset..end);
+            io::Read::read(
+                &mut &bytes.map_err(|error| io::Error::other(StoreError::Archive(error)))?[..],
+                into,
+            )
+            .map(drop)?;
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn set_size(&self, _: u64) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,443 @@
+//! Reed-Solomon parity, from which a file that no longer changes mends its own rot.
+//!
+//! The parity is a file or an object of its own, and is optional. The protected file is cut into *stripes* of 1,024 sectors.
+//! For each stripe the parity holds:
+//!
+//! ```text
+//! table | recovery shards, one for every 32 sectors and at least two | table again
+//! ```
+//!
+//! A table is a frame with the checksum of each sector and each shard. So rot is located, and any damaged sectors and shards
+//! of a stripe can be rebuilt, up to the number of its shards. A file shorter than a sector is in effect kept three times.
+//!
+//! Parity never harms a good file. A table counts only for the name and the size that it was made for, a rebuilt sector only
+//! if it has its checksum, and a file is written to only if its own frames show damage.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::frame::{self, Frames};
+use super::{Disk, DiskFile, SECTOR_BYTES};
+use crate::error::Result;
+
+/// The bytes of one stripe. It is part of the format, as are the next two.
+pub const STRIPE_BYTES: u64 = 1024 * SECTOR_BYTES;
+const SECTORS_PER_SHARD: usize = 32;
+/// Even a short burst of damage can touch two sectors.
+const MIN_SHARDS: usize = 2;
+const PREFIX: &str = "parity-";
+
+/// The hash of the protected file's name, its size, and the checksums of a stripe's sectors and then of its shards.
+type Table = (u64, u64, Vec<u64>);
+
+/// The name of a file's parity. It has no extension, so that nothing takes it for an index.
+pub fn name_for(protected: &str) -> String {
+    format!("{PREFIX}{}", protected.replace('.', "-"))
+}
+
+/// The name of the segment or checkpoint whose parity has this name. Any other name gives `None`.
+pub fn protected_by(name: &str) -> Option<&str> {
+    name.strip_prefix(PREFIX)
+}
+
+/// The parity of one file.
+pub struct Parity {
+    file: Arc<dyn DiskFile>,
+    /// The hash of the protected file's name, and its size.
+    name: u64,
+    size: u64,
+}
+
+/// The layout of one stripe.
+struct Stripe {
+    /// Where it lies in the protected file.
+    bytes: Range<u64>,
+    /// The size of each sector and shard. The last sector is padded with zeros.
+    unit: usize,
+    sectors: usize,
+    shards: usize,
+}
+
+impl Stripe {
+    fn new(nth: u64, size: u64) -> Self {
+        let bytes = nth * STRIPE_BYTES..size.min((nth + 1) * STRIPE_BYTES);
+        let length = (bytes.end - bytes.start) as usize;
+        let unit = length.next_multiple_of(2).min(SECTOR_BYTES as usize);
+        let sectors = length.div_ceil(unit);
+        Self { bytes, unit, sectors, shards: sectors.div_ceil(SECTORS_PER_SHARD).max(MIN_SHARDS) }
+    }
+
+    fn table_bytes(&self) -> u64 {
+        (frame::HEADER_BYTES + size_of::<u32>() + (2 + self.sectors + self.shards) * size_of::<u64>()) as u64
+    }
+
+    fn parity_bytes(&self) -> u64 {
+        2 * self.table_bytes() + (self.shards * self.unit) as u64
+    }
+
+    /// The offsets in the parity of the first table, the shards and the second table.
+    fn offsets(&self) -> [u64; 3] {
+        let start = self.bytes.start / STRIPE_BYTES * Self::new(0, STRIPE_BYTES).parity_bytes();
+        [start, start + self.table_bytes(), start + self.parity_bytes() - self.table_bytes()]
+    }
+
+    /// Reads some of its sectors.
+    fn read(&self, file: &dyn DiskFile, sectors: Range<usize>) -> io::Result<Vec<u8>> {
+        let start = self.bytes.start + (sectors.start * self.unit) as u64;
+        let mut bytes = vec![0; sectors.len() * self.unit];
+        let length = bytes.len().min((self.bytes.end - start) as usize);
+        file.read_at(start, &mut bytes[..length])?;
+        Ok(bytes)
+    }
+
+    fn checksums<'a>(&self, units: &'a [u8]) -> impl Iterator<Item = u64> + use<'a> {
+        units.chunks(self.unit).map(xxh3_64)
+    }
+}
+
+/// One stripe of a file, as it was read.
+pub struct Sectors {
+    stripe: Stripe,
+    bytes: Vec<u8>,
+}
+
+impl Sectors {
+    /// The first stripe of a file that has these bytes, which must be some.
+    pub fn first_of(file: &[u8]) -> Self {
+        let stripe = Stripe::new(0, file.len() as u64);
+        let mut bytes = file[..stripe.bytes.end as usize].to_vec();
+        bytes.resize(stripe.sectors * stripe.unit, 0);
+        Self { stripe, bytes }
+    }
+
+    /// Reads the `nth` stripe of a file, which must have one.
+    pub fn read(file: &dyn DiskFile, nth: u64) -> io::Result<Self> {
+        let stripe = Stripe::new(nth, file.size()?);
+        Ok(Self { bytes: stripe.read(file, 0..stripe.sectors)?, stripe })
+    }
+}
+
+impl Parity {
+    /// Takes `file` for the parity of the file that has this name and size. It reads nothing.
+    pub fn new(file: Arc<dyn DiskFile>, protected: &str, size: u64) -> Self {
+        Self { file, name: xxh3_64(protected.as_bytes()), size }
+    }
+
+    /// Opens a file of a folder together with its parity. Gives `None` if either is missing.
+    pub fn open(disk: &dyn Disk, protected: &str) -> Result<Option<(Arc<dyn DiskFile>, Self)>> {
+        let Some(parity) = disk.open(&name_for(protected))? else { return Ok(None) };
+        let Some(file) = disk.open(protected)? else { return Ok(None) };
+        let size = file.size()?;
+        Ok(Some((file, Self::new(parity, protected, size))))
+    }
+
+    /// The size of the parity of a file of this size.
+    pub fn size_for(size: u64) -> u64 {
+        let last = size.checked_sub(1).map(|last| Stripe::new(last / STRIPE_BYTES, size));
+        last.map_or(0, |last| last.offsets()[0] + last.parity_bytes())
+    }
+
+    /// How many stripes the protected file has.
+    pub fn stripes(&self) -> u64 {
+        self.size.div_ceil(STRIPE_BYTES)
+    }
+
+    /// Writes the parity of one stripe, without syncing.
+    pub fn write(&self, Sectors { stripe, bytes }: &Sectors) -> Result<()> {
+        let shards = reed_solomon_simd::encode(stripe.sectors, stripe.shards, bytes.chunks(stripe.unit));
+        let shards = shards.expect("the library supports every stripe's shape").concat();
+        let table: Table =
+            (self.name, self.size, stripe.checksums(bytes).chain(stripe.checksums(&shards)).collect());
+        let [first, middle, second] = stripe.offsets();
+        self.file.write_at(middle, &shards)?;
+        [first, second].into_iter().try_for_each(|offset| {
+            let mut frames = Frames::at(offset);
+            frames.push(&table);
+            frames.write(&*self.file)
+        })
+    }
+
+    /// Writes the parity of a whole file, without syncing.
+    pub fn write_all(&self, protected: &dyn DiskFile) -> Result<()> {
+        (0..self.stripes()).try_for_each(|nth| self.write(&Sectors::read(protected, nth)?))
+    }
+
+    /// Makes the parity durable.
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.file.sync()?)
+    }
+
+    /// Whether the parity of a stripe is intact, and was made of these very bytes.
+    pub fn matches(&self, Sectors { stripe, bytes }: &Sectors) -> Result<bool> {
+        let checksums = self.intact_checksums(stripe)?;
+        Ok(checksums.is_some_and(|all| stripe.checksums(bytes).eq(all[..stripe.sectors].iter().copied())))
+    }
+
+    /// Whether no table or shard has rotted. It does not read the protected file.
+    pub fn is_intact(&self) -> Result<bool> {
+        for nth in 0..self.stripes() {
+            if self.intact_checksums(&Stripe::new(nth, self.size))?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A stripe's checksums, if both its tables and all its shards are intact.
+    fn intact_checksums(&self, stripe: &Stripe) -> Result<Option<Vec<u64>>> {
+        let [first, _, second] = stripe.offsets();
+        let Some(checksums) = self.table(stripe, first)? else { return Ok(None) };
+        let is_intact = self.table(stripe, second)?.as_ref() == Some(&checksums)
+            && stripe.checksums(&self.shards(stripe)?).eq(checksums[stripe.sectors..].iter().copied());
+        Ok(is_intact.then_some(checksums))
+    }
+
+    /// A stripe's checksums, from either table.
+    fn checksums(&self, stripe: &Stripe) -> Result<Option<Vec<u64>>> {
+        let [first, _, second] = stripe.offsets();
+        self.table(stripe, first)?.map_or_else(|| self.table(stripe, second), |found| Ok(Some(found)))
+    }
+
+    fn table(&self, stripe: &Stripe, offset: u64) -> Result<Option<Vec<u64>>> {
+        let is_ours = |(name, size, checksums): &Table| {
+            (*name, *size, checksums.len()) == (self.name, self.size, stripe.sectors + stripe.shards)
+        };
+        Ok(frame::load(&*self.file, offset)?.filter(is_ours).map(|(.., checksums)| checksums))
+    }
+
+    fn shards(&self, stripe: &Stripe) -> Result<Vec<u8>> {
+        let mut shards = vec![0; stripe.shards * stripe.unit];
+        self.file.read_at(stripe.offsets()[1], &mut shards)?;
+        Ok(shards)
+    }
+
+    /// The true bytes of a stripe's damaged sectors, each with its offset in the file. It gives none if too many are damaged.
+    fn rebuild(&self, protected: &dyn DiskFile, stripe: &Stripe) -> Result<Vec<(u64, Vec<u8>)>> {
+        let Some(checksums) = self.checksums(stripe)? else { return Ok(Vec::new()) };
+        let (of_sectors, of_shards) = checksums.split_at(stripe.sectors);
+        let (sectors, shards) = (stripe.read(protected, 0..stripe.sectors)?, self.shards(stripe)?);
+        let intact = [(&sectors, of_sectors), (&shards, of_shards)].map(|(units, checksums)| {
+            units.chunks(stripe.unit).enumerate().filter(|&(nth, unit)| xxh3_64(unit) == checksums[nth])
+        });
+        let [sectors, shards] = intact;
+        let rebuilt = reed_solomon_simd::decode(stripe.sectors, stripe.shards, sectors, shards);
+        let mut found = Vec::new();
+        for (nth, mut sector) in rebuilt.into_iter().flatten() {
+            if xxh3_64(&sector) == of_sectors[nth] {
+                let offset = stripe.bytes.start + (nth * stripe.unit) as u64;
+                sector.truncate((stripe.bytes.end - offset) as usize);
+                found.push((offset, sector));
+            }
+        }
+        found.sort();
+        Ok(found)
+    }
+
+    /// The protected file as the parity would mend it. Nothing is written, and what cannot be mended is read as it is.
+    pub fn mended(self, protected: Arc<dyn DiskFile>) -> impl DiskFile {
+        Mended { protected, parity: self }
+    }
+}
+
+/// Mends a damaged file of frames in place, durably, as far as its parity allows. Says whether it changed anything.
+///
+/// It overwrites only sectors that are already wrong, so a crash leaves the file no worse than it was.
+pub fn mend(disk: &dyn Disk, name: &str) -> Result<bool> {
+    let Some((file, parity)) = Parity::open(disk, name)? else { return Ok(false) };
+    if frame::is_whole(&*file)? {
+        return Ok(false);
+    }
+    let mut sectors = 0;
+    for nth in 0..parity.stripes() {
+        for (offset, sector) in parity.rebuild(&*file, &Stripe::new(nth, parity.size))? {
+            file.write_at(offset, &sector)?;
+            sectors += 1;
+        }
+    }
+    if sectors > 0 {
+        file.sync()?;
+        tracing::warn!(sectors, "{name} had rotted, and was mended from its parity; check the disk");
+    }
+    Ok(sectors > 0)
+}
+
+/// Reads from a file of frames. If that finds damage, it [mends](mend) the file and reads once more.
+pub fn read_or_mend<T>(
+    disk: &dyn Disk,
+    name: &str,
+    read: impl Fn() -> Result<Option<T>>,
+) -> Result<Option<T>> {
+    match read()? {
+        None => {
+            // If this finds nothing to mend, another thread may just have done it.
+            mend(disk, name)?;
+            read()
+        }
+        found => Ok(found),
+    }
+}
+
+struct Mended {
+    protected: Arc<dyn DiskFile>,
+    parity: Parity,
+}
+
+impl Mended {
+    /// Reads within one stripe. It reads the rest of the stripe only if one of these sectors is damaged.
+    fn read_in(&self, stripe: &Stripe, offset: u64, into: &mut [u8]) -> Result<()> {
+        let within = (offset - stripe.bytes.start) as usize;
+        let wanted = within / stripe.unit..(within + into.len()).div_ceil(stripe.unit);
+        let mut bytes = stripe.read(&*self.protected, wanted.clone())?;
+        let checksums = self.parity.checksums(stripe)?;
+        if checksums.is_some_and(|all| stripe.checksums(&bytes).ne(all[wanted.clone()].iter().copied())) {
+            for (at, sector) in self.parity.rebuild(&*self.protected, stripe)? {
+                let nth = (at - stripe.bytes.start) as usize / stripe.unit;
+                if wanted.contains(&nth) {
+                    bytes[(nth - wanted.start) * stripe.unit..][..sector.len()].copy_from_slice(&sector);
+                }
+            }
+        }
+        into.copy_from_slice(&bytes[within % stripe.unit..][..into.len()]);
+        Ok(())
+    }
+}
+
+impl DiskFile for Mended {
+    fn read_at(&self, mut offset: u64, mut into: &mut [u8]) -> io::Result<()> {
+        while !into.is_empty() && offset < self.parity.size {
+            let stripe = Stripe::new(offset / STRIPE_BYTES, self.parity.size);
+            let (part, rest) = into.split_at_mut(into.len().min((stripe.bytes.end - offset) as usize));
+            self.read_in(&stripe, offset, part).map_err(io::Error::other)?;
+            (offset, into) = (offset + part.len() as u64, rest);
+        }
+        into.fill(0);
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.parity.size)
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn set_size(&self, _: u64) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FaultyDisk;
+
+    const PARITY: &str = "parity-file";
+
+    fn contents(file: &dyn DiskFile) -> Vec<u8> {
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        // Reads begin and end inside sectors.
+        (0..)
+            .step_by(70_001)
+            .zip(bytes.chunks_mut(70_001))
+            .for_each(|(at, part)| file.read_at(at, part).unwrap());
+        bytes
+    }
+
+    fn file_on(disk: &FaultyDisk) -> Vec<u8> {
+        contents(&*disk.open("file").unwrap().unwrap())
+    }
+
+    /// A disk with a file of one frame of this size, and its parity.
+    fn protected(size: u64, seed: u8) -> FaultyDisk {
+        let (disk, mut frames) = (FaultyDisk::new(0), Frames::at(0));
+        let mut body = vec![0; size as usize - frame::HEADER_BYTES - size_of::<u32>()];
+        blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut body);
+        frames.push(&body);
+        let file = disk.create("file").unwrap();
+        frames.write(&*file).unwrap();
+        let parity = disk.create(PARITY).unwrap();
+        Parity::new(parity.clone(), "file", size).write_all(&*file).unwrap();
+        assert_eq!(parity.size().unwrap(), Parity::size_for(size));
+        disk.copy(0)
+    }
+
+    #[test]
+    fn rot_at_both_ends_of_a_file_of_any_size_is_read_through_and_mended() {
+        for size in [40, 41, 4095, 4096, 4097, 200_001, STRIPE_BYTES, STRIPE_BYTES + 1, STRIPE_BYTES + 9000] {
+            let disk = protected(size, 0);
+            let sound = file_on(&disk);
+            assert!(disk.corrupt("file", 0) && disk.corrupt("file", size - 1));
+            let (file, parity) = Parity::open(&disk, "file").unwrap().unwrap();
+            assert!(contents(&parity.mended(file)) == sound && file_on(&disk) != sound, "{size}");
+            assert!(mend(&disk, "file").unwrap() && file_on(&disk.synced_copy()) == sound, "{size}");
+        }
+    }
+
+    #[test]
+    fn a_stripe_survives_32_bad_sectors_for_under_four_percent_and_is_left_alone_with_33() {
+        assert!(Parity::size_for(64 << 20) * 1000 / (64 << 20) == 35);
+        let start = protected(STRIPE_BYTES, 0);
+        for (bad, is_mended) in [(32, true), (33, false)] {
+            let disk = start.copy(0);
+            (0..bad).for_each(|nth| assert!(disk.corrupt("file", nth * 31 * SECTOR_BYTES + nth)));
+            let rotten = file_on(&disk);
+            assert_eq!(mend(&disk, "file").unwrap(), is_mended);
+            assert!(file_on(&disk) == if is_mended { file_on(&start) } else { rotten });
+        }
+    }
+
+    /// Stored parity would mend nothing if a new version of the library coded differently.
+    #[test]
+    fn the_code_is_pinned() {
+        let (disk, bytes) = (FaultyDisk::new(0), Vec::from_iter((0..300_001u32).map(|n| (n % 251) as u8)));
+        let (parity, sectors) =
+            (Parity::new(disk.create(PARITY).unwrap(), "file", 300_001), Sectors::first_of(&bytes));
+        parity.write(&sectors).unwrap();
+        let stored = (
+            parity.name,
+            parity.shards(&sectors.stripe).unwrap(),
+            parity.checksums(&sectors.stripe).unwrap(),
+        );
+        assert_eq!(xxh3_64(&borsh::to_vec(&stored).unwrap()), 8_886_047_435_833_356_176);
+    }
+
+    #[test]
+    fn rot_anywhere_in_the_parity_is_found_and_the_rest_of_it_still_mends() {
+        let start = protected(20_000, 0);
+        for offset in (0..Parity::size_for(20_000)).step_by(29) {
+            let disk = start.copy(offset);
+            assert!(disk.corrupt(PARITY, offset) && disk.corrupt("file", 9000));
+            assert!(!Parity::open(&disk, "file").unwrap().unwrap().1.is_intact().unwrap(), "{offset}");
+            assert!(mend(&disk, "file").unwrap() && file_on(&disk) == file_on(&start), "{offset}");
+        }
+    }
+
+    #[test]
+    fn the_parity_of_other_bytes_never_changes_a_good_file() {
+        let (disk, other) = (protected(1000, 0), protected(1000, 1));
+        crate::Archive::put(&disk, PARITY, &*other.open(PARITY).unwrap().unwrap()).unwrap();
+        assert!(!mend(&disk, "file").unwrap() && file_on(&disk) == file_on(&protected(1000, 0)));
+    }
+
+    #[test]
+    fn a_power_loss_at_any_write_of_a_mending_leaves_a_file_that_can_be_mended() {
+        let start = protected(20_000, 0);
+        for (writes, seed) in (0..=3).flat_map(|writes| (0..10).map(move |seed| (writes, seed))) {
+            let disk = start.copy(seed);
+            (4000..4200).for_each(|offset| assert!(disk.corrupt("file", offset)));
+            disk.fail_after(writes);
+            assert_eq!(mend(&disk, "file").is_ok(), writes == 3);
+            disk.lose_power();
+            mend(&disk, "file").unwrap();
+            assert!(file_on(&disk) == file_on(&start));
+        }
+    }
+}
