@@ -245,6 +245,7 @@ fn read_plan(path: &Path, digest: Hash) -> Result<Plan> {
 
 fn read<T: BorshDeserialize>(path: &Path, magic: &[u8], command: &str) -> Result<T> {
     let bytes = files::read(path)?;
+    files::check_format(path, &bytes, magic)?;
     let foreign = || format!("{} is not from `epochal disaster {command}`", path.display());
     codec::decode(bytes.strip_prefix(magic).with_context(foreign)?).with_context(foreign)
 }

@@ -157,6 +157,18 @@ impl Write for Draft<'_> {
     }
 }
 
+/// Fails if a file that begins with `found` is of the kind that `magic` names, but in another format. The two differ only in the
+/// number then, which is the last word of `magic`.
+pub fn check_format(path: &Path, found: &[u8], magic: &[u8]) -> Result<()> {
+    let kind = &magic[..magic.iter().rposition(|&byte| byte == b' ').unwrap_or(0)];
+    ensure!(
+        found.starts_with(magic) || !found.starts_with(kind),
+        "{} is in a format that this version cannot read; run the `epochal` that wrote it",
+        path.display()
+    );
+    Ok(())
+}
+
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

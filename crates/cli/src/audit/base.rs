@@ -35,6 +35,7 @@ impl Base {
         let read = || {
             let (mut file, mut magic) = (BufReader::new(files::open(path)?), [0; MAGIC.len()]);
             let is_state = file.read_exact(&mut magic).is_ok() && magic == *MAGIC;
+            files::check_format(path, &magic, MAGIC)?;
             ensure!(is_state, "it is not from `epochal audit --save`");
             let (checkpoint, frontier) = <(Checkpoint, Frontier)>::deserialize_reader(&mut file)?;
             ensure!(checkpoint.digest() == digest, "its checkpoint has the digest {}", checkpoint.digest());

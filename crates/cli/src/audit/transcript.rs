@@ -107,6 +107,7 @@ pub fn read(path: &Path, after: Position, mut take: impl FnMut(Item) -> Result<(
     let mut file = BufReader::new(files::open(path)?);
     let (mut magic, mut last, mut has_begun) = ([0; MAGIC.len()], Position(0), after == Position(0));
     let is_log = file.read_exact(&mut magic).is_ok() && magic == *MAGIC;
+    files::check_format(path, &magic, MAGIC)?;
     ensure!(is_log, "{} is not from `epochal log --export`", path.display());
     let mut is_whole = false;
     while !file.fill_buf()?.is_empty() {

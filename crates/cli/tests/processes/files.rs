@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
+use sha2::{Digest, Sha256};
 
 use crate::cluster::Cluster;
 use crate::command::{run, succeeds};
@@ -407,4 +408,21 @@ fn root_does_not_keep_its_rights_in_a_home_of_its_own_that_others_may_write_to()
         fs::set_permissions(path("lent"), fs::Permissions::from_mode(mode)).unwrap();
         cluster.fails("credential payroll --out payroll.token --home lent", 1, "others may write");
     }
+}
+
+#[test]
+fn a_file_in_a_later_format_is_refused_as_such_and_a_trust_file_without_a_number_is_read() {
+    let cluster = Cluster::found(&[1000], "");
+    let path = cluster.path().join("node-0/trusted.checkpoint");
+    let saved = fs::read(&path).unwrap();
+    let trust = saved[..saved.len() - 32].strip_prefix(b"epochal node trust\0\x02\0\0\0").unwrap();
+    let write = |bytes: &[u8]| fs::write(&path, [bytes, &Sha256::digest(bytes)[..]].concat()).unwrap();
+    write(&[b"epochal node trust\0\x63\0\0\0", trust].concat());
+    cluster.fails("verify --home node-0", 1, "in format 99");
+    write(trust);
+    cluster.succeeds("verify --home node-0");
+
+    fs::write(cluster.path().join("later"), "epochal state 99\n").unwrap();
+    let audit = format!("audit later --checkpoint {} --log later", "0".repeat(64));
+    cluster.fails(&audit, 1, "a format that this version cannot read");
 }

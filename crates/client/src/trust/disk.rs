@@ -14,7 +14,10 @@ pub const MAGIC: &[u8] = b"epochal trust 1\n";
 /// What a trust file holds, with no signature verified.
 pub fn decode(path: &Path) -> io::Result<(SavedTrust, Vec<Hash>)> {
     let bytes = std::fs::read(path)?;
-    let bytes = bytes.strip_prefix(MAGIC).ok_or_else(|| io::Error::other("it is not a trust file"))?;
+    let bytes = bytes.strip_prefix(MAGIC).ok_or_else(|| match bytes.starts_with(b"epochal trust ") {
+        true => io::Error::other("it is in a format that this version cannot read; upgrade this program"),
+        false => io::Error::other("it is not a trust file"),
+    })?;
     codec::decode(bytes).map_err(io::Error::other)
 }
 

@@ -1,6 +1,6 @@
 //! The node's trust file, `trusted.checkpoint`, and the copy of a conflict's evidence that goes with it.
 //!
-//! The file is the encoded [`Trust`], followed by its SHA-256. A running node replaces it whenever its trust moves.
+//! The file is its format's number, the encoded [`Trust`] and their SHA-256. A running node replaces it whenever its trust moves.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -8,10 +8,15 @@ use std::path::PathBuf;
 
 use epochal_protocol::{CertifiedCheckpoint, codec};
 use epochal_replica::Trust;
+use epochal_storage::StoreError;
 use sha2::{Digest, Sha256};
 
 use crate::home::replace;
 use crate::{Error, Home, Result};
+
+/// The file begins with these. Format 1 lacks them, and is otherwise the same.
+const MAGIC: &[u8] = b"epochal node trust\0";
+const FORMAT: u32 = 2;
 
 impl Home {
     /// Holds two certified checkpoints for one epoch, for as long as the node cannot choose between them.
@@ -28,6 +33,14 @@ impl Home {
         };
         match bytes.split_last_chunk::<32>() {
             Some((encoded, checksum)) if Sha256::digest(encoded)[..] == *checksum => {
+                let (format, encoded) = match encoded.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk)
+                {
+                    Some((format, rest)) => (u32::from_le_bytes(*format), rest),
+                    None => (1, encoded),
+                };
+                if format > FORMAT {
+                    return Err(Error::bad_file(&path, StoreError::Format(format)));
+                }
                 Trust::decode(encoded).map_err(|flaw| Error::bad_file(&path, flaw))
             }
             _ => Err(Error::DamagedTrust(path)),
@@ -57,7 +70,7 @@ impl Home {
     }
 
     pub(crate) fn save_trust(&self, trust: &Trust) -> Result<()> {
-        let encoded = trust.encode();
+        let encoded = [MAGIC, &FORMAT.to_le_bytes(), &trust.encode()].concat();
         replace(&self.trusted_file(), &[&encoded, &Sha256::digest(&encoded)[..]].concat())?;
         match trust.conflict() {
             Some(conflict) => replace(&self.conflict_file(), hex::encode(codec::encode(conflict)).as_bytes()),
