@@ -73,7 +73,13 @@ def test_a_byzantine_validator_is_passed_over(serve: Serve, lie: Any) -> None:
         assert client.submit(REQUEST) == decode(Receipt, blob("receipt in epoch 1"))
 
 
-@pytest.mark.xfail(strict=True, raises=epochal.OutcomeUnknown, reason="known bug N3")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(
+        epochal.OutcomeUnknown, match=f"too few of the endpoints|{DEAD}: cannot be reached"
+    ),
+    reason="known bug N3",
+)
 def test_one_of_two_endpoints_cannot_stop_a_client(serve: Serve) -> None:
     """The first gives exactly what a holder of retired keys would while an honest second was down."""
     with Client(Profile([serve(validator("receipt in epoch 1")), DEAD], GENESIS)) as client:

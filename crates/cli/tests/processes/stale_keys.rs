@@ -291,7 +291,7 @@ fn most_are_in_doubt() -> Cluster {
 }
 
 #[test]
-#[epochal_known_bug::known_bug("V74")]
+#[epochal_known_bug::known_bug("V74", fails_with = "the next sequence of client:0 is not known")]
 fn a_payment_finds_its_sequence_while_most_endpoints_are_in_doubt() {
     most_are_in_doubt().succeeds("transfer --from 0 --to 1 --amount 1");
 }

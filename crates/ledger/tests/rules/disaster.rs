@@ -177,7 +177,7 @@ fn a_recovery_key_ends_the_wait_for_a_lost_member_without_the_governors() {
 
 /// Member 9 has no key left at all, and nor have enough governors. The other nine would keep the bound without it.
 #[test]
-#[epochal_known_bug::known_bug("S50")]
+#[epochal_known_bug::known_bug("S50", fails_with = "they have not returned")]
 fn members_return_and_leave_after_a_disaster_that_took_the_governors_keys() {
     let mut net = Net::new(&[10; 10]);
     recover(&mut net, &[0, 1, 2, 3, 4]);
@@ -185,7 +185,7 @@ fn members_return_and_leave_after_a_disaster_that_took_the_governors_keys() {
     (0..10).for_each(|_| net.hand_over_without(&[9]));
     recover(&mut net, &[0, 1, 2, 3, 4]);
     (0..10).for_each(|_| net.hand_over_without(&[9]));
-    assert_eq!(net.seats(), [0, 1, 2, 3, 5, 6, 7, 8].map(|id| (id, 10)));
+    assert_eq!(net.seats(), [0, 1, 2, 3, 5, 6, 7, 8].map(|id| (id, 10)), "they have not returned");
 }
 
 #[test]

@@ -133,7 +133,7 @@ fn is_signed_for(address: SocketAddr, config: &Arc<ClientConfig>) -> bool {
 
 /// This shows the cause, and not the delay. The spare dials cover any that a stalled machine lets time out.
 #[test]
-#[epochal_known_bug::known_bug("Z30")]
+#[epochal_known_bug::known_bug("Z30", fails_with = "abandoned handshakes")]
 fn an_address_that_abandons_every_handshake_is_not_signed_for_without_limit() {
     const TOO_MANY: usize = 300;
     let tls = ApiTls { certificate: "api.pem".into(), key: "api.pem".into() };

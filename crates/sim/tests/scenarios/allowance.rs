@@ -255,7 +255,7 @@ fn repeats_of_a_header_add_nothing_to_what_a_node_may_forward() -> Verdict {
 /// The liar sends a block of a past view again and again, with 1.6 MB that do not belong to it, as fast as its link can.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
+#[epochal_known_bug::known_bug("K20", fails_with = "the thread that carries its votes was busy")]
 fn a_validator_reads_few_blocks_that_it_has_no_use_for() -> Verdict {
     let mut world = running("")?;
     let seen = Rc::new(RefCell::new(None));

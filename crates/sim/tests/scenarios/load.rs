@@ -255,7 +255,7 @@ fn is_prompt_on_a_slow_host(cpu_percent: u16, attacks: &[&str]) -> Verdict {
     let host = format!("--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent {cpu_percent}");
     let lies = lies(&[1, 2, 3], attacks);
     let report = run(&format!("{host} --tune direct_bytes=1048576 --rate 2000 --seconds 6{lies}"))?;
-    assert!(report.whole.max_ms < 5000.0, "{report}");
+    assert!(report.whole.max_ms < 5000.0, "a transfer waited for over 5 s\n{report}");
     Ok(())
 }
 
@@ -275,7 +275,7 @@ fn censors_hold_no_transfer_for_five_seconds_on_a_slower_host() -> Verdict {
 /// The host has nothing to spare for the first 2 MiB that each leader reads of each liar, or for the liars' own sending.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
+#[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for over 5 s")]
 fn nor_do_censors_that_stuff_the_leaders() -> Verdict {
     is_prompt_on_a_slow_host(800, &["stuff", "censor"])
 }
@@ -315,7 +315,7 @@ fn nor_do_censors_that_forward_a_few_forgeries() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
+#[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for")]
 fn nor_do_censors_that_forward_many_and_keep_within_their_allowance() -> Verdict {
     is_prompt_beside_censors_that_forge(200)
 }
@@ -330,13 +330,13 @@ fn nor_does_a_crowd() -> Verdict {
 /// Seats are served at the full rate while the log stands still, since a quorum may be waiting for one.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
+#[epochal_known_bug::known_bug("K20", fails_with = "a transfer waited for over 5 s")]
 fn nor_does_a_crowd_that_has_the_host_to_itself_in_a_lull() -> Verdict {
     let host =
         "--validators 10 --stakes 10 --hosts 1 --cores 4 --cpu-percent 800 --tune direct_bytes=1048576";
     let report =
         run(&format!("{host} --rate 2000 --seconds 14 --burst 2:8:0{}", lies(&[1, 2, 3], &["crowd"])))?;
-    assert!(report.whole.max_ms < 5000.0, "{report}");
+    assert!(report.whole.max_ms < 5000.0, "a transfer waited for over 5 s\n{report}");
     Ok(())
 }
 
@@ -390,7 +390,7 @@ fn a_seat_that_no_quorum_needs_catches_up_under_a_heavy_load() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K20")]
+#[epochal_known_bug::known_bug("K20", fails_with = "waited 15s in vain until it votes")]
 fn so_it_does_beside_a_crowd() -> Verdict {
     catches_up_under_a_heavy_load(&["crowd"])
 }
@@ -430,7 +430,7 @@ fn a_replay_over_a_narrow_link_is_not_sent_each_page_many_times() -> Verdict {
 /// It has missed 19 MB of single transfers, which it asks for in eight ranges at once.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("K50")]
+#[epochal_known_bug::known_bug("K50", fails_with = "waited 38s in vain until the transfer is saved")]
 fn nor_is_one_of_many_ranges() -> Verdict {
     let grows = |world: &mut World| {
         world.offer(20_000);
@@ -459,7 +459,7 @@ fn censors_that_stuff_the_leaders_of_twenty_validators_hold_no_transfer_for_five
         "{host} --rate 2000 --seconds 12{}",
         lies(&[1, 2, 3, 6, 9, 12, 16], &["stuff", "censor"])
     ))?;
-    assert!(report.whole.max_ms < 5000.0, "{report}");
+    assert!(report.whole.max_ms < 5000.0, "a transfer waited for over 5 s\n{report}");
     Ok(())
 }
 
@@ -493,10 +493,10 @@ fn a_starved_host_saves_a_whole_burst_in_the_end_and_a_quick_one_in_time() -> Ve
 /// The limit is that of `bench/outsider`.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O8")]
+#[epochal_known_bug::known_bug("O8", fails_with = "a transfer waited for over 30 s")]
 fn a_starved_host_saves_a_burst_in_thirty_seconds() -> Verdict {
     let report = burst_on_one_core(800)?;
-    assert!(report.whole.max_ms < 30_000.0, "{report}");
+    assert!(report.whole.max_ms < 30_000.0, "a transfer waited for over 30 s\n{report}");
     Ok(())
 }
 
@@ -519,10 +519,10 @@ fn slow_rounds_save_a_whole_burst_in_the_end_and_with_a_large_cache_in_time() ->
 /// The limit is that of `bench/audit`. The cache keeps each block to 825 transfers.
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O31")]
+#[epochal_known_bug::known_bug("O31", fails_with = "a transfer waited for over 30 s")]
 fn slow_rounds_with_a_small_cache_save_a_burst_in_thirty_seconds() -> Verdict {
     let report = burst_in_slow_rounds(4)?;
-    assert!(report.whole.max_ms < 30_000.0, "{report}");
+    assert!(report.whole.max_ms < 30_000.0, "a transfer waited for over 30 s\n{report}");
     Ok(())
 }
 
@@ -545,7 +545,7 @@ fn one_restart_stalls_a_bare_quorum_for_under_ten_seconds() -> Verdict {
 
 #[test]
 #[ignore = "slow with real signatures; `variants/fast test` runs it"]
-#[epochal_known_bug::known_bug("O11")]
+#[epochal_known_bug::known_bug("O11", fails_with = "unresolved           0")]
 fn one_restart_stalls_a_starved_bare_quorum_for_under_ten_seconds() -> Verdict {
     a_bare_quorum_stalls_for_under_ten_seconds(1600)
 }

@@ -147,7 +147,7 @@ fn members_that_flood_the_next_leader_do_not_fill_a_term_of_small_blocks() -> Ve
 
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
-#[epochal_known_bug::known_bug("Y12")]
+#[epochal_known_bug::known_bug("Y12", fails_with = "[14")]
 fn two_restarts_in_a_row_stall_a_bare_quorum_for_under_ten_seconds_after_the_last() -> Verdict {
     let stalls = stalls(include_str!("../open-strategies/two-restarts-in-a-row.toml"), 3)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
@@ -163,7 +163,7 @@ fn stall_with_one_restart(edit: impl Fn(&str) -> String) -> Verdict<u64> {
 
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
-#[epochal_known_bug::known_bug("Y12")]
+#[epochal_known_bug::known_bug("Y12", fails_with = "130")]
 fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict {
     for from in 53..63 {
         let stall =
@@ -176,7 +176,7 @@ fn one_restart_in_a_roll_call_stalls_the_log_for_under_ten_seconds() -> Verdict 
 /// The views that fail meanwhile raise the ceiling on a turn, and with it the hold in the next epoch.
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
-#[epochal_known_bug::known_bug("Y12")]
+#[epochal_known_bug::known_bug("Y12", fails_with = "Stall reached")]
 fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Verdict {
     let stalls = stalls(include_str!("../open-strategies/one-restart-among-failing-views.toml"), 8)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");
@@ -185,7 +185,7 @@ fn one_restart_among_failing_views_stalls_the_log_for_under_ten_seconds() -> Ver
 
 #[test]
 #[ignore = "for toy signatures, with which it was found"]
-#[epochal_known_bug::known_bug("Y12")]
+#[epochal_known_bug::known_bug("Y12", fails_with = "Stall reached")]
 fn one_restart_shortly_before_a_close_holds_a_transfer_for_under_ten_seconds() -> Verdict {
     let stalls = stalls(include_str!("../open-strategies/one-restart-before-a-close.toml"), 8)?;
     assert!(stalls.iter().all(|&stall| stall < 10_000), "{stalls:?}");

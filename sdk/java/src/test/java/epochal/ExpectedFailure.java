@@ -23,6 +23,9 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
     /** Which bug the test shows. */
     String value();
 
+    /** Words of the failure that only this bug can cause. A test that fails in any other way still fails. */
+    String failsWith();
+
     final class Inverter implements InvocationInterceptor {
         @Override
         public void interceptTestMethod(
@@ -32,9 +35,12 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
                 test.proceed();
                 return;
             }
-            String bug =
-                    method.getExecutable().getAnnotation(ExpectedFailure.class).value();
-            assertThrows(Throwable.class, test::proceed, bug + " no longer shows: remove this mark");
+            ExpectedFailure mark = method.getExecutable().getAnnotation(ExpectedFailure.class);
+            String fixed = mark.value() + " no longer shows: remove this mark";
+            Throwable failure = assertThrows(Throwable.class, test::proceed, fixed);
+            if (!failure.toString().contains(mark.failsWith())) {
+                throw failure;
+            }
         }
     }
 }
