@@ -25,6 +25,15 @@ node that is slow from one under siege. And the two open bugs pulled apart: S51 
 | The greater of an equal share and the share by stake | Not built. A third of the stake on one seat, beside a third of the seats, would halve a small newcomer's share |
 | Equal shares of blocks too | Not built. A quorum can wait for a heavy seat's blocks, and a newcomer that lacks blocks soon replays instead |
 
+**What each part gains.** In the simulator, equal seats are at three sites 80 ms apart, and just under a third crowd every server and send the newcomer nothing. It asks for the least stake, and is paused for 5 s. The
+figure is the seconds that it then takes to come within a second of the head (`time_to_catch_up` in `blinded_newcomers.rs`, one seed).
+
+| Seats, and transfers a second | All three | Shares by stake | A fixed 32 MiB/s | Eight ranges |
+|---|---|---|---|---|
+| 16, 30,000 | 4.7 | **not within 20** | | 5.4 |
+| 16, 60,000 | 5.4 | | 14.6 | |
+| 16, 100,000 | 8.3 | | | |
+
 **Cost.** Byzantine members with most of the seats and little stake now get most of each server of history, where they got under half. The scenarios of `kept_behind.rs` have such attackers, and pass unchanged.
 Wire version 7.
 
