@@ -62,6 +62,7 @@ a transfer's. The files and types that they name may have moved.
 | 008 | [The signing record lives with the key](008-lost-disks.md) | |
 | 009 | [Checking handover and restart, for progress as well as safety](009-handover-model.md) | |
 | 1070 | [Modelling the cosigner before building it](1070-modelling-the-cosigner.md) | |
+| 1071 | [A cosigner for every validator, in place of the start's waits](1071-a-cosigner-for-every-validator.md) | It supersedes 139 and every entry on those waits |
 | 029 | [Replacing a lost key](029-lost-keys.md) | Extended by [097](097-recovery-keys-rekeying-and-rules.md) |
 | 051 | [A ceiling on each member's stake, and an end to a leave's wait](051-stake-ceilings.md) | |
 | 097 | [Recovery keys, rekeying closes, and rules that can change](097-recovery-keys-rekeying-and-rules.md) | |
@@ -103,6 +104,8 @@ a transfer's. The files and types that they name may have moved.
 | 069 | [History by range](069-history-by-range.md) | |
 | 094 | [Four faults around the archives, and two tests that had gone slack](094-archives-and-slack-tests.md) | |
 | 1030 | [After a failed sync, a start writes again what it cannot show to be durable](1030-a-sync-that-failed.md) | |
+| 1031 | [Rot mends itself, from parity beside each file](1031-rot-mends-itself.md) | |
+| 1032 | [A number for each stored format](1032-a-number-for-each-format.md) | |
 
 ## Clients, overload and fair shares
 
@@ -163,7 +166,9 @@ a transfer's. The files and types that they name may have moved.
 | 083 | [Planted bugs that can be run every day](083-planted-bugs-every-day.md) | |
 | 105 | [Attacking recovery keys, rekeying, motions and onboarding](105-attacking-keys-rules-and-onboarding.md) | |
 | 106 | [Attacking disaster recovery](106-attacking-disaster-recovery.md) | |
+| 1001 | [A known bug names its failure](1001-a-known-bug-names-its-failure.md) | |
 | 1011 | [A guard on the main job](1011-a-guard-on-the-main-job.md) | |
+| 1012 | [The read gate without chatter: a measurement and a design](1012-the-gate-without-chatter.md) | Not built |
 | 112 | [Checking the tests that changed, and the tests of flow control](112-checking-the-changed-tests.md) | |
 | 111 | [Attacking the state file's start, the archives and backups](111-attacking-the-state-file-and-backups.md) | |
 
@@ -466,7 +471,7 @@ What remains of some is among [the known issues](../README.md#known-issues).
 | 644 | [U21: an index that failed for a moment stayed down, and the status hid it](644-an-index-that-stayed-down.md) | |
 | 645 | [U22: what was damaged in a node's archive stayed so, though the node had a good copy](645-rot-in-a-second-copy.md) | |
 | 646 | [U23: `verify` passed a folder without a segment, and an archive without a checkpoint](646-what-verify-passed.md) | |
-| 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | A known issue |
+| 647 | [U24: a leaver is released on the strength of rot that nobody has met](647-rot-that-nobody-has-met.md) | Closed by [1031](1031-rot-mends-itself.md) |
 | 648 | [Damage to a node's folder, and other doubts: no further bug](648-damage-that-did-no-harm.md) | |
 | 655 | [S1: the log is throttled for a newcomer that lags](655-a-throttle-for-a-newcomer.md) | Superseded by [1010](1010-serve-a-newcomer-faster.md) |
 | 665 | [R10: the lab could not change a committee while most of its validators were not running](665-the-labs-governors-named-everyone.md) | |

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochal_consensus::Signed;
 use epochal_protocol::{
-    BlockId, BlockRef, BlsSignature, Commit, Epoch, Hash, Header, LedgerHead, Operation, PublicKey, Rank,
-    Seat, Timeout, View, Vote, VoteData, VotingKey,
+    BlockId, BlockRef, BlsSignature, Commit, Epoch, Hash, Header, LedgerHead, Operation, Proposal, PublicKey,
+    Rank, Seat, Timeout, View, Vote, VoteData, VotingKey,
 };
 
 use crate::{History, Verdict};
@@ -114,18 +114,26 @@ impl SafetyChecker {
         self.forgeries.insert(signature);
     }
 
-    /// Checks a header that an honest node stores or sends. If no one was seen to sign it, a script has forged it.
-    pub fn check_proposal(&mut self, header: &Header, node: PublicKey, history: &History) -> Verdict {
+    /// Checks a proposal that an honest node stores or sends. If no one was seen to sign it, a script must have done so with
+    /// another seat's key.
+    pub fn check_proposal(&mut self, proposal: &Proposal, node: PublicKey, history: &History) -> Verdict {
+        let header = &proposal.header;
         let is_forged = self.forgeries.contains(&header.justify.quorum.signature);
         ensure!(!is_forged, Signing, "it keeps or passes on {:?} with a forged justify", header.reference());
         if !self.is_off && !self.headers.contains_key(&header.id()) {
             let began =
                 history.checkpoints().iter().find(|began| began.checkpoint.epoch().next() == header.epoch);
-            let is_own =
+            let is_anothers =
                 began.and_then(|began| began.checkpoint.next_committee().ok()).is_some_and(|committee| {
-                    committee[committee.leader(header.view)].node_key == self.name_of(node, committee.seats())
+                    committee[committee.leader(header.view)].node_key != self.name_of(node, committee.seats())
+                        && proposal.clone().verify(&committee).is_ok()
                 });
-            ensure!(!is_own, RecordFirst, "its block {:?} is out before it was released", header.reference());
+            ensure!(
+                is_anothers,
+                RecordFirst,
+                "no other leader signed {:?}, and it was not released",
+                header.reference()
+            );
             self.saw_header(header);
         }
         Ok(())
