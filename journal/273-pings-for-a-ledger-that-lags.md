@@ -13,7 +13,7 @@ fixed until it is reached, so a node that is always a block behind a busy log st
 A clock that was behind still added its error to the five turns, until [400](400-u5-a-clock-behind-the-log.md).
 
 **Tests.** `a_node_whose_executor_lags_does_not_deny_a_saved_transfer` and `pings_do_not_keep_it_open_for_a_ledger_that_lags`. That the gate stays open otherwise:
-`a_node_that_keeps_up_under_load_goes_on_answering_whatever_its_clock` and `they_do_for_one_that_is_always_just_behind_a_busy_log`.
+`a_node_that_keeps_up_under_load_goes_on_answering_whatever_its_clock` and `pings_keep_the_gate_open_for_a_ledger_that_is_always_just_behind_a_busy_log`.
 
 **Cost.** A node whose ledger is more than five turns behind serves no reads. If its clock is also far ahead, about half that lag can shut the gate, since it awaits one goal at a time.
 No format changes.

@@ -13,7 +13,7 @@ Those runs were stopped there. With 20 Byzantine seats of 61 the transfer took 5
 **Fix.** The heaviest weight is gone. A seat's first request for a block is served out of turn, unless the seat signed the server's high QC at or above that height. Such replies alternate, by bytes, with those in turn.
 While another seat waits, a seat gets out of turn at most the difference between the heaviest seat's share and its own, so the [bound](../docs/adversary.md) on crowding is unchanged. With equal stakes nothing is served out of turn, as no weight was raised before.
 
-**Tests.** `kept_behind::nor_for_long_if_the_attackers_have_most_of_the_seats` takes 7.5 s, and the two scenarios with ten Byzantine seats 5.2 s. The server has three new unit tests, and two planted bugs.
+**Tests.** `kept_behind::a_validator_kept_short_of_blocks_does_not_stop_the_log_for_long_if_the_attackers_have_most_seats` takes 7.5 s, and the two scenarios with ten Byzantine seats 5.2 s. The server has three new unit tests, and two planted bugs.
 
 **Cost.** A request in turn may wait twice as long. A validator that has lost blocks for which it voted has only its own share until the next QC. No format changed.
 
@@ -30,8 +30,8 @@ While another seat waits, a seat gets out of turn at most the difference between
 
 Voting only for empty blocks would not do. Attackers could help an honest leader's empty blocks through, and have the budget back without placing any request. Refusing a vote bears on no safety rule, so the models are unchanged.
 
-**Tests.** `kept_behind::nor_if_most_of_those_seats_sign_nothing_and_ask_for_the_same_blocks` takes 14 s of its 30. So does `nor_if_they_then_never_commit_their_blocks`, in which the victim can replay nothing.
-`nor_do_their_later_turns_outrun_it`, with fifty such seats, takes 9 s, and 45 s if the budget does not shrink.
+**Tests.** `kept_behind::the_log_goes_on_if_many_attackers_sign_nothing_and_ask_for_the_same_blocks_as_their_victim` takes 14 s of its 30. So does `the_log_goes_on_if_many_attackers_ask_for_their_victims_blocks_and_never_commit_their_own`, in which the victim can replay nothing.
+`the_attackers_later_turns_do_not_outrun_a_validator_that_is_kept_short_of_blocks`, with fifty such seats, takes 9 s, and 45 s if the budget does not shrink.
 
 **Cost.** With 150 seats a term ends after 6.8 MiB, which a long one reaches at about 25,000 single transfers a second. Beyond that leaders change more often. After an outage six terms are shorter than they could be.
 Where over 60% of views fail for good, a term holds 160 KiB. No format changed.

@@ -10,7 +10,7 @@ which had been saved for up to half a minute. No clock need be wrong at the time
 **Fix.** The time of a commit counts for nothing. Only a quorum's answers to pings keep the gate open, once the ledger has reached what was then known to be committed. That rule was there
 already, for a clock that is ahead, and needs only the rate of the node's own clock.
 
-**Tests.** `a_clock_that_is_behind_the_log_does_not_hide_an_executor_that_lags` and `nor_does_it_hide_a_link_that_falls_ever_further_behind`.
+**Tests.** `a_clock_that_is_behind_the_log_does_not_hide_an_executor_that_lags` and `a_clock_that_is_behind_the_log_does_not_hide_a_link_that_falls_ever_further_behind`.
 
 **Cost.** Each node pings every validator about once in two seconds, unless its regular pings reach a quorum, as they do in a small committee. A node that gets commits, but no answers from a quorum, serves no reads.
 A ledger that is about two and a half turns behind can shut the gate, and no longer only one that is five behind. No format changes.

@@ -9,7 +9,7 @@ archives hold that entry, its sender would be told to retry for ever.
 
 **Fix.** The indexes hold exact runs of sequences, by the same code as a node's own summaries. Lifting the limit would have let [an archive that lies](314-indexes-that-rot-or-lie.md) make every search read the whole index.
 
-**Test.** `so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence`, which searches indexes that it has written itself, with no log behind them.
+**Test.** `a_request_is_found_behind_many_volumes_that_each_hold_an_earlier_and_a_later_sequence`, which searches indexes that it has written itself, with no log behind them.
 
 **Cost.** The indexes have a new layout. As in a summary, the most scattered senders fall back to one span each in an index with over 2^20 runs. A search can still give up on such a sender, if that is so of some thirty indexes
 of sixteen volumes each.

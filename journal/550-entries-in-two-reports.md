@@ -9,6 +9,6 @@ Together they held the whole log. With `--accept-loss` the plan ended at positio
 
 **Fix.** After each step the plan tries the close again, and then every report's commits, until none leads further.
 
-**Tests.** `the_entries_of_two_reports_are_joined_in_whichever_order_they_come` and `so_they_are_if_they_lead_to_a_close`.
+**Tests.** `the_entries_of_two_reports_are_joined_in_whichever_order_they_come` and `the_entries_of_two_reports_are_joined_if_they_lead_to_a_close`.
 
 **Cost.** A report may be tried once for each other one that has entries.

@@ -12,7 +12,7 @@ A survivor's proved position must be reached by commits, and not by blocks that 
 The checkpoint that the drafter starts from is compared with the reports too.
 
 **Tests.** `a_certified_block_does_not_take_the_place_of_a_commit_that_only_another_survivor_can_rebuild`, `a_close_that_a_survivor_has_committed_is_not_given_up_for_a_longer_log`,
-`a_forgery_is_compared_with_entries_that_follow_another_reports` and `nor_does_a_drafter_go_on_from_a_rival_of_a_reported_checkpoint`.
-`nor_do_its_commits_keep_a_plan_from_the_true_close` used to demand that one report's close win over another's commit. The same reports arise if the close is the forgery, so it now demands a refusal.
+`a_forgery_is_compared_with_entries_that_follow_another_reports` and `a_drafter_does_not_go_on_from_a_rival_of_a_reported_checkpoint`.
+`commits_that_retired_keys_have_signed_do_not_keep_a_plan_from_the_true_close` used to demand that one report's close win over another's commit. The same reports arise if the close is the forgery, so it now demands a refusal.
 
 **Cost.** One more way for retired keys to stop a plan until their report is left out. They can still add to the log after the last honest commit, if no report has the close that retired them.

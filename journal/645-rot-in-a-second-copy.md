@@ -6,6 +6,6 @@
 
 **Fix.** It reads each checkpoint, and uploads it again unless its frame is intact. It also reads back the segments that are not pruned, in turn.
 
-**Tests.** `a_checkpoint_that_is_damaged_in_the_archive_is_uploaded_again_and_an_intact_one_is_not` and `so_is_a_segment_that_the_disk_still_holds`.
+**Tests.** `a_checkpoint_that_is_damaged_in_the_archive_is_uploaded_again_and_an_intact_one_is_not` and `a_segment_that_is_damaged_in_the_archive_is_uploaded_again_if_the_disk_still_holds_it`.
 
 **Cost.** One more small read of the archive each second, and about 0.5 MiB a second for segments. An archive that refuses the bytes of its checkpoints counts as out of reach, as one does that refuses those of its segments.

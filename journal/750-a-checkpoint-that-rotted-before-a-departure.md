@@ -9,6 +9,6 @@ checkpoints was broken for good, and no validator was whole again.
 
 **Fix.** Each reading begins with every checkpoint that is on the disk then, 64 to a step. Its end is reported after the loss of a checkpoint, as it was after a gap.
 
-**Tests.** `so_is_a_checkpoint_that_rotted_before_a_member_left` and `a_pass_reads_every_checkpoint_and_reports_a_loss_first`. The other tests in `reread.rs` are of logs that take several steps.
+**Tests.** `a_checkpoint_that_rotted_before_a_member_left_is_fetched_from_it_before_it_is_released` and `a_pass_reads_every_checkpoint_and_reports_a_loss_first`. The other tests in `reread.rs` are of logs that take several steps.
 
 **Cost.** A release waits at least seven seconds more for each year of hourly epochs.

@@ -17,7 +17,7 @@ The reading is now far longer, so it must neither hold anything up nor fail to e
 - The background lane saves its place in `data/reread`, but only once all the damage that it has met is durably repaired. A restart goes on from there, after the checkpoints. The file is deleted at the end,
   is in no backup, and is ignored if it is of a later departure than the ledger knows, as after a disaster recovery.
 
-**Tests.** In `storage/tests/store/reread.rs`: `a_pass_finds_rot_in_any_object_of_a_pruned_segment_even_beneath_the_page_cache`, `a_pass_finds_a_segment_that_has_rotted_both_on_the_disk_and_in_the_archive`, `so_does_the_scrub`,
+**Tests.** In `storage/tests/store/reread.rs`: `a_pass_finds_rot_in_any_object_of_a_pruned_segment_even_beneath_the_page_cache`, `a_pass_finds_a_segment_that_has_rotted_both_on_the_disk_and_in_the_archive`, `the_scrub_finds_rot_beneath_the_page_cache`,
 `the_scrub_finds_rot_beneath_the_cached_pages_of_an_archive` and `no_segment_is_pruned_on_the_strength_of_cached_pages`. Five more hold it to the four points above.
 The test of 667 demanded that a pass end without the archive. It now demands only that the background lane never touch the archive.
 

@@ -9,7 +9,7 @@ Since V63, a renewal from a digest early enough to see an old fence cut the posi
 
 **Fix.** The renewal asks for the entry at that position, under the new trust, and keeps the position if that is proved. Otherwise it says what it forgets. Only the command renews.
 
-**Tests.** `nor_is_it_if_the_old_trust_cannot_tell_whose_history_the_position_is_of` and `lifting_a_fence_keeps_a_position_that_the_true_log_has`.
+**Tests.** `a_read_is_not_older_than_a_receipt_after_a_renewal_if_the_old_trust_cannot_place_the_position` and `lifting_a_fence_keeps_a_position_that_the_true_log_has`.
 
 **Cost.** After a rival or a loss, a renewal can take ten seconds longer. Other programs with that trust file cannot save a position meanwhile. `SeenFile::renew` has a third argument.
 

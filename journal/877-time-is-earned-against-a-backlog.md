@@ -10,7 +10,7 @@ And a liar that gave a burst while the program was not reading held the next pag
 **Fix.** In place of that rule, in all three SDKs: a full page earns time only if the reader had a proved backlog at every call since the trial before. The ledger heads of its own pages and trials prove that,
 so old proofs do not hide it. The winner then earns less than the reader's endpoint was taking for as many items, and a second.
 
-**Tests.** `half_a_page_in_each_trial_does_not_keep_a_slow_endpoint_from_leading` and `nor_does_a_burst_that_comes_while_the_program_is_not_reading`, in each SDK.
+**Tests.** `half_a_page_in_each_trial_does_not_keep_a_slow_endpoint_from_leading` and `a_burst_that_comes_while_the_program_is_not_reading_earns_no_time_to_stall_it`, in each SDK.
 
 **Cost.** An honest endpoint that needs over a second for a page leads one or two trials later.
 

@@ -11,7 +11,7 @@ that checkpoint says where the epoch ended.
 
 An old trust that followed a rival is not taken as proof that the position is the rival's. A command that was given a true `--digest` raises the same file.
 
-**Tests.** `nor_is_it_if_no_endpoint_has_the_position_during_the_renewal`, which was expected to fail, and `an_unproved_position_is_forgotten_only_on_request_or_if_a_close_rules_it_out`.
+**Tests.** `a_read_is_not_older_than_a_receipt_if_no_endpoint_has_the_position_during_the_renewal`, which was expected to fail, and `an_unproved_position_is_forgotten_only_on_request_or_if_a_close_rules_it_out`.
 
 **Cost.** A client that has read further in a rival history than the true log goes, or beyond a close that a disaster recovery gave up, needs the flag. Whoever adds it for a true position
 can then read from before it. `SeenFile::renew` has a fourth argument.

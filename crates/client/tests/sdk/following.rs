@@ -85,7 +85,7 @@ async fn a_page_that_the_reader_has_long_had_earns_no_time_to_stall_it() {
 }
 
 #[tokio::test]
-async fn nor_does_a_burst_that_comes_while_the_program_is_not_reading() {
+async fn a_burst_that_comes_while_the_program_is_not_reading_earns_no_time_to_stall_it() {
     let scene = Scene::new(2);
     scene.validators[0].behave(Conduct::Pages(200, 300));
     scene.validators[1].behave(Conduct::Pages(200, 5000));

@@ -115,7 +115,7 @@ async fn lined_up(scene: &Scene) -> Vec<JoinHandle<Result<VerifiedReceipt, Error
 }
 
 #[tokio::test]
-async fn those_in_line_go_elsewhere_when_their_validator_dies() {
+async fn requests_in_line_go_elsewhere_when_their_validator_dies() {
     let mut scene = Scene::new(2);
     let calls = lined_up(&scene).await;
     scene.validators[0].kill();
@@ -124,7 +124,7 @@ async fn those_in_line_go_elsewhere_when_their_validator_dies() {
 }
 
 #[tokio::test]
-async fn those_in_line_go_elsewhere_when_their_validator_falls_silent() {
+async fn requests_in_line_go_elsewhere_when_their_validator_falls_silent() {
     let scene = Scene::new(2);
     let calls = lined_up(&scene).await;
     scene.validators[0].behave(Conduct::Drops);

@@ -49,7 +49,7 @@ async fn lined_up(scene: &Scene) -> (Client, Vec<JoinHandle<Result<VerifiedRecei
 }
 
 #[tokio::test]
-async fn those_behind_a_refusal_go_elsewhere_when_their_validator_dies() {
+async fn requests_behind_a_refusal_go_elsewhere_when_their_validator_dies() {
     let mut scene = Scene::new(3);
     let (client, calls) = lined_up(&scene).await;
     scene.validators[0].kill();
@@ -59,7 +59,7 @@ async fn those_behind_a_refusal_go_elsewhere_when_their_validator_dies() {
 }
 
 #[tokio::test]
-async fn those_behind_a_refusal_go_elsewhere_when_their_validator_falls_silent() {
+async fn requests_behind_a_refusal_go_elsewhere_when_their_validator_falls_silent() {
     let scene = Scene::new(2);
     let (client, calls) = lined_up(&scene).await;
     scene.validators[0].behave(Conduct::Drops);

@@ -198,7 +198,7 @@ fn a_page_that_differs_from_its_hash_is_damage() {
 }
 
 #[test]
-fn so_is_one_that_was_damaged_while_it_was_shed() {
+fn a_page_that_was_changed_while_it_was_shed_is_damage() {
     let (mut state, file) = empty_state(1);
     state.put(0, record(1)).unwrap();
     state.end_block();

@@ -455,7 +455,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_while_the_genesis_state_is_written() {
+    fn a_rotten_block_is_taken_for_damage_while_the_genesis_state_is_written() {
         let folder = TempDir::new().unwrap();
         let store = IndexStore::open(folder.path()).unwrap();
         let write_page = || store.put_genesis(PageIndex(0), &[0; PAGE_BYTES], &mut []);

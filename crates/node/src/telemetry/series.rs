@@ -91,7 +91,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_keeps_percentiles_by_the_second_and_forgets_old_seconds() {
+    fn a_series_keeps_percentiles_by_the_second_and_forgets_old_seconds() {
         let (mut series, at) = (RecentSeries::default(), |second| Time(0) + Duration::from_secs(second));
         for second in 0..1000 {
             series.committed(at(second), Epoch(1), 3);

@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_follows_a_ledger_that_stays_behind_and_ends_when_that_catches_up() {
+    fn the_lag_follows_a_ledger_that_stays_behind_and_ends_when_that_catches_up() {
         let mut lag = Lag::default();
         let mut at = |millis: u64, known, reached| {
             lag.observe(Time(1000 * millis), Position(known), Position(reached));

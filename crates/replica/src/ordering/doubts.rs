@@ -132,7 +132,7 @@ mod tests {
     }
 
     #[test]
-    fn so_are_seats_that_all_come_and_go_together() {
+    fn seats_that_all_come_and_go_together_are_cleared_once_each_time_that_the_failures_have_doubled() {
         let (committee, mut doubts) = (Fixture::new().cx.committee, Doubts::default());
         let all = [1, 2, 3].map(MemberId);
         let cleared_at = (0..100).filter(|&now| {

@@ -86,7 +86,7 @@ mod tests {
     }
 
     #[test]
-    fn it_grows_while_honest_leaders_run_out_of_time_even_if_a_byzantine_one_is_quick() {
+    fn the_ceiling_grows_while_honest_leaders_run_out_of_time_even_if_a_byzantine_one_is_quick() {
         let (committee, mut ceiling) = (Fixture::new().cx.committee, TurnCeiling::default());
         let after_each_lap = [(); 3].map(|()| {
             ceiling.on_outcome(Duration::ZERO);
@@ -97,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn it_falls_once_the_honest_leader_commits_promptly_however_long_its_view_then_lasts() {
+    fn the_ceiling_falls_once_the_honest_leader_commits_promptly_however_long_its_view_then_lasts() {
         let (committee, mut ceiling) = (Fixture::new().cx.committee, TurnCeiling::default());
         assert!(run_out(&mut ceiling, &committee, &[0, 3, 3, 3]) > LOWEST);
         ceiling.on_outcome(Duration::from_millis(100));

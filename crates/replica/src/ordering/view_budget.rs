@@ -104,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn it_is_smaller_beyond_thirty_two_seats() {
+    fn the_budget_is_smaller_beyond_thirty_two_seats() {
         assert_eq!(
             [1, 32, 64, 128, 1024].map(|seats| ViewBudget::new(seats).for_votes() >> 20),
             [32, 32, 16, 8, 6]

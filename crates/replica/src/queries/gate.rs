@@ -230,7 +230,7 @@ mod tests {
     }
 
     #[test]
-    fn they_do_for_one_that_is_always_just_behind_a_busy_log() {
+    fn pings_keep_the_gate_open_for_a_ledger_that_is_always_just_behind_a_busy_log() {
         let keeper = &mut GateKeeper::default();
         assert!(step(keeper, CAUGHT_UP).is_open());
         for turns in 1..100 {

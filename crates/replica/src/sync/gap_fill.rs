@@ -169,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn it_begins_with_one_range_and_starts_again_only_if_the_gap_moves() {
+    fn a_fill_begins_with_one_range_and_starts_again_only_if_the_gap_moves() {
         let gap = |from, until| Some(Position(from)..Position(until));
         let (mut fill, mut fixture) = (GapFill::new(gap(1, 10_001)), Fixture::new());
         fixture.connect_all();

@@ -46,7 +46,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_is_five_times_the_rate_of_the_log_between_the_floor_and_the_cap() {
+    fn the_serving_rate_is_five_times_that_of_the_log_between_the_floor_and_the_cap() {
         let (mut rate, mut now) = (ServingRate::default(), Time(0));
         let served = [1, 20, 100, 0].map(|log_mib_per_second| {
             for _ in 0..3200 {

@@ -123,7 +123,7 @@ fn many_answers_that_one_validator_has_heard_do_not_hold_up_the_close() -> Verdi
 }
 
 #[test]
-fn nor_do_accusations_that_it_must_forward_ahead_of_them() -> Verdict {
+fn accusations_that_a_validator_must_forward_ahead_of_its_answers_do_not_hold_up_the_close() -> Verdict {
     let delay = delay_of_the_close(true)?;
     assert!(delay < seconds(5), "the close took {delay:?} after the grace");
     Ok(())

@@ -153,14 +153,15 @@ fn forgeries_that_fill_every_job_for_a_term_do_not_make_each_leader_pass_over_an
 
 /// Each leader has by then outstayed its term, and has left the next with none.
 #[test]
-fn nor_do_they_once_they_have_used_up_the_terms() -> Verdict {
+fn forgeries_that_have_used_up_the_terms_do_not_make_each_leader_pass_over_an_honest_request() -> Verdict {
     pay_behind_forgeries(2)
 }
 
 /// Forgeries fill every job before the honest request comes. Terms grow long, but that is enough only on the quickest of
 /// these machines. On the others views must fail, so that the timeouts back off.
 #[test]
-fn nor_do_they_where_even_a_long_term_is_too_short_for_those_jobs() -> Verdict {
+fn forgeries_do_not_keep_an_honest_request_out_where_even_a_long_term_is_too_short_to_check_them() -> Verdict
+{
     const HOLDER: MachineId = 0;
     const BYZANTINE: MachineId = 12;
     const JOB: usize = 1024;

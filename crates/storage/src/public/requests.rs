@@ -325,7 +325,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_behind_many_that_each_hold_an_earlier_and_a_later_sequence() {
+    fn a_request_is_found_behind_many_volumes_that_each_hold_an_earlier_and_a_later_sequence() {
         assert!(finds_an_old_request(512, reserved));
     }
 }

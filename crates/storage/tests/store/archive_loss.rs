@@ -494,7 +494,7 @@ fn one_wrong_answer_does_not_have_an_intact_checkpoint_replaced() {
 
 /// No client reads such an object, and nothing is pruned that would have it read back.
 #[test]
-fn so_is_a_segment_that_the_disk_still_holds() {
+fn a_segment_that_is_damaged_in_the_archive_is_uploaded_again_if_the_disk_still_holds_it() {
     let (disk, whole) = (founded(0), FaultyDisk::new(0));
     let keeping = |archive| Options { keep_segments: None, ..pruning(archive) };
     archived(&disk, keeping(&whole)).unwrap();

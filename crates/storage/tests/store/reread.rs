@@ -183,7 +183,7 @@ fn a_pass_finds_rot_beneath_the_page_cache() {
 }
 
 #[test]
-fn so_does_the_scrub() {
+fn the_scrub_finds_rot_beneath_the_page_cache() {
     let sound = finished();
     for name in [segments(&sound)[0].clone(), "checkpoint-0000000000".into()] {
         let disk = sound.copy(0);

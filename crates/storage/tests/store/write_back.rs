@@ -143,7 +143,7 @@ fn power_losses_at_any_stage_of_a_round_lose_nothing_whatever_the_next_cache() {
 
 /// A start with a large cache ends the deferral, so such starts must be rarer here, or no round would get far.
 #[test]
-fn nor_do_they_when_a_round_waits_for_the_usual_number_of_words() {
+fn power_losses_lose_nothing_when_a_round_waits_for_the_usual_number_of_words() {
     lose_power_throughout_two_rounds(Options::default().words_per_page, 24);
 }
 

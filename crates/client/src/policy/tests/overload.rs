@@ -56,7 +56,7 @@ fn a_validator_cannot_use_an_overload_to_hold_a_client_to_less_than_the_others_g
 }
 
 #[test]
-fn nor_can_it_do_so_by_refusing_what_it_has_granted() {
+fn a_validator_cannot_hold_a_client_back_by_refusing_what_it_has_granted() {
     let mut rigs = overloaded_neighbours();
     let rig = &mut rigs[0];
     (1..64).for_each(|tag| rig.policy.on_refusal(rig.now, &rig.nodes[0], tag, Refusal::Busy(TICK)));

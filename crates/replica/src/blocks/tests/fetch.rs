@@ -69,7 +69,7 @@ fn an_unseen_block_that_was_certified_before_the_last_fetch_is_asked_for_at_once
 }
 
 #[test]
-fn so_is_one_on_whose_leader_we_have_timed_out_unless_it_has_begun_to_arrive() {
+fn a_block_on_whose_leader_we_have_timed_out_is_asked_for_at_once_unless_it_has_begun_to_arrive() {
     let mut scene = Scene::new();
     let chain = scene.chain(2);
     scene.certify(&chain[1]);
